@@ -1,0 +1,13 @@
+version: v2
+plugins:
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
+    out: .
+    opt: module=github.com/gendry-freight/reprise
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt:
+      - module=github.com/gendry-freight/reprise
+      - features=marshal+unmarshal+unmarshal_unsafe+size
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
+    out: .
+    opt: [module=github.com/gendry-freight/reprise, simple]

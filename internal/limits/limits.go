@@ -1,0 +1,50 @@
+// Package limits defines the limits and defaults that the API, the SDK and the engine share.
+// docs/api.md lists them for users.
+package limits
+
+import "time"
+
+// Sizes of single values.
+const (
+	// MaxIDBytes limits transaction IDs, message IDs, senders, key parts, attribute names and values.
+	MaxIDBytes = 256
+	// MaxNameBytes limits the names of programs, counters, maps, channels, topics and endpoints.
+	MaxNameBytes = 128
+	// MaxPayloadBytes limits inputs, results, message payloads, map values, and fetch bodies.
+	MaxPayloadBytes = 64 << 10
+	// MaxPayloadDepth limits the nesting of arrays and objects in a payload.
+	MaxPayloadDepth = 32
+	// MaxErrorMessageBytes is the length to which error messages and diagnostics are truncated.
+	MaxErrorMessageBytes = 4 << 10
+	MaxKeyParts          = 8
+	MaxAttributes        = 16
+	MaxConsumers         = 1 << 20
+	MaxExecutableBytes   = 256 << 20
+)
+
+// Sizes of one transaction.
+const (
+	MaxRecordBytes = 1 << 20
+	// MaxEffectBytes limits the encoded effects, and also the encoded operations of one step.
+	MaxEffectBytes = 1 << 20
+	MaxEffects     = 10_000
+	MaxOperations  = 10_000
+	MaxSelectCases = 64
+)
+
+// Sizes of one request.
+const (
+	MaxRequestBytes = 8 << 20
+	MaxBatchItems   = 10_000
+	MaxReadKeys     = 10_000
+)
+
+// Durations.
+const (
+	DefaultDeadline    = 7 * 24 * time.Hour
+	DefaultMessageTTL  = 7 * 24 * time.Hour
+	DefaultWaitTimeout = 30 * time.Second
+	MaxWaitTimeout     = 10 * time.Minute
+	// MaxDuration limits deadlines, TTLs and timeouts.
+	MaxDuration = 10 * 365 * 24 * time.Hour
+)

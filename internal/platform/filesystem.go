@@ -1,0 +1,43 @@
+package platform
+
+import "io"
+
+// FileSystem is a disk. It is safe for concurrent use. A crash may lose or tear any write that was
+// not followed by File.Sync, and may undo any creation, link, rename or removal that was not followed
+// by SyncDirectory on the parent. Errors for missing files match fs.ErrNotExist.
+type FileSystem interface {
+	// Create creates or truncates a file for reading and writing.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	// OpenReadOnly opens an existing file for reading.
+	OpenReadOnly(path string) (File, error)
+	// MakeExecutable allows the owner to execute the file.
+	MakeExecutable(path string) error
+	MakeDirectories(path string) error
+	// List returns the entries of a directory, sorted by name.
+	List(path string) ([]DirectoryEntry, error)
+	Rename(oldPath, newPath string) error
+	// Link creates a hard link.
+	Link(oldPath, newPath string) error
+	// RemoveAll removes a file or a directory tree. A missing path is no error.
+	RemoveAll(path string) error
+	SyncDirectory(path string) error
+}
+
+// DirectoryEntry is a file or a subdirectory.
+type DirectoryEntry struct {
+	Name        string
+	IsDirectory bool
+}
+
+// File is an open file. Reads may run concurrently with each other and with writes to other offsets.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the contents and the size durable.
+	Sync() error
+}

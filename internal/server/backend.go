@@ -1,0 +1,30 @@
+// Package server implements the client API on top of one node.
+package server
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+)
+
+// Backend is the replica behind a server. It is safe for concurrent use. Requests have passed
+// validation and, except for Read, concern only the replica's own group. Errors are *reprisev1.Error
+// or the context's error. Every method except Read and GetNodeStatus fails with NOT_LEADER, without
+// any effect, unless the replica leads its group.
+type Backend interface {
+	// Submit returns once every write is committed, refused or of unknown outcome.
+	Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
+	// Lookup is linearizable.
+	Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
+	// Wait requires a positive TimeoutMs. It returns status NOT_FOUND at once for an unknown ID.
+	Wait(ctx context.Context, request *reprisev1.WaitRequest) (*reprisev1.Transaction, error)
+	// StreamOutcomes calls send until it fails, ctx ends or the replica loses leadership.
+	StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error
+	// Read coordinates a snapshot read of keys in any groups. It works on any replica, and fails with
+	// UNAVAILABLE, naming the group, if a group does not answer within a few seconds.
+	Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
+	// StageDeployment and ActivateDeployment are idempotent.
+	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
+	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
+	GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error)
+}

@@ -1,0 +1,73 @@
+// Package topology reads and writes the TOML file that describes a cluster.
+package topology
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Topology is the content of a topology file. Every node of a cluster uses the same one.
+type Topology struct {
+	// ClusterID keeps nodes of different clusters from exchanging messages or data directories.
+	ClusterID string              `toml:"cluster_id"`
+	Groups    []Group             `toml:"groups"`
+	Endpoints map[string]Endpoint `toml:"endpoints,omitempty"`
+	Settings  Settings            `toml:"settings,omitempty"`
+}
+
+// Group lists platform.GroupSize nodes by slot.
+type Group struct {
+	Nodes []Node `toml:"nodes"`
+}
+
+// Node holds the host:port addresses of one node.
+type Node struct {
+	Peer   string `toml:"peer"`
+	Client string `toml:"client"`
+}
+
+// Endpoint is an external HTTP service that programs can fetch from.
+type Endpoint struct {
+	URL string `toml:"url"`
+	// Idempotent declares that the service answers a repeated idempotency key with the same reply.
+	Idempotent bool `toml:"idempotent,omitempty"`
+	// PublicKeys are Ed25519 keys in standard base64. If there is any, each reply must be signed by one.
+	PublicKeys []string `toml:"public_keys,omitempty"`
+	// Headers are added to each request. They may hold credentials.
+	Headers map[string]string `toml:"headers,omitempty"`
+	// MaxConcurrency limits the requests in flight per group.
+	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	// Timeout limits one attempt.
+	Timeout Duration `toml:"timeout,omitempty"`
+}
+
+// Settings tune every node. A zero value selects the default of the component that uses it.
+type Settings struct {
+	// AttestationWait is how long a leader that has a majority waits for the other in-sync replicas.
+	AttestationWait Duration `toml:"attestation_wait,omitempty"`
+	// BatchInterval is the time between log entries under sustained load.
+	BatchInterval Duration `toml:"batch_interval,omitempty"`
+	// SnapshotLogBytes is the least amount of log between two snapshots.
+	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`
+	// MaxOpenTransactions is the number of open transactions at which a group refuses starts.
+	MaxOpenTransactions int `toml:"max_open_transactions,omitempty"`
+	// Retention is how long results and records are kept after a transaction has finished.
+	Retention Duration `toml:"retention,omitempty"`
+}
+
+// Duration is a time.Duration that is written as text, such as "250ms".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// GetNode returns the addresses of the node with the given id.
+func (t *Topology) GetNode(id platform.NodeID) Node { return t.Groups[id.Group].Nodes[id.Slot] }
