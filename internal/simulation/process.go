@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// process is one run of a Factory. It implements platform.Loop and platform.Network.
+type process struct {
+	machine   *Machine
+	world     *World
+	handler   Process
+	random    *rand.Rand
+	startTime time.Duration
+	queues    [platform.QueueCount]jobQueue
+
+	// isStopped is set by a crash and by Restart. From then on nothing runs and nothing is sent.
+	isStopped        bool
+	isPaused         bool
+	isFlushScheduled bool
+	pausedCallbacks  []func()
+}
+
+// jobQueue holds the jobs and completions of one platform.Queue. An event takes whichever is first in
+// its list, so random delays cannot change their order.
+type jobQueue struct {
+	jobs           []func() func()
+	completions    []func()
+	isJobScheduled bool
+}
+
+func (p *process) Now() time.Duration  { return p.world.now - p.startTime }
+func (p *process) WallTime() time.Time { return p.machine.GetWallTime() }
+func (p *process) Random() *rand.Rand  { return p.random }
+
+func (p *process) After(delay time.Duration, callback func()) {
+	p.schedule(max(delay, 0), func() { p.handleEvent(callback) })
+}
+
+func (p *process) Submit(queue platform.Queue, job func() func()) {
+	q := &p.queues[queue]
+	q.jobs = append(q.jobs, job)
+	p.scheduleJob(q)
+}
+
+func (p *process) Restart(cause error) {
+	if !p.isStopped {
+		p.isStopped = true
+		p.machine.lastError = cause
+	}
+}
+
+func (p *process) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
+	if !p.isStopped {
+		p.world.send(p.machine, Message{From: p.machine.id, To: to, Channel: channel, Payload: payload})
+	}
+}
+
+func (p *process) schedule(delay time.Duration, callback func()) {
+	p.world.events.push(p.world.now+delay, p, callback)
+}
+
+// dispatch runs, postpones or drops a callback that is due.
+func (p *process) dispatch(callback func()) {
+	switch {
+	case p.isStopped:
+	case p.isPaused:
+		p.pausedCallbacks = append(p.pausedCallbacks, callback)
+	default:
+		callback()
+	}
+}
+
+func (p *process) resume() {
+	p.isPaused = false
+	for _, callback := range p.pausedCallbacks {
+		p.schedule(0, callback)
+	}
+	p.pausedCallbacks = nil
+}
+
+// handleEvent runs callback on the loop, and calls Flush either at once or after a delay.
+func (p *process) handleEvent(callback func()) {
+	callback()
+	if !p.isStopped && !p.isFlushScheduled {
+		p.isFlushScheduled = true
+		if p.isPaused || p.world.drawChance(0.5) {
+			p.schedule(p.world.drawDelay(p.world.timing.MaxFlushDelay), p.flush)
+		} else {
+			p.flush()
+		}
+	}
+	p.restartIfRequested()
+}
+
+func (p *process) flush() {
+	p.isFlushScheduled = false
+	p.handler.Flush()
+	p.restartIfRequested()
+}
+
+func (p *process) restartIfRequested() {
+	if p.isStopped && p.machine.process == p {
+		p.machine.scheduleRestart()
+	}
+}
+
+func (p *process) scheduleJob(q *jobQueue) {
+	if q.isJobScheduled || len(q.jobs) == 0 {
+		return
+	}
+	q.isJobScheduled = true
+	limit := p.world.timing.MaxJobDelay
+	if p.world.drawChance(1.0 / 64) {
+		limit *= 16
+	}
+	p.schedule(p.world.drawDelay(limit), func() { p.runJob(q) })
+}
+
+func (p *process) runJob(q *jobQueue) {
+	q.isJobScheduled = false
+	if p.machine.isDiskStalled {
+		return
+	}
+	if completion := popFirst(&q.jobs)(); completion != nil {
+		q.completions = append(q.completions, completion)
+		p.schedule(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { p.handleEvent(popFirst(&q.completions)) })
+	}
+	p.scheduleJob(q)
+}
+
+// popFirst removes the first element. It keeps the capacity of a list that becomes empty.
+func popFirst[T any](list *[]T) T {
+	var zero T
+	first := (*list)[0]
+	(*list)[0] = zero
+	if len(*list) == 1 {
+		*list = (*list)[:0]
+	} else {
+		*list = (*list)[1:]
+	}
+	return first
+}
