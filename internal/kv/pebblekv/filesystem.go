@@ -1,0 +1,101 @@
+package pebblekv
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const fullDiskRetryDelay = 100 * time.Millisecond
+
+// guardedFileSystem lets a database survive a full disk. Pebble recovers from a failed write of a table
+// or a checkpoint by deleting it, but treats a failed write of its manifest as fatal, so the latter
+// waits for space. After a fatal error, no file is created, written or removed.
+type guardedFileSystem struct {
+	vfs.FS
+	directory string
+	monitor   *monitor
+}
+
+func (g *guardedFileSystem) Unwrap() vfs.FS { return g.FS }
+
+func (g *guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var file vfs.File
+	err := g.runWrite(path, func() (err error) {
+		file, err = g.FS.Create(path, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &guardedFile{File: file, path: path, fileSystem: g}, nil
+}
+
+func (g *guardedFileSystem) OpenDir(path string) (vfs.File, error) {
+	file, err := g.FS.OpenDir(path)
+	if err != nil || path != g.directory {
+		return file, err
+	}
+	return &guardedDirectory{File: file, monitor: g.monitor}, nil
+}
+
+func (g *guardedFileSystem) Remove(path string) error {
+	if err := g.monitor.getFatalError(); err != nil {
+		return err
+	}
+	return g.FS.Remove(path)
+}
+
+// runWrite runs an operation that needs disk space for the file at path.
+func (g *guardedFileSystem) runWrite(path string, operation func() error) error {
+	for isRetry := false; ; isRetry = true {
+		if err := g.monitor.getFatalError(); err != nil {
+			return err
+		}
+		err := operation()
+		if err == nil && isRetry {
+			g.monitor.setFlushError(nil)
+		}
+		isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		if !isDiskFull || !g.monitor.isOpen.Load() || filepath.Dir(path) != g.directory {
+			return err
+		}
+		time.Sleep(fullDiskRetryDelay)
+		if strings.HasSuffix(path, tableSuffix) {
+			return err
+		}
+		g.monitor.setFlushError(err)
+	}
+}
+
+type guardedFile struct {
+	vfs.File
+	path       string
+	fileSystem *guardedFileSystem
+}
+
+func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
+	err = f.fileSystem.runWrite(f.path, func() error {
+		count, err := f.File.Write(data[writtenCount:])
+		writtenCount += count
+		return err
+	})
+	return writtenCount, err
+}
+
+// guardedDirectory reports a failed Sync to the monitor instead of Pebble, which would panic.
+type guardedDirectory struct {
+	vfs.File
+	monitor *monitor
+}
+
+func (d *guardedDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.monitor.Fatalf("sync directory: %v", err)
+	}
+	return nil
+}
