@@ -1,0 +1,112 @@
+package reprise
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Counter holds a non-negative int64 per key, initially zero. Transactions never wait for each other
+// on a counter, because every decrement is covered by a [Reservation].
+type Counter struct {
+	name string
+}
+
+// NewCounter declares a counter. Call it in the initializer of a package-level variable.
+func NewCounter(name string) Counter {
+	execution.Declare(keyspace.Counter, name)
+	return Counter{name: name}
+}
+
+// Reserve holds amount of the value at key until the transaction ends. It returns
+// [ErrInsufficientFunds] if the committed value minus all reservations is less than amount.
+func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error) {
+	address := c.buildAddress(tx, key)
+	if err := c.checkAmount(amount); err != nil {
+		return nil, err
+	}
+	if amount > 0 {
+		choice := tx.execution.Await(&programpb.Operation{
+			Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: address, Amount: amount,
+		})
+		if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
+			return nil, fmt.Errorf("%s: cannot reserve %d at key %q: %w", c.name, amount, key, ErrInsufficientFunds)
+		}
+	}
+	return &Reservation{tx: tx, counter: c, address: address, remaining: amount}, nil
+}
+
+// Add increases the value at key by amount at commit. It returns [ErrNegativeAmount] or [ErrOverflow].
+// If the stored value would overflow, the commit fails with the code overflow.
+func (c Counter) Add(tx *Tx, key string, amount int64) error {
+	address := c.buildAddress(tx, key)
+	if err := c.checkAmount(amount); err != nil {
+		return err
+	}
+	return tx.execution.Credit(address, amount)
+}
+
+// Get returns the committed value at key. It includes neither reservations nor this transaction's
+// changes, and it takes no lock, so the value may change before the commit.
+func (c Counter) Get(tx *Tx, key string) int64 {
+	return tx.execution.Await(&programpb.Operation{
+		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: c.buildAddress(tx, key),
+	}).Number
+}
+
+func (c Counter) buildAddress(tx *Tx, key string) []byte {
+	address, err := execution.BuildAddress(keyspace.Counter, c.name, key)
+	tx.execution.Require(err)
+	return address
+}
+
+func (c Counter) checkAmount(amount int64) error {
+	if amount < 0 {
+		return fmt.Errorf("%s: %w: %d", c.name, ErrNegativeAmount, amount)
+	}
+	return nil
+}
+
+// Reservation is an amount of a counter that a transaction may spend. What remains of it is released
+// when the transaction ends. A method that returns an error changes nothing.
+type Reservation struct {
+	tx        *Tx
+	counter   Counter
+	address   []byte
+	remaining int64
+}
+
+// GetRemaining returns the amount that has not been transferred or withdrawn.
+func (r *Reservation) GetRemaining() int64 { return r.remaining }
+
+// Transfer moves amount to another key of the same counter at commit. It returns
+// [ErrReservationExceeded], [ErrNegativeAmount] or [ErrOverflow].
+func (r *Reservation) Transfer(destinationKey string, amount int64) error {
+	if err := r.checkAmount(amount); err != nil {
+		return err
+	}
+	if err := r.counter.Add(r.tx, destinationKey, amount); err != nil {
+		return err
+	}
+	return r.Withdraw(amount)
+}
+
+// Withdraw subtracts amount from the reserved key at commit, without crediting another. It returns
+// [ErrReservationExceeded] or [ErrNegativeAmount].
+func (r *Reservation) Withdraw(amount int64) error {
+	if err := r.checkAmount(amount); err != nil {
+		return err
+	}
+	r.tx.execution.Debit(r.address, amount)
+	r.remaining -= amount
+	return nil
+}
+
+func (r *Reservation) checkAmount(amount int64) error {
+	if amount > r.remaining {
+		return fmt.Errorf("%s: %w: %d requested, %d remaining", r.counter.name, ErrReservationExceeded, amount, r.remaining)
+	}
+	return r.counter.checkAmount(amount)
+}

@@ -1,0 +1,102 @@
+package execution
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/worker/wire"
+)
+
+// workspace is the reusable memory of a Runtime. Its buffers belong to the task in progress.
+type workspace struct {
+	coroutines coroutinePool
+	cache      executionCache
+
+	// choice is the choice delivered last. Its waiter runs before another is delivered.
+	choice programpb.Choice
+	// step is the encoded Step. While the program runs, it holds the new operations, and
+	// operationBytes is their total size.
+	step           []byte
+	operationBytes int
+
+	scratch    []byte
+	cases      [limits.MaxSelectCases]programpb.SelectCase
+	caseList   [limits.MaxSelectCases]*programpb.SelectCase
+	additions  []programpb.Effect
+	effectList []*programpb.Effect
+	// stepFields and completion are here because encoding them would move them to the heap.
+	stepFields programpb.Step
+	completion programpb.Completion
+}
+
+// beginStep prepares e to consume record, the part of task.Record that it has not seen.
+func (e *Execution) beginStep(task *programpb.Task, record []byte) {
+	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
+	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
+}
+
+// verifyStep aborts an execution that has suspended or ended if it disagrees with task.
+func (e *Execution) verifyStep(task *programpb.Task) {
+	if e.state == stateRejected {
+		return
+	}
+	// An execution that has ended has cancelled all pending operations. Their choices are ignored,
+	// and any other choice is a mismatch.
+	for len(e.record) > 0 {
+		e.takeChoice()
+	}
+	switch {
+	case e.errorCode == abortcode.ReplayMismatch:
+	case len(e.operations) < e.knownOperationCount:
+		e.recordMismatch(e.deliveredCount, fmt.Errorf("the program issued %d operations, but had issued %d before", len(e.operations), e.knownOperationCount))
+	case len(e.cancelledIDs) < int(task.KnownCancellationCount):
+		e.recordMismatch(e.deliveredCount, fmt.Errorf("the program cancelled %d operations, but had cancelled %d before", len(e.cancelledIDs), task.KnownCancellationCount))
+	case e.state == stateSuspended:
+		if err := CheckLimit("size of one step's operations in bytes", e.workspace.operationBytes, "MaxEffectBytes", limits.MaxEffectBytes); err != nil {
+			e.abort(err)
+		}
+	}
+}
+
+// encodeStep stores the result of a verified step in result, which then aliases the workspace.
+func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResult) {
+	if e.state == stateRejected {
+		result.Rejection = e.errorMessage
+		return
+	}
+	w := e.workspace
+	step := &w.stepFields
+	*step = programpb.Step{CancellationDisabled: e.cancellationDisabled, Diagnostic: e.diagnostic}
+	newlyCancelledIDs := e.cancelledIDs[min(int(task.KnownCancellationCount), len(e.cancelledIDs)):]
+	switch e.state {
+	case stateSuspended:
+		step.CancelledOperations = newlyCancelledIDs
+	case stateHeld:
+		// The step reports no progress, so a corrected deployment continues from the last suspension.
+		w.step, step.Held = w.step[:0], true
+	default:
+		// The engine never learns of the operations of the last step, nor of their cancellation.
+		w.step, step.Completion = w.step[:0], e.encodeCompletion()
+		step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
+	}
+	w.step = wire.AppendMessage(w.step, step)
+	result.Step = w.step
+}
+
+func (e *Execution) encodeCompletion() []byte {
+	w := e.workspace
+	if e.state == stateCommitted {
+		effects, err := e.listEffects()
+		if w.completion = (programpb.Completion{Result: e.result, Effects: effects}); err != nil {
+			e.abort(err)
+		}
+	}
+	if e.state == stateAborted {
+		w.completion = programpb.Completion{ErrorCode: e.errorCode, ErrorMessage: e.errorMessage}
+	}
+	w.scratch = wire.AppendMessage(w.scratch[:0], &w.completion)
+	return w.scratch
+}

@@ -1,0 +1,177 @@
+// Package worker is the subprocess side of the worker protocol: it executes the batches of its node,
+// and stops a task that exceeds the node's limits.
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/worker/wire"
+)
+
+// maxBufferedResultBytes is the size from which results are written before the end of their batch.
+const maxBufferedResultBytes = 1 << 20
+
+// The exit statuses of a worker.
+const (
+	exitSuccess = 0
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+var (
+	// settings is nil unless a node started this process.
+	settings *wire.Settings
+	// parentID is the node's process ID.
+	parentID = os.Getppid()
+)
+
+// The limits are applied during initialization, so that they cover the initializers of the program.
+func init() {
+	if len(os.Args) != 3 || os.Args[1] != wire.Argument || json.Unmarshal([]byte(os.Args[2]), &settings) != nil || settings == nil {
+		settings = nil
+		return
+	}
+	syscall.CloseOnExec(wire.RequestDescriptor)
+	syscall.CloseOnExec(wire.ResponseDescriptor)
+	debug.SetMaxStack(settings.StackLimitBytes)
+	// The collector must work harder before garbage could count against the limit.
+	debug.SetMemoryLimit(settings.MemoryLimitBytes / 4 * 3)
+	if err := limitAddressSpace(settings.MemoryLimitBytes); err != nil {
+		fmt.Fprintf(os.Stderr, "reprise: cannot limit the worker's address space: %v\n", err)
+	}
+}
+
+// Serve executes batches until the node closes the request pipe, and returns the exit status.
+// If no node started the process, it prints how to deploy it.
+func Serve(runtime *execution.Runtime) int {
+	if settings == nil {
+		fmt.Fprintf(os.Stderr, usageFormat, filepath.Base(os.Args[0]), strings.Join(runtime.GetManifest().Programs, ", "), os.Args[0])
+		return exitUsage
+	}
+	w := &worker{runtime: runtime, responses: os.NewFile(wire.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
+	go newWatchdog(w, *settings).run()
+	// The caller may be locked to the main thread, where it cannot share coroutines.
+	ended := make(chan error)
+	go func() { ended <- w.serveBatches(newRequestReader()) }()
+	if err := <-ended; !errors.Is(err, io.EOF) {
+		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
+		return exitFailure
+	}
+	return exitSuccess
+}
+
+const usageFormat = `%s contains Reprise programs (%s). The nodes of a cluster run it.
+
+Deploy it to a running cluster:
+    reprise deploy %s
+
+Or start a local cluster with its source directory:
+    reprise dev DIRECTORY
+`
+
+// worker is the state that the executing goroutine shares with the watchdog.
+type worker struct {
+	runtime *execution.Runtime
+	// batchStarted wakes an idle watchdog.
+	batchStarted chan struct{}
+
+	// mutex guards the fields below. User code never runs while it is held.
+	mutex     sync.Mutex
+	responses *os.File
+	// results is a KindResults frame with the results that have not been written.
+	results []byte
+	// pendingCount is the number of tasks of the current batch that have no result.
+	pendingCount int
+	// finishedCount counts the tasks of all batches, and so identifies the task in progress.
+	finishedCount uint64
+	unbuffered    bool
+}
+
+func (w *worker) serveBatches(requests io.Reader) error {
+	w.writeMessage(wire.KindManifest, w.runtime.GetManifest())
+	var buffer []byte
+	for {
+		kind, batch, err := wire.ReadFrame(requests, buffer)
+		if err != nil {
+			return err
+		}
+		if kind != wire.KindBatch && kind != wire.KindUnbufferedBatch {
+			return fmt.Errorf("frame kind %d is not a batch", kind)
+		}
+		if err := w.executeBatch(batch, kind == wire.KindUnbufferedBatch); err != nil {
+			return err
+		}
+		if buffer = batch; cap(buffer) > maxBufferedResultBytes {
+			buffer = nil // One large batch must not count against the memory limit forever.
+		}
+	}
+}
+
+func (w *worker) executeBatch(batch []byte, unbuffered bool) error {
+	taskCount, err := wire.CountElements(batch)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	w.results, w.pendingCount, w.unbuffered = wire.BeginFrame(w.results, wire.KindResults), taskCount, unbuffered
+	w.mutex.Unlock()
+	select {
+	case w.batchStarted <- struct{}{}:
+	default:
+	}
+
+	var task programpb.Task
+	w.runtime.ExecuteAll(func() *programpb.Task {
+		for len(batch) > 0 {
+			var encoded []byte
+			encoded, batch, _ = wire.CutElement(batch) // CountElements has checked the list.
+			task = programpb.Task{}
+			err := task.UnmarshalVTUnsafe(encoded)
+			if err == nil {
+				return &task
+			}
+			w.addResult(&programpb.TaskResult{Rejection: "the task is malformed: " + err.Error()})
+		}
+		return nil
+	}, w.addResult)
+	return nil
+}
+
+func (w *worker) addResult(result *programpb.TaskResult) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.results = wire.AppendElement(w.results, result)
+	w.pendingCount--
+	w.finishedCount++
+	if w.pendingCount == 0 || w.unbuffered || len(w.results) > maxBufferedResultBytes {
+		w.flushResultsLocked()
+	}
+}
+
+func (w *worker) flushResultsLocked() {
+	w.writeFrame(w.results)
+	w.results = wire.BeginFrame(w.results, wire.KindResults)
+}
+
+func (w *worker) writeMessage(kind wire.Kind, message wire.Message) {
+	w.writeFrame(wire.AppendMessage(wire.BeginFrame(nil, kind), message))
+}
+
+// writeFrame ends the process if the node no longer reads.
+func (w *worker) writeFrame(frame []byte) {
+	if _, err := w.responses.Write(wire.FinishFrame(frame)); err != nil {
+		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
+		os.Exit(exitFailure)
+	}
+}

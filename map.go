@@ -1,0 +1,123 @@
+package reprise
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// DefaultLockTimeout is the lock timeout of a map without [Map.WithLockTimeout].
+const DefaultLockTimeout = time.Minute
+
+// MapKey lists the key types of a [Map]. Clients address an integer key by its decimal form.
+type MapKey interface {
+	~string | ~int | ~int32 | ~int64 | ~uint | ~uint32 | ~uint64
+}
+
+// Map stores values by key under shared and exclusive locks, which are held until the transaction ends.
+// Waiters are served in order, and get [ErrLockTimeout] at the lock timeout, which also ends deadlocks.
+// Reads by clients never wait for a lock.
+type Map[Key MapKey, Value any] struct {
+	name        string
+	lockTimeout time.Duration
+}
+
+// NewMap declares a map. Call it in the initializer of a package-level variable.
+func NewMap[Key MapKey, Value any](name string) Map[Key, Value] {
+	execution.Declare(keyspace.Map, name)
+	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout}
+}
+
+// WithLockTimeout returns a handle to the same map that waits for a lock for at most timeout.
+func (m Map[Key, Value]) WithLockTimeout(timeout time.Duration) Map[Key, Value] {
+	m.lockTimeout = timeout
+	return m
+}
+
+// Get takes a shared lock and returns the value at key, including this transaction's own writes.
+// It returns [ErrLockTimeout] or [ErrUndecodableValue].
+func (m Map[Key, Value]) Get(tx *Tx, key Key) (value Value, found bool, err error) {
+	return m.getLocked(tx, key, false)
+}
+
+// GetForUpdate is like [Map.Get], but takes an exclusive lock. Use it before [Map.Set]: two transactions
+// that both upgrade a shared lock wait for each other until one times out.
+func (m Map[Key, Value]) GetForUpdate(tx *Tx, key Key) (value Value, found bool, err error) {
+	return m.getLocked(tx, key, true)
+}
+
+// GetUnlocked returns the committed value at key, without this transaction's own writes. It takes no
+// lock, so the value may change before the commit. It returns [ErrUndecodableValue].
+func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, err error) {
+	choice := tx.execution.Await(&programpb.Operation{
+		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: m.buildAddress(tx, key),
+	})
+	return m.decodeValue(key, choice.Value)
+}
+
+// Set takes an exclusive lock and stores value at key at commit. It returns [ErrLockTimeout].
+func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
+	return m.writeEntry(tx, key, tx.execution.EncodePayload("map value", value))
+}
+
+// Delete takes an exclusive lock and removes key at commit. It returns [ErrLockTimeout].
+func (m Map[Key, Value]) Delete(tx *Tx, key Key) error { return m.writeEntry(tx, key, nil) }
+
+func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value, found bool, err error) {
+	data, err := m.lockEntry(tx, key, exclusive)
+	if err != nil {
+		return value, false, err
+	}
+	return m.decodeValue(key, data)
+}
+
+func (m Map[Key, Value]) writeEntry(tx *Tx, key Key, data []byte) error {
+	if _, err := m.lockEntry(tx, key, true); err != nil {
+		return err
+	}
+	tx.execution.Write(m.buildAddress(tx, key), data)
+	return nil
+}
+
+func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
+	data, granted := tx.execution.Lock(m.buildAddress(tx, key), exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+	if !granted {
+		return nil, fmt.Errorf("%s: key %q: %w after %v", m.name, formatMapKey(key), ErrLockTimeout, m.lockTimeout)
+	}
+	return data, nil
+}
+
+func (m Map[Key, Value]) decodeValue(key Key, data []byte) (value Value, found bool, err error) {
+	if len(data) == 0 {
+		return value, false, nil
+	}
+	var decoded Value
+	if err := payload.Unmarshal(data, &decoded); err != nil {
+		return value, false, fmt.Errorf("%s: key %q: %w: %w", m.name, formatMapKey(key), ErrUndecodableValue, err)
+	}
+	return decoded, true, nil
+}
+
+func (m Map[Key, Value]) buildAddress(tx *Tx, key Key) []byte {
+	address, err := execution.BuildAddress(keyspace.Map, m.name, formatMapKey(key))
+	tx.execution.Require(err)
+	return address
+}
+
+// formatMapKey ignores a String method of the key, so that adding one does not move stored entries.
+func formatMapKey[Key MapKey](key Key) string {
+	switch value := reflect.ValueOf(key); {
+	case value.CanInt():
+		return strconv.FormatInt(value.Int(), 10)
+	case value.CanUint():
+		return strconv.FormatUint(value.Uint(), 10)
+	default:
+		return value.String()
+	}
+}

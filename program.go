@@ -1,0 +1,27 @@
+package reprise
+
+import (
+	"os"
+
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/worker"
+)
+
+// Program is a named transaction function. Its method GetName returns the name.
+type Program = execution.Program
+
+// NewProgram returns the program that clients start under name. A start whose input has an unknown
+// field, does not decode as Input or fails its Validate method is refused, and function is not called.
+//
+// Like all declarations, NewProgram panics if name is empty, not UTF-8 or longer than 128 bytes.
+func NewProgram[Input, Result any](name string, function func(*Tx, Input) (Result, error)) Program {
+	return execution.NewProgram(name, func(e *execution.Execution, input Input) (Result, error) {
+		return function(&Tx{execution: e}, input)
+	})
+}
+
+// Serve executes programs for the node that started this process, and never returns. If the process
+// was started in another way, Serve prints how to deploy it and exits with status 2.
+func Serve(programs ...Program) {
+	os.Exit(worker.Serve(execution.NewRuntime(programs...)))
+}

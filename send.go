@@ -1,0 +1,86 @@
+package reprise
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Send sends value to the key when tx commits. Messages to one key keep their order.
+func (k ChannelKey[T]) Send(tx *Tx, value T, options ...MessageOption) {
+	emitMessage(tx, k.pattern, value, options)
+}
+
+// Publish publishes value on the key when tx commits. Publications on one key keep their order.
+func (k TopicKey[T]) Publish(tx *Tx, value T, options ...MessageOption) {
+	emitMessage(tx, k.pattern, value, options)
+}
+
+func emitMessage(tx *Tx, key execution.Case, value any, options []MessageOption) {
+	e := tx.execution
+	e.Require(key.Err)
+	effect := &programpb.Effect{
+		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address, Value: e.EncodePayload("message", value),
+	}
+	for _, option := range options {
+		e.Require(option.apply(effect))
+	}
+	e.Emit(effect)
+}
+
+// MessageOption configures [ChannelKey.Send] or [TopicKey.Publish].
+type MessageOption struct {
+	apply func(*programpb.Effect) error
+}
+
+// WithTTL sets how long the message is kept for receivers. The default is 7 days.
+func WithTTL(ttl time.Duration) MessageOption {
+	return MessageOption{func(effect *programpb.Effect) (err error) {
+		effect.Duration, err = execution.ConvertDuration("TTL", ttl)
+		return err
+	}}
+}
+
+// WithConsumers sets how many receivers get a channel's message. The default is 1.
+func WithConsumers(consumerCount int) MessageOption {
+	return MessageOption{func(effect *programpb.Effect) error {
+		if keyspace.GetKind(effect.Address) != keyspace.Channel {
+			return Errorf(abortcode.InvalidArgument, "WithConsumers applies to channels, not to topics")
+		}
+		if consumerCount < 1 {
+			return Errorf(abortcode.InvalidArgument, "number of consumers is %d, below the minimum of 1", consumerCount)
+		}
+		effect.Consumers = uint32(consumerCount)
+		return execution.CheckLimit("number of consumers", consumerCount, "MaxConsumers", limits.MaxConsumers)
+	}}
+}
+
+// WithAttribute adds an attribute for [Receiver.Where] to match.
+func WithAttribute(name, value string) MessageOption {
+	return MessageOption{func(effect *programpb.Effect) (err error) {
+		effect.Attributes, err = setAttribute(effect.Attributes, name, value)
+		return err
+	}}
+}
+
+// WithSender sets the sender for [Receiver.From] to match. A deployed program may name any sender.
+// By default the message has none.
+func WithSender(sender string) MessageOption {
+	return MessageOption{func(effect *programpb.Effect) error {
+		effect.Sender = sender
+		return execution.CheckText("sender", sender)
+	}}
+}
+
+// WithMessageID sets the ID by which repeated messages of one key and sender are dropped until the
+// TTL. By default the ID is unique and derived from the transaction ID.
+func WithMessageID(id string) MessageOption {
+	return MessageOption{func(effect *programpb.Effect) error {
+		effect.Id = id
+		return execution.CheckRequiredText("message ID", id)
+	}}
+}

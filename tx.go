@@ -1,0 +1,85 @@
+package reprise
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Tx is a running transaction. All its branches share it. It must not be used by another goroutine or
+// after the program has returned.
+type Tx struct {
+	execution *execution.Execution
+}
+
+// ID returns the ID under which the transaction was started.
+func (tx *Tx) ID() string { return tx.execution.GetID() }
+
+// Now returns the cluster's time in UTC, with microsecond resolution. Each call is recorded, and other
+// branches may run meanwhile.
+func (tx *Tx) Now() time.Time {
+	choice := tx.execution.Await(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_NOW})
+	return time.UnixMicro(choice.Number).UTC()
+}
+
+// Random returns the transaction's random generator. The first call records its seed.
+// Replicas and auditors see the seed, so the values are not secrets.
+func (tx *Tx) Random() *rand.Rand { return tx.execution.GetRandom() }
+
+// Sleep waits for at least duration.
+func (tx *Tx) Sleep(duration time.Duration) { tx.Select(After(duration)) }
+
+// Go starts function as a branch of the calling branch. Branches run one at a time and switch only
+// when one waits, so they share variables without locks, while their waits and fetches overlap.
+//
+// A branch that returns an error cancels its siblings, including those started before the next
+// [Tx.Wait]. A branch that returns also cancels the branches that it started. A cancelled branch is
+// unwound at the call in which it waits: its deferred functions run, and a message that it had not yet
+// received stays available. Its earlier effects, reservations and locks remain part of the transaction.
+func (tx *Tx) Go(function func() error) { tx.execution.Go(function) }
+
+// Wait waits for all branches that the calling branch has started, and returns their first error.
+// If the caller returns nil without having collected such an error, it fails with that error.
+func (tx *Tx) Wait() error { return tx.execution.Wait() }
+
+// DisableCancellation makes the cluster refuse requests to cancel the transaction from here on.
+// Its deadline still applies.
+func (tx *Tx) DisableCancellation() { tx.execution.DisableCancellation() }
+
+// HoldOnPanic makes a later panic hold the transaction instead of aborting it. A held transaction
+// keeps its reservations and locks until it is migrated to a corrected deployment or its deadline passes.
+func (tx *Tx) HoldOnPanic() { tx.execution.HoldOnPanic() }
+
+// StartRequest describes a transaction for [Tx.Start].
+type StartRequest struct {
+	// ID is the new transaction's ID. If it already exists, nothing is started.
+	ID      string
+	Program string
+	Input   any
+	// Timeout is the time from the start until the deadline. Zero selects the default of 7 days.
+	Timeout time.Duration
+}
+
+// Start starts another transaction when this one commits.
+func (tx *Tx) Start(request StartRequest) {
+	e := tx.execution
+	e.Require(execution.CheckRequiredText("transaction ID", request.ID))
+	e.Require(execution.CheckName(request.Program))
+	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program}
+	if request.Input != nil {
+		effect.Value = e.EncodePayload("input", request.Input)
+	}
+	if request.Timeout != 0 {
+		effect.Duration = tx.convertDuration("timeout", request.Timeout)
+	}
+	e.Emit(effect)
+}
+
+// convertDuration returns duration in microseconds, or aborts the transaction.
+func (tx *Tx) convertDuration(field string, duration time.Duration) int64 {
+	microseconds, err := execution.ConvertDuration(field, duration)
+	tx.execution.Require(err)
+	return microseconds
+}
