@@ -1,0 +1,140 @@
+package feed
+
+import (
+	"bufio"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/valyala/fasthttp"
+
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+// The control API: each path takes a POST with a JSON body.
+const (
+	statusPath   = "/v1/status"
+	behaviorPath = "/v1/behavior"
+	logPath      = "/v1/log"
+	barrierPath  = "/v1/barrier"
+)
+
+// Status describes a running feed.
+type Status struct {
+	// Now is the feed's clock, which counts from its start.
+	Now       trace.Time `json:"now_ms"`
+	PublicKey string     `json:"public_key"`
+	Behavior  Behavior   `json:"behavior"`
+	CPUTime   trace.Time `json:"cpu_ms"`
+}
+
+// LogQuery selects requests from the log. Its times are on the feed's clock.
+type LogQuery struct {
+	Since trace.Time `json:"since_ms"`
+	// Origin is subtracted from the time of each request.
+	Origin trace.Time  `json:"origin_ms"`
+	Shard  trace.Shard `json:"shard"`
+}
+
+// GetProcessCPUTime returns the user and system time of this process.
+func GetProcessCPUTime() trace.Time {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return trace.NewTime(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()))
+}
+
+func (s *Server) handleControl(request *fasthttp.RequestCtx) error {
+	switch string(request.Path()) {
+	case statusPath:
+		status := Status{PublicKey: s.GetPublicKey(), Behavior: *s.behavior.Load(), CPUTime: GetProcessCPUTime(), Now: s.getTime()}
+		return json.MarshalWrite(request, status)
+	case behaviorPath:
+		var change trace.FeedChange
+		if err := json.Unmarshal(request.PostBody(), &change); err != nil {
+			return err
+		}
+		return s.changeBehavior(change)
+	case logPath:
+		var query LogQuery
+		if err := json.Unmarshal(request.PostBody(), &query); err != nil {
+			return err
+		}
+		request.SetBodyStreamWriter(func(writer *bufio.Writer) {
+			_ = s.ledger.writeLog(writer, query) // It fails only if the caller has disconnected.
+		})
+		return nil
+	case barrierPath:
+		var poll barrierPoll
+		if err := json.Unmarshal(request.PostBody(), &poll); err != nil {
+			return err
+		}
+		return json.MarshalWrite(request, s.barriers.recordPoll(poll, s.getTime()))
+	}
+	return fmt.Errorf("unknown path %.100q; quotes are at %s", request.Path(), QuotePath)
+}
+
+func (s *Server) changeBehavior(change trace.FeedChange) error {
+	s.behaviorMutex.Lock()
+	defer s.behaviorMutex.Unlock()
+	behavior := *s.behavior.Load()
+	if change.Latency != nil {
+		behavior.Latency = *change.Latency
+	}
+	if change.ErrorPercent != nil {
+		behavior.ErrorPercent = *change.ErrorPercent
+	}
+	if err := behavior.Validate(); err != nil {
+		return err
+	}
+	s.behavior.Store(&behavior)
+	return nil
+}
+
+// barrierTimeout is how long a player counts as waiting after its latest poll.
+const barrierTimeout = 2 * trace.Second
+
+type barrierPoll struct {
+	Name  string      `json:"name"`
+	Shard trace.Shard `json:"shard"`
+	// WaitID identifies one wait of one player across its polls.
+	WaitID string `json:"wait_id"`
+}
+
+// barriers let the players of one trace wait for each other. A barrier opens when every shard has
+// polled recently, so a player that has exited does not count, and its name can then be used again.
+type barriers struct {
+	mutex   sync.Mutex
+	waiters map[barrierPoll]*barrierWaiter
+}
+
+type barrierWaiter struct{ polledAt, openedAt trace.Time }
+
+// recordPoll returns the time at which the barrier opened for this wait, or Never.
+func (b *barriers) recordPoll(poll barrierPoll, now trace.Time) trace.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.waiters == nil {
+		b.waiters = map[barrierPoll]*barrierWaiter{}
+	}
+	if b.waiters[poll] == nil {
+		b.waiters[poll] = &barrierWaiter{openedAt: trace.Never}
+	}
+	b.waiters[poll].polledAt = now
+	waitersByShard := map[int]*barrierWaiter{}
+	for other, waiter := range b.waiters {
+		if waiter.openedAt == trace.Never && now-waiter.polledAt < barrierTimeout &&
+			other.Name == poll.Name && other.Shard.Count == poll.Shard.Count {
+			if rival := waitersByShard[other.Shard.Index]; rival == nil || rival.polledAt < waiter.polledAt {
+				waitersByShard[other.Shard.Index] = waiter
+			}
+		}
+	}
+	if len(waitersByShard) >= poll.Shard.Count {
+		for _, waiter := range waitersByShard {
+			waiter.openedAt = now
+		}
+	}
+	return b.waiters[poll].openedAt
+}

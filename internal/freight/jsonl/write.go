@@ -1,0 +1,75 @@
+package jsonl
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
+)
+
+// Encoder buffers lines and passes only whole lines to its writer. After an error it discards lines,
+// and Flush returns that error.
+type Encoder struct {
+	writer  io.Writer
+	buffer  bytes.Buffer
+	encoder *jsontext.Encoder
+	err     error
+}
+
+// NewEncoder returns an Encoder that writes to writer.
+func NewEncoder(writer io.Writer) *Encoder {
+	e := &Encoder{writer: writer}
+	e.encoder = jsontext.NewEncoder(&e.buffer, jsontext.AllowInvalidUTF8(true))
+	return e
+}
+
+// Encode appends record as one line.
+func (e *Encoder) Encode(record any) {
+	if e.err == nil {
+		e.err = json.MarshalEncode(e.encoder, record)
+	}
+	if e.buffer.Len() >= chunkBytes {
+		e.Flush()
+	}
+}
+
+// GetError returns the first error so far.
+func (e *Encoder) GetError() error { return e.err }
+
+// Flush writes the buffered lines and returns the first error.
+func (e *Encoder) Flush() error {
+	if e.err == nil && e.buffer.Len() > 0 {
+		_, e.err = e.buffer.WriteTo(e.writer)
+	}
+	return e.err
+}
+
+// WriteConcurrently calls encodePart for each part below partCount on several goroutines. The lines
+// of different parts reach writer in any order.
+func WriteConcurrently(writer io.Writer, partCount int, encodePart func(part int, encoder *Encoder)) error {
+	shared := &lockedWriter{writer: writer}
+	var group errgroup.Group
+	group.SetLimit(getParallelism())
+	for part := range partCount {
+		group.Go(func() error {
+			encoder := NewEncoder(shared)
+			encodePart(part, encoder)
+			return encoder.Flush()
+		})
+	}
+	return group.Wait()
+}
+
+type lockedWriter struct {
+	mutex  sync.Mutex
+	writer io.Writer
+}
+
+func (w *lockedWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.writer.Write(data)
+}

@@ -1,0 +1,112 @@
+// Package trace defines the JSON Lines format of a freight workload, and the compact index of a trace
+// that the player and the checker share.
+package trace
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Operation is the "op" of a line.
+type Operation string
+
+// The operations of a trace.
+const (
+	OperationAccount  Operation = "account"
+	OperationFeed     Operation = "feed"
+	OperationContract Operation = "contract"
+	OperationProof    Operation = "proof"
+	OperationArrival  Operation = "arrival"
+	OperationCancel   Operation = "cancel"
+	OperationRead     Operation = "read"
+	OperationFault    Operation = "fault"
+)
+
+// Action is the "action" of a fault event.
+type Action string
+
+// The actions of fault events.
+const (
+	ActionKill      Action = "kill"
+	ActionPause     Action = "pause"
+	ActionPartition Action = "partition"
+	ActionRecover   Action = "recover"
+)
+
+// DefaultFeedLatency applies until the first feed event.
+const DefaultFeedLatency = 5 * Millisecond
+
+// Event is one line of a trace. Operation decides which other fields are set.
+type Event struct {
+	Operation Operation
+	At        Time
+	// Contract is the contract ID of a contract, proof or cancel.
+	Contract string
+	// MessageID is the "id" of a proof or arrival.
+	MessageID string
+
+	Account string
+	Balance int64
+
+	Shipper, Carrier, Lane, Voyage string
+	Base, FuelLitres, Escrow       int64
+	Deadline                       Time
+
+	// Accounts are the distinct accounts of a read.
+	Accounts []string
+	Feed     *FeedChange
+	Fault    *Fault
+}
+
+// FeedChange sets the behavior of the feed. A nil field keeps its previous value.
+type FeedChange struct {
+	Latency      *Time    `json:"latency_ms,omitzero"`
+	ErrorPercent *float64 `json:"error_percent,omitzero"`
+}
+
+// Fault acts on the nodes of a local cluster.
+type Fault struct {
+	Action    Action
+	Group     int
+	Leader    bool
+	Followers int
+	Erase     bool
+	Sizes     []int
+}
+
+// Source calls consume for each line of a trace in order, and returns the first error. Every call
+// produces the same events. consume must not retain the Event itself.
+type Source func(consume func(*Event) error) error
+
+// Shard selects the part of a trace that one of Count players sends. The zero value is the whole trace.
+type Shard struct {
+	Index, Count int
+}
+
+// shardSeed makes the shard of a contract independent of its home group.
+const shardSeed = 1
+
+// OwnsKey reports whether the contract ID or voyage in key belongs to the shard.
+func (s Shard) OwnsKey(key string) bool {
+	return s.Count <= 1 || xxh3.HashStringSeed(key, shardSeed)%uint64(s.Count) == uint64(s.Index)
+}
+
+// OwnsIndex reports whether the read or account at index belongs to the shard.
+func (s Shard) OwnsIndex(index int) bool { return s.Count <= 1 || index%s.Count == s.Index }
+
+// String returns the form "INDEX/COUNT".
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Count, 1)) }
+
+// ParseShard parses the form "INDEX/COUNT".
+func ParseShard(text string) (Shard, error) {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count {
+		return Shard{}, fmt.Errorf("shard %q must have the form INDEX/COUNT with 0 <= INDEX < COUNT", text)
+	}
+	return Shard{index, count}, nil
+}

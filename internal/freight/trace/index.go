@@ -1,0 +1,239 @@
+package trace
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/gendry-freight/reprise/internal/freight/compact"
+)
+
+// Index is what a trace implies about each contract, account and read. It needs about 100 bytes per
+// contract and none per proof. It is immutable, and so safe for concurrent use.
+type Index struct {
+	// Shard selects the contracts in the index. Everything else covers the whole trace.
+	Shard Shard
+	// ContractIDs and Contracts have the same indexes, in the order of first occurrence.
+	ContractIDs compact.StringTable
+	Contracts   compact.Vector[Contract]
+	// AccountNames and Balances have the same indexes. An account without a line has balance 0.
+	AccountNames compact.StringTable
+	Balances     []int64
+	Reads        compact.Vector[Read]
+	// FeedChanges and Faults are the events that do not go through the cluster's API.
+	FeedChanges, Faults []Event
+	// EndAt is the time of the last event.
+	EndAt Time
+}
+
+// Contract holds the terms of the first line with an ID, and the events that concern it.
+type Contract struct {
+	At, Deadline Time
+	// TriggerAt is the time of the first matching proof or arrival, or Never. It may precede At.
+	TriggerAt Time
+	// CancelAt is the time of the first cancel, or Never. It may precede At.
+	CancelAt                 Time
+	Base, FuelLitres, Escrow int64
+	// Shipper and Carrier are account indexes.
+	Shipper, Carrier int32
+	voyage           int32
+	// IsTriggeredByArrival means that the arrival precedes any matching proof.
+	IsTriggeredByArrival bool
+	// IsCancelled means that a cancel follows the contract's first line.
+	IsCancelled bool
+	IsRepeated  bool
+}
+
+// GetReadyAt returns the time from which the contract can fetch its quote, or Never.
+func (c *Contract) GetReadyAt() Time { return max(c.At, c.TriggerAt) }
+
+// IsDue reports whether the contract must finish, counting the deadlines that have passed at now.
+func (c *Contract) IsDue(now Time) bool {
+	return c.TriggerAt != Never || c.IsCancelled || c.At+c.Deadline <= now
+}
+
+// GetPayout returns the payout at a positive price, and whether the escrow covers it.
+func (c *Contract) GetPayout(price int64) (payout int64, isCovered bool) {
+	high, fuelCost := bits.Mul64(uint64(c.FuelLitres), uint64(price))
+	if high != 0 || fuelCost > uint64(math.MaxInt64-c.Base) {
+		return math.MaxInt64, false
+	}
+	payout = c.Base + int64(fuelCost)
+	return payout, payout <= c.Escrow
+}
+
+// Read is a read event.
+type Read struct {
+	At Time
+	// Accounts are distinct account indexes.
+	Accounts []int32
+}
+
+// IndexOptions select what BuildIndex accepts.
+type IndexOptions struct {
+	Shard Shard
+	// ValidateFault, if set, can refuse a fault event.
+	ValidateFault func(*Fault) error
+}
+
+const noVoyage = -1
+
+type carrierKey struct{ key, carrier string }
+
+type indexBuilder struct {
+	*Index
+	validateFault func(*Fault) error
+	hasEvents     bool
+	// earlyProofs and earlyCancels hold the first such events of contracts that have not occurred yet.
+	earlyProofs  map[carrierKey]Time
+	earlyCancels map[string]Time
+	// voyages and arrivalTimes have the same indexes.
+	voyages      compact.StringTable
+	arrivalTimes compact.Vector[Time]
+}
+
+// BuildIndex scans source once. It refuses events that are out of order and repeated accounts.
+func BuildIndex(ctx context.Context, source Source, options IndexOptions) (*Index, error) {
+	builder := indexBuilder{
+		Index: &Index{Shard: options.Shard}, validateFault: options.ValidateFault,
+		earlyProofs: map[carrierKey]Time{}, earlyCancels: map[string]Time{},
+	}
+	err := source(func(event *Event) error {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		return builder.addEvent(event)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index := range builder.Contracts.Len() {
+		if contract := builder.Contracts.Get(index); contract.voyage != noVoyage {
+			if arrivalAt := *builder.arrivalTimes.Get(int(contract.voyage)); arrivalAt < contract.TriggerAt {
+				contract.TriggerAt, contract.IsTriggeredByArrival = arrivalAt, true
+			}
+		}
+	}
+	return builder.Index, nil
+}
+
+func (b *indexBuilder) addEvent(event *Event) error {
+	if event.Operation == OperationAccount {
+		return b.addAccount(event)
+	}
+	if event.At < b.EndAt {
+		return fmt.Errorf(`field "at_ms" is %v, before the previous event at %v; events must be sorted`, event.At, b.EndAt)
+	}
+	b.hasEvents, b.EndAt = true, event.At
+	switch event.Operation {
+	case OperationContract:
+		b.addContract(event)
+	case OperationProof:
+		b.addProof(event)
+	case OperationArrival:
+		arrivalAt := b.arrivalTimes.Get(b.insertVoyage(event))
+		*arrivalAt = min(*arrivalAt, event.At)
+	case OperationCancel:
+		b.addCancel(event)
+	case OperationRead:
+		read := Read{At: event.At, Accounts: make([]int32, len(event.Accounts))}
+		for index, name := range event.Accounts {
+			read.Accounts[index] = b.insertAccount(name)
+		}
+		b.Reads.Append(read)
+	case OperationFeed:
+		b.FeedChanges = append(b.FeedChanges, *event)
+	case OperationFault:
+		b.Faults = append(b.Faults, *event)
+		if b.validateFault != nil {
+			return b.validateFault(event.Fault)
+		}
+	}
+	return nil
+}
+
+func (b *indexBuilder) addAccount(event *Event) error {
+	if b.hasEvents {
+		return fmt.Errorf("account %q follows an event; accounts must come first", event.Account)
+	}
+	if _, isNew := b.AccountNames.Insert(event.Account); !isNew {
+		return fmt.Errorf("account %q is declared twice", event.Account)
+	}
+	b.Balances = append(b.Balances, event.Balance)
+	return nil
+}
+
+func (b *indexBuilder) insertAccount(name string) int32 {
+	index, isNew := b.AccountNames.Insert(name)
+	if isNew {
+		b.Balances = append(b.Balances, 0)
+	}
+	return int32(index)
+}
+
+func (b *indexBuilder) insertVoyage(event *Event) int {
+	// The separator occurs in no valid UTF-8 text.
+	index, isNew := b.voyages.Insert(event.Carrier + "\xff" + event.Voyage)
+	if isNew {
+		b.arrivalTimes.Append(Never)
+	}
+	return index
+}
+
+func (b *indexBuilder) addContract(event *Event) {
+	shipper, carrier := b.insertAccount(event.Shipper), b.insertAccount(event.Carrier)
+	if !b.Shard.OwnsKey(event.Contract) {
+		return
+	}
+	if index, isNew := b.ContractIDs.Insert(event.Contract); !isNew {
+		b.Contracts.Get(index).IsRepeated = true
+		return
+	}
+	contract := Contract{
+		At: event.At, Deadline: event.Deadline,
+		TriggerAt: removeTime(b.earlyProofs, carrierKey{event.Contract, event.Carrier}),
+		CancelAt:  removeTime(b.earlyCancels, event.Contract),
+		Base:      event.Base, FuelLitres: event.FuelLitres, Escrow: event.Escrow,
+		Shipper: shipper, Carrier: carrier, voyage: noVoyage,
+	}
+	if event.Voyage != "" {
+		contract.voyage = int32(b.insertVoyage(event))
+	}
+	b.Contracts.Append(contract)
+}
+
+func (b *indexBuilder) addProof(event *Event) {
+	if index, found := b.ContractIDs.Find(event.Contract); found {
+		if contract := b.Contracts.Get(index); b.AccountNames.Get(int(contract.Carrier)) == event.Carrier {
+			contract.TriggerAt = min(contract.TriggerAt, event.At)
+		}
+	} else if b.Shard.OwnsKey(event.Contract) {
+		insertFirstTime(b.earlyProofs, carrierKey{event.Contract, event.Carrier}, event.At)
+	}
+}
+
+func (b *indexBuilder) addCancel(event *Event) {
+	if index, found := b.ContractIDs.Find(event.Contract); found {
+		contract := b.Contracts.Get(index)
+		contract.CancelAt, contract.IsCancelled = min(contract.CancelAt, event.At), true
+	} else if b.Shard.OwnsKey(event.Contract) {
+		insertFirstTime(b.earlyCancels, event.Contract, event.At)
+	}
+}
+
+func insertFirstTime[K comparable](times map[K]Time, key K, at Time) {
+	if _, found := times[key]; !found {
+		times[key] = at
+	}
+}
+
+// removeTime deletes key and returns its time, or Never.
+func removeTime[K comparable](times map[K]Time, key K) Time {
+	at, found := times[key]
+	if !found {
+		return Never
+	}
+	delete(times, key)
+	return at
+}
