@@ -1,0 +1,175 @@
+// Package localcluster runs a cluster of `reprise node` processes on one Linux machine, injects faults
+// into it and measures its resource usage.
+//
+// The nodes stay in the caller's process group, and the kernel kills them when the caller dies.
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// Config describes a local cluster.
+type Config struct {
+	// Binary is the path of the reprise executable.
+	Binary string
+	// Directory receives topology.toml and, for each node, node-GROUP-SLOT/{data,runtime,node.log}.
+	// If it holds a cluster already, that cluster is started again with its data, on new ports.
+	Directory string
+	// GroupCount must match a cluster that Directory holds. Zero selects that cluster's count, or one.
+	GroupCount int
+	Endpoints  map[string]topology.Endpoint
+	Settings   topology.Settings
+	// PreferredClientPort is the client port of node 0/0 if it is positive and free.
+	PreferredClientPort int
+	// DisableFaultInjection omits --enable-fault-injection, which Partition requires.
+	DisableFaultInjection bool
+	// NodeArguments are appended to the command line of each node.
+	NodeArguments []string
+	// Environment holds KEY=VALUE entries that override the environment of each node.
+	Environment []string
+}
+
+// Cluster is a running local cluster. It is safe for concurrent use. A method that is given a group or
+// node outside the topology returns an error or an empty result.
+type Cluster struct {
+	config        Config
+	topology      *topology.Topology
+	directoryLock *os.File
+	ports         portReservations
+	httpClient    *http.Client
+	// nodes is ordered by group, then by slot.
+	nodes []*node
+
+	// faultMutex serializes the methods that start, signal or partition nodes. It guards isStopped.
+	faultMutex sync.Mutex
+	isStopped  bool
+
+	exitMutex       sync.Mutex
+	unexpectedExits []Exit
+	exitSignal      chan struct{}
+}
+
+// Start starts every node, and returns when each group has a serving leader and five voters. It fails
+// if a node exits or ctx ends before that. The end of ctx has no effect afterwards.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	cluster := &Cluster{
+		config:     config,
+		httpClient: &http.Client{Transport: &http.Transport{}},
+		exitSignal: make(chan struct{}),
+	}
+	if err := cluster.start(ctx); err != nil {
+		cluster.Stop()
+		return nil, fmt.Errorf("start local cluster: %w", err)
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	if err := c.prepareDirectory(ctx); err != nil {
+		return err
+	}
+	for _, node := range c.nodes {
+		if err := c.startNode(node); err != nil {
+			return err
+		}
+	}
+	return c.WaitUntilReady(ctx)
+}
+
+// Stop kills every node and worker, waits until they have exited, and releases the ports and the
+// directory. It keeps the files. It may be called again, and GetUsage keeps working.
+func (c *Cluster) Stop() {
+	c.faultMutex.Lock()
+	defer c.faultMutex.Unlock()
+	if c.isStopped {
+		return
+	}
+	c.isStopped = true
+	killNodes(c.nodes...)
+	c.httpClient.CloseIdleConnections()
+	c.ports.release()
+	if c.directoryLock != nil {
+		c.directoryLock.Close()
+	}
+}
+
+// GetTopology returns the cluster's topology, which the caller must not modify.
+func (c *Cluster) GetTopology() *topology.Topology { return c.topology }
+
+// GetTopologyPath returns the path of the topology file that the nodes use.
+func (c *Cluster) GetTopologyPath() string {
+	return filepath.Join(c.config.Directory, topologyFileName)
+}
+
+// GetClientAddresses returns the host:port of every node's API, ordered by group, then by slot.
+func (c *Cluster) GetClientAddresses() []string {
+	addresses := make([]string, len(c.nodes))
+	for index, node := range c.nodes {
+		addresses[index] = c.topology.GetNode(node.id).Client
+	}
+	return addresses
+}
+
+// Paths are the locations of one node's files.
+type Paths struct {
+	DataDirectory    string
+	RuntimeDirectory string
+	// LogFile receives the standard output and standard error of all of the node's processes.
+	LogFile string
+}
+
+// GetPaths returns the locations of a node's files.
+func (c *Cluster) GetPaths(id platform.NodeID) Paths {
+	directory := filepath.Join(c.config.Directory, fmt.Sprintf("node-%d-%d", id.Group, id.Slot))
+	return Paths{
+		DataDirectory:    filepath.Join(directory, "data"),
+		RuntimeDirectory: filepath.Join(directory, "runtime"),
+		LogFile:          filepath.Join(directory, "node.log"),
+	}
+}
+
+func (c *Cluster) getGroup(group int) ([]*node, error) {
+	if group < 0 || group >= len(c.topology.Groups) {
+		return nil, fmt.Errorf("group is %d, expected 0 to %d", group, len(c.topology.Groups)-1)
+	}
+	return c.nodes[group*platform.GroupSize:][:platform.GroupSize], nil
+}
+
+func (c *Cluster) getNode(id platform.NodeID) (*node, error) {
+	nodes, err := c.getGroup(id.Group)
+	if err != nil {
+		return nil, err
+	}
+	if id.Slot < 0 || id.Slot >= len(nodes) {
+		return nil, fmt.Errorf("slot is %d, expected 0 to %d", id.Slot, len(nodes)-1)
+	}
+	return nodes[id.Slot], nil
+}
+
+// getNodeFlags returns the flags that `reprise node` and `reprise node init` have in common.
+func (c *Cluster) getNodeFlags(id platform.NodeID, topologyPath string) []string {
+	paths := c.GetPaths(id)
+	return []string{
+		"--topology", topologyPath, "--group", strconv.Itoa(id.Group), "--slot", strconv.Itoa(id.Slot),
+		"--data-dir", paths.DataDirectory, "--runtime-dir", paths.RuntimeDirectory,
+	}
+}
+
+// getEnvironment limits GOMAXPROCS, because every Go process otherwise sizes its spinning threads and
+// garbage collector for the whole machine. A leader needs far more CPU than a follower, so the limit
+// is half of a group's share of the CPUs. Later entries win, so the caller can override it.
+func (c *Cluster) getEnvironment() []string {
+	processorCount := max(2, runtime.GOMAXPROCS(0)/len(c.topology.Groups)/2)
+	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ(), c.config.Environment)
+}

@@ -1,0 +1,63 @@
+package localcluster
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// portReservations keeps loopback ports for the nodes, also while a node is down.
+//
+// A reservation is a socket that is bound with SO_REUSEADDR and does not listen. Linux then assigns the
+// port neither to an outgoing connection nor to a bind to port 0, and refuses connections to it. A node
+// can still listen on it, because Go listeners set SO_REUSEADDR too.
+type portReservations struct {
+	sockets []io.Closer
+}
+
+// reserve returns the host:port of preferredPort if it is positive and free, or else of any free port.
+func (r *portReservations) reserve(preferredPort int) (string, error) {
+	if preferredPort > 0 {
+		// Two reservations of an explicit port do not conflict, so an abstract socket serves as a lock.
+		if lock, err := net.ListenPacket("unixgram", fmt.Sprintf("@reprise-port-%d", preferredPort)); err == nil {
+			r.sockets = append(r.sockets, lock)
+			if address, err := r.bind(preferredPort); err == nil {
+				return address, nil
+			}
+		}
+	}
+	address, err := r.bind(0)
+	if err != nil {
+		return "", fmt.Errorf("reserve a loopback port: %w", err)
+	}
+	return address, nil
+}
+
+func (r *portReservations) bind(port int) (string, error) {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	r.sockets = append(r.sockets, os.NewFile(uintptr(descriptor), "port reservation"))
+	if err := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return "", err
+	}
+	if err := unix.Bind(descriptor, &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+		return "", err
+	}
+	address, err := unix.Getsockname(descriptor)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("127.0.0.1:%d", address.(*unix.SockaddrInet4).Port), nil
+}
+
+func (r *portReservations) release() {
+	for _, socket := range r.sockets {
+		socket.Close()
+	}
+	r.sockets = nil
+}

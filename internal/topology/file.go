@@ -1,0 +1,72 @@
+package topology
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Load reads and validates a topology file. Errors have the form "PATH:LINE: FIELD: CAUSE".
+func Load(path string) (*Topology, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read topology: %w", err)
+	}
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
+	topology := &Topology{}
+	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(topology); err != nil {
+		return nil, describeDecodeError(path, err)
+	}
+	if err := topology.Validate(); err != nil {
+		if invalidField, ok := errors.AsType[*fieldError](err); ok {
+			if line := findLine(document, invalidField.field); line > 0 {
+				return nil, fmt.Errorf("%s:%d: %w", path, line, err)
+			}
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return topology, nil
+}
+
+// describeDecodeError omits the decoder's excerpt of the document, which may contain credentials.
+func describeDecodeError(path string, err error) error {
+	decodeError, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	message := strings.TrimPrefix(decodeError.Error(), "toml: ")
+	if key := decodeError.Key(); len(key) > 0 {
+		message = strings.Join(key, ".") + ": " + message
+	}
+	line, _ := decodeError.Position()
+	return fmt.Errorf("%s:%d: %s", path, line, message)
+}
+
+// Save validates the topology and replaces the file at path atomically and durably. Only the owner can
+// read the file, because headers may hold credentials.
+func (t *Topology) Save(path string) error {
+	if err := t.Validate(); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("save topology: %w", err)
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(toml.NewEncoder(file).Encode(t), file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("save topology: %w", err)
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return fmt.Errorf("save topology: %w", err)
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return fmt.Errorf("save topology: %w", err)
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,215 @@
+package topology
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/signing"
+)
+
+const (
+	// MaxClusterIDBytes limits Topology.ClusterID.
+	MaxClusterIDBytes = 128
+	// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
+	MaxEndpointConcurrency = 65535
+
+	minDuration = 10 * time.Microsecond
+)
+
+var (
+	hostNamePattern    = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+	headerNamePattern  = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`|~-]+$")
+	headerValuePattern = regexp.MustCompile(`^[^\x00-\x08\x0a-\x1f\x7f]*$`)
+)
+
+// reservedHeaders determine the framing, encoding or identity of a request.
+var reservedHeaders = []string{
+	"Accept-Encoding", "Connection", "Content-Length", "Expect", "Host", "Transfer-Encoding", "Upgrade",
+	signing.IdempotencyKeyHeader,
+}
+
+// fieldError is an invalid value at a path such as "groups[0].nodes[2].peer".
+type fieldError struct {
+	field   string
+	message string
+}
+
+func (e *fieldError) Error() string { return e.field + ": " + e.message }
+
+func newFieldError(field, format string, arguments ...any) error {
+	return &fieldError{field: field, message: fmt.Sprintf(format, arguments...)}
+}
+
+// Validate returns an error that names the first invalid field. It quotes no URL or header value.
+func (t *Topology) Validate() error {
+	if size := len(t.ClusterID); size == 0 || size > MaxClusterIDBytes {
+		return newFieldError("cluster_id", "has %d bytes, expected 1 to %d", size, MaxClusterIDBytes)
+	}
+	if err := validateGroups(t.Groups); err != nil {
+		return err
+	}
+	if err := ValidateEndpoints(t.Endpoints); err != nil {
+		return err
+	}
+	return t.Settings.validate()
+}
+
+func validateGroups(groups []Group) error {
+	if len(groups) == 0 || len(groups) > keyspace.ShardCount {
+		return newFieldError("groups", "has %d groups, expected 1 to %d", len(groups), keyspace.ShardCount)
+	}
+	fieldsByAddress := map[string]string{}
+	for groupIndex, group := range groups {
+		nodesField := fmt.Sprintf("groups[%d].nodes", groupIndex)
+		if len(group.Nodes) != platform.GroupSize {
+			return newFieldError(nodesField, "has %d nodes, expected %d", len(group.Nodes), platform.GroupSize)
+		}
+		for slot, node := range group.Nodes {
+			for _, entry := range []struct{ name, address string }{{"peer", node.Peer}, {"client", node.Client}} {
+				field := fmt.Sprintf("%s[%d].%s", nodesField, slot, entry.name)
+				address, err := normalizeAddress(entry.address)
+				if err != nil {
+					return newFieldError(field, "%v", err)
+				}
+				if otherField, isUsed := fieldsByAddress[address]; isUsed {
+					return newFieldError(field, "address %q is also used by %s", entry.address, otherField)
+				}
+				fieldsByAddress[address] = field
+			}
+		}
+	}
+	return nil
+}
+
+// normalizeAddress returns the same string for different spellings of one host:port address.
+func normalizeAddress(address string) (string, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("address %q is not of the form HOST:PORT", address)
+	}
+	port, err := parsePort(portText)
+	if err != nil {
+		return "", err
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		if ip.IsUnspecified() {
+			return "", fmt.Errorf("host %q is a wildcard, expected an address that other machines can connect to", host)
+		}
+		host = ip.Unmap().String()
+	} else if !hostNamePattern.MatchString(host) {
+		return "", fmt.Errorf("host %q is neither an IP address nor a host name", host)
+	}
+	return net.JoinHostPort(strings.ToLower(host), strconv.Itoa(port)), nil
+}
+
+func parsePort(text string) (int, error) {
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil || port == 0 {
+		return 0, fmt.Errorf("port %q is not a number from 1 to 65535", text)
+	}
+	return int(port), nil
+}
+
+// ValidateEndpoints is the part of Validate that concerns Topology.Endpoints.
+func ValidateEndpoints(endpoints map[string]Endpoint) error {
+	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
+		field := "endpoints." + name
+		if len(name) == 0 || len(name) > limits.MaxNameBytes {
+			return newFieldError(field, "name has %d bytes, expected 1 to %d", len(name), limits.MaxNameBytes)
+		}
+		if err := endpoints[name].validate(field); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e Endpoint) validate(field string) error {
+	if err := validateURL(field+".url", e.URL); err != nil {
+		return err
+	}
+	for index, key := range e.PublicKeys {
+		if _, err := signing.ParsePublicKey(key); err != nil {
+			return newFieldError(fmt.Sprintf("%s.public_keys[%d]", field, index), "%v", err)
+		}
+	}
+	if err := validateHeaders(field+".headers", e.Headers); err != nil {
+		return err
+	}
+	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
+		return newFieldError(field+".max_concurrency", "is %d, expected 0 to %d", e.MaxConcurrency, MaxEndpointConcurrency)
+	}
+	return e.Timeout.validate(field + ".timeout")
+}
+
+func validateURL(field, text string) error {
+	parsed, err := url.Parse(text)
+	switch {
+	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "":
+		return newFieldError(field, "is not of the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH")
+	case parsed.User != nil:
+		return newFieldError(field, "contains credentials; set an Authorization header instead")
+	case strings.Contains(parsed.RawQuery, " "):
+		return newFieldError(field, "has a space in its query; write it as %%20")
+	case parsed.Port() != "":
+		if _, err := parsePort(parsed.Port()); err != nil {
+			return newFieldError(field, "%v", err)
+		}
+	}
+	return nil
+}
+
+func validateHeaders(field string, headers map[string]string) error {
+	var canonicalNames []string
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		canonicalName := http.CanonicalHeaderKey(name)
+		switch headerField := field + "." + name; {
+		case !headerNamePattern.MatchString(name):
+			return newFieldError(headerField, "%q is not a valid header name", name)
+		case slices.Contains(reservedHeaders, canonicalName):
+			return newFieldError(headerField, "header %s is reserved", canonicalName)
+		case slices.Contains(canonicalNames, canonicalName):
+			return newFieldError(headerField, "header %s is set twice", canonicalName)
+		case !headerValuePattern.MatchString(headers[name]):
+			return newFieldError(headerField, "value contains a control character")
+		}
+		canonicalNames = append(canonicalNames, canonicalName)
+	}
+	return nil
+}
+
+func (s Settings) validate() error {
+	if s.SnapshotLogBytes < 0 {
+		return newFieldError("settings.snapshot_log_bytes", "is %d, expected 0 or more", s.SnapshotLogBytes)
+	}
+	if s.MaxOpenTransactions < 0 {
+		return newFieldError("settings.max_open_transactions", "is %d, expected 0 or more", s.MaxOpenTransactions)
+	}
+	if err := s.AttestationWait.validate("settings.attestation_wait"); err != nil {
+		return err
+	}
+	if err := s.BatchInterval.validate("settings.batch_interval"); err != nil {
+		return err
+	}
+	return s.Retention.validate("settings.retention")
+}
+
+// validate has a lower limit because the decoder reads an integer without a unit as nanoseconds.
+func (d Duration) validate(field string) error {
+	if duration := time.Duration(d); d != 0 && (duration < minDuration || duration > limits.MaxDuration) {
+		return newFieldError(field, `is %v, expected %v to %v, written with a unit as in "250ms"`, duration, minDuration, limits.MaxDuration)
+	}
+	return nil
+}
