@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -54,12 +55,13 @@ func init() {
 
 // Serve executes batches until the node closes the request pipe, and returns the exit status.
 // If no node started the process, it prints how to deploy it.
-func Serve(runtime *execution.Runtime) int {
+func Serve(programRuntime *execution.Runtime) int {
 	if settings == nil {
-		fmt.Fprintf(os.Stderr, usageFormat, filepath.Base(os.Args[0]), strings.Join(runtime.GetManifest().Programs, ", "), os.Args[0])
+		fmt.Fprintf(os.Stderr, usageFormat, filepath.Base(os.Args[0]), strings.Join(programRuntime.GetManifest().Programs, ", "), os.Args[0])
 		return exitUsage
 	}
-	w := &worker{runtime: runtime, responses: os.NewFile(wire.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
+	runtime.GOMAXPROCS(1) // The watchdog tells a blocked task from a busy one by the run queue of one P.
+	w := &worker{runtime: programRuntime, responses: os.NewFile(wire.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
 	go newWatchdog(w, *settings).run()
 	// The caller may be locked to the main thread, where it cannot share coroutines.
 	ended := make(chan error)

@@ -1,0 +1,113 @@
+package workerpool
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// maintenanceInterval is the resolution of the timeouts. They count intervals instead of elapsed
+	// time, so that none expires because the node itself was stopped.
+	maintenanceInterval = 100 * time.Millisecond
+	// growthBackoff is the delay of further growth after a worker has failed to start.
+	growthBackoff = time.Second
+)
+
+var (
+	errStartTimeout     = errors.New("it wrote no manifest before the start timeout")
+	errHeartbeatTimeout = errors.New("it wrote no heartbeat before the heartbeat timeout")
+)
+
+// takeJob removes the first job of an unfinished batch from queue. It returns nil if there is none.
+func takeJob(queue *[]*job) *job {
+	for len(*queue) > 0 {
+		j := (*queue)[0]
+		*queue = slices.Delete(*queue, 0, 1)
+		if !j.batch.finished {
+			return j
+		}
+	}
+	return nil
+}
+
+// dispatchSharedLocked gives the queued jobs of e to idle workers, and arranges for more workers if
+// some jobs remain.
+func (p *Pool) dispatchSharedLocked(e *executable) {
+	for _, w := range e.sharedWorkers {
+		if w.isReady() && w.job == nil {
+			if w.job = takeJob(&e.queue); w.job == nil {
+				return
+			}
+			w.sendJob()
+		}
+	}
+	switch {
+	case len(e.queue) == 0:
+	case len(e.sharedWorkers) == 0:
+		p.startWorkerLocked(e, nil)
+	case !e.growthScheduled:
+		e.growthScheduled = true
+		time.AfterFunc(p.config.GrowthDelay, func() { p.growWorkers(e) })
+	}
+}
+
+// growWorkers starts one more shared worker if a job has waited for GrowthDelay and none is starting.
+func (p *Pool) growWorkers(e *executable) {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	e.growthScheduled = false
+	isOverdue := func(j *job) bool { return time.Since(j.queuedAt) >= p.config.GrowthDelay }
+	isStarting := func(w *worker) bool { return !w.isReady() }
+	if slices.ContainsFunc(e.queue, isOverdue) && !slices.ContainsFunc(e.sharedWorkers, isStarting) &&
+		p.sharedWorkerCount < p.config.MaxSharedWorkers && time.Since(e.lastStartFailure) >= growthBackoff {
+		p.startWorkerLocked(e, nil)
+	}
+	p.dispatchSharedLocked(e)
+}
+
+// dispatchIsolatedLocked starts a new worker for each isolated job, up to the limit.
+func (p *Pool) dispatchIsolatedLocked() {
+	for p.isolatedWorkerCount < p.config.MaxIsolatedWorkers {
+		j := takeJob(&p.isolationQueue)
+		if j == nil {
+			return
+		}
+		p.startWorkerLocked(j.executable, j)
+	}
+}
+
+// maintainWorkers enforces the start, heartbeat and idle timeouts.
+func (p *Pool) maintainWorkers() {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	if p.closed {
+		return
+	}
+	p.maintenanceTimer.Reset(maintenanceInterval)
+	for _, e := range p.executables {
+		for index, w := range slices.Concat(e.sharedWorkers, e.isolatedWorkers) {
+			w.silentTime += maintenanceInterval
+			switch {
+			case !w.isReady():
+				if w.silentTime > p.config.StartTimeout {
+					w.kill(errStartTimeout)
+				}
+			case w.job == nil:
+				if index > 0 && w.silentTime > p.config.IdleTimeout {
+					p.removeWorkerLocked(w)
+				}
+			case w.silentTime > p.getHeartbeatTimeout(w.job):
+				w.kill(errHeartbeatTimeout)
+			}
+		}
+	}
+}
+
+// getHeartbeatTimeout lets a task that runs alone exceed the CPU limit even if it starves the watchdog.
+func (p *Pool) getHeartbeatTimeout(j *job) time.Duration {
+	if j.isAlone() {
+		return p.config.HeartbeatTimeout + 2*p.config.CPULimit
+	}
+	return p.config.HeartbeatTimeout
+}

@@ -1,0 +1,116 @@
+// Faulty is a deployment whose programs misbehave in every way that a worker must survive.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+)
+
+// input configures a program. If MarkerPath is set, the program first appends its process ID to that file.
+type input struct {
+	Text       string `json:"text"`
+	MarkerPath string `json:"marker_path"`
+	// ReleasePath is the file that the program "poll" waits for.
+	ReleasePath string `json:"release_path"`
+}
+
+type listNode struct{ next *listNode }
+
+var retained [][]byte
+
+func recurseForever(depth int) int { return recurseForever(depth+1) + 1 }
+
+// loopWithoutPreemption starves the watchdog: the runtime cannot preempt a loop without calls in a
+// function that must not grow its stack, once the preemption signal is ignored.
+//
+//go:nosplit
+func loopWithoutPreemption() {
+	for {
+	}
+}
+
+var behaviors = map[string]func(input) string{
+	"echo":        func(in input) string { return in.Text },
+	"pid":         func(input) string { return fmt.Sprint(os.Getpid()) },
+	"environment": func(input) string { return strings.Join(os.Environ(), " ") },
+	"print": func(in input) string {
+		for range 1000 {
+			fmt.Println(in.Text)
+			fmt.Fprint(os.Stderr, in.Text)
+		}
+		return in.Text
+	},
+	// compute uses the CPU time in Text.
+	"compute": func(in input) string {
+		duration, _ := time.ParseDuration(in.Text)
+		for start := getCPUTime(); getCPUTime()-start < duration; {
+		}
+		return in.Text
+	},
+	"poll": func(in input) string {
+		for {
+			if _, err := os.Stat(in.ReleasePath); !errors.Is(err, os.ErrNotExist) {
+				return in.Text
+			}
+			time.Sleep(time.Millisecond)
+		}
+	},
+	"loop": func(input) string {
+		for {
+		}
+	},
+	"loop-without-preemption": func(input) string { signal.Ignore(syscall.SIGURG); loopWithoutPreemption(); return "" },
+	"block":                   func(input) string { select {} },
+	"sleep":                   func(input) string { time.Sleep(time.Hour); return "" },
+	"recurse":                 func(input) string { return fmt.Sprint(recurseForever(0)) },
+	"allocate-slices": func(input) string {
+		for {
+			retained = append(retained, make([]byte, 1<<20))
+		}
+	},
+	"allocate-nodes": func(input) string {
+		for head := (*listNode)(nil); ; {
+			head = &listNode{next: head}
+			runtime.KeepAlive(head)
+		}
+	},
+	"allocate-once": func(input) string { return strings.Repeat("x", 8<<30)[:1] },
+	"exit":          func(input) string { os.Exit(0); return "" },
+	"panic-in-goroutine": func(input) string {
+		go panic("outside the transaction")
+		select {}
+	},
+	"goexit": func(input) string { runtime.Goexit(); return "" },
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func main() {
+	var programs []reprise.Program
+	for name, behavior := range behaviors {
+		programs = append(programs, reprise.NewProgram(name, func(_ *reprise.Tx, in input) (string, error) {
+			if in.MarkerPath != "" {
+				file, err := os.OpenFile(in.MarkerPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+				if err != nil {
+					return "", err
+				}
+				fmt.Fprintln(file, os.Getpid())
+				file.Close()
+			}
+			return behavior(in), nil
+		}))
+	}
+	reprise.Serve(programs...)
+}
