@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -44,7 +45,7 @@ func getSegmentPath(directory string, index int) string {
 }
 
 func (d *database) loadSegments() error {
-	if err := kv.MakeDurableDirectories(d.fileSystem, d.directory); err != nil {
+	if err := disk.MakeDirectoriesDurably(d.fileSystem, d.directory); err != nil {
 		return err
 	}
 	// A previous process may have ended between the rename of a segment and the sync of the directory.
@@ -63,7 +64,7 @@ func (d *database) loadSegments() error {
 		if entry.Name != filepath.Base(path) {
 			return fmt.Errorf("%w: %s is missing", platform.ErrCorrupt, path)
 		}
-		segment, err := kv.ReadRecordFile(d.fileSystem, path, segmentVersion)
+		segment, _, err := disk.ReadChecksummedFile(d.fileSystem, path, segmentVersion)
 		if err != nil {
 			return err
 		}
@@ -137,7 +138,7 @@ func (d *database) flushLocked() error {
 	if len(d.unflushed) == 0 {
 		return nil
 	}
-	if err := kv.WriteRecordFile(d.fileSystem, getSegmentPath(d.directory, d.segmentCount), segmentVersion, d.unflushed); err != nil {
+	if err := disk.WriteChecksummedFile(d.fileSystem, getSegmentPath(d.directory, d.segmentCount), segmentVersion, d.unflushed); err != nil {
 		return err
 	}
 	d.segmentCount++
@@ -158,7 +159,7 @@ func (d *database) Checkpoint(directory string) error {
 	if err := createNewDirectory(d.fileSystem, directory); err != nil {
 		return err
 	}
-	if err := kv.WriteRecordFile(d.fileSystem, getSegmentPath(directory, 0), segmentVersion, segment); err != nil {
+	if err := disk.WriteChecksummedFile(d.fileSystem, getSegmentPath(directory, 0), segmentVersion, segment); err != nil {
 		return errors.Join(err, d.fileSystem.RemoveAll(directory))
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -80,7 +81,7 @@ func createNewDirectory(fileSystem platform.FileSystem, directory string) error 
 	if _, err := fileSystem.List(directory); err == nil {
 		return &fs.PathError{Op: "create", Path: directory, Err: fs.ErrExist}
 	}
-	if err := kv.MakeDurableDirectories(fileSystem, directory); err != nil {
+	if err := disk.MakeDirectoriesDurably(fileSystem, directory); err != nil {
 		return errors.Join(err, fileSystem.RemoveAll(directory))
 	}
 	return nil
