@@ -1,0 +1,171 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gendry-freight/reprise/internal/history/hashindex"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The field numbers of historypb.Block.
+const (
+	sequenceField protowire.Number = iota + 1
+	timeField
+	previousHashField
+	outcomeField
+	receiptField
+	auditField
+)
+
+// The seeds of the hashes in the index. They also make those independent of the hash that assigns
+// transaction IDs to groups.
+const (
+	transactionIDSeed = 0x74786e
+	messageDigestSeed = 0x6d7367
+)
+
+// HashBlock returns the hash that the next block stores as previous_hash. It covers the sequence, the time,
+// previous_hash and the tombstone fields of the outcomes, so retention does not change it.
+func HashBlock(block *historypb.Block) uint64 {
+	var outcomesHash uint64
+	for _, outcome := range block.Outcomes {
+		outcomesHash = hashOutcome(outcomesHash, outcome)
+	}
+	return hashHeader(outcomesHash, block.Sequence, block.Time, block.PreviousHash)
+}
+
+func hashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
+	var buffer [128]byte
+	encoded := binary.LittleEndian.AppendUint64(buffer[:0], hash)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(outcome.Timestamp))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(outcome.Id)))
+	return xxh3.Hash(append(append(encoded, outcome.Id...), outcome.ErrorCode...))
+}
+
+func hashHeader(outcomesHash, sequence uint64, time int64, previousHash uint64) uint64 {
+	var buffer [32]byte
+	for index, word := range [...]uint64{outcomesHash, sequence, uint64(time), previousHash} {
+		binary.LittleEndian.PutUint64(buffer[8*index:], word)
+	}
+	return xxh3.Hash(buffer[:])
+}
+
+func hashTransactionID(id string) uint64     { return xxh3.HashStringSeed(id, transactionIDSeed) }
+func hashMessageDigest(digest []byte) uint64 { return xxh3.HashSeed(digest, messageDigestSeed) }
+
+// parsedBlock is an encoded block, split in two. A block is encoded in field order, so its audits are a suffix.
+type parsedBlock struct {
+	sequence     uint64
+	time         int64
+	previousHash uint64
+	hash         uint64
+	summary      []byte
+	audits       []byte
+}
+
+// blockVisitor receives the items of a block. Their memory is reused and aliases the encoded block.
+type blockVisitor struct {
+	visitOutcome func(outcome *historypb.Outcome, encoded []byte)
+	visitReceipt func(receipt *historypb.MessageReceipt)
+}
+
+// parseBlock checks that encoded is the block with the given sequence, and appends its index entries to
+// entries unless that is nil.
+func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (parsedBlock, error) {
+	var outcomesHash uint64
+	visitor := blockVisitor{visitOutcome: func(outcome *historypb.Outcome, _ []byte) {
+		outcomesHash = hashOutcome(outcomesHash, outcome)
+		if entries != nil {
+			*entries = append(*entries, hashindex.NewEntry(hashTransactionID(outcome.Id), sequence, math.MaxInt64))
+		}
+	}}
+	if entries != nil {
+		visitor.visitReceipt = func(receipt *historypb.MessageReceipt) {
+			*entries = append(*entries, hashindex.NewEntry(hashMessageDigest(receipt.Digest), sequence, receipt.ExpiryTime))
+		}
+	}
+	block, err := visitBlock(sequence, encoded, visitor)
+	block.hash = hashHeader(outcomesHash, block.sequence, block.time, block.previousHash)
+	return block, err
+}
+
+// visitBlock decodes a block without an allocation per item, and skips the items for which visitor has no
+// function. The result has no hash.
+func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block parsedBlock, err error) {
+	var outcome historypb.Outcome
+	var receipt historypb.MessageReceipt
+	remaining := encoded
+	for len(remaining) > 0 && err == nil {
+		number, wireType, tagSize := protowire.ConsumeTag(remaining)
+		if number == auditField {
+			break
+		}
+		if err = protowire.ParseError(tagSize); err != nil {
+			break
+		}
+		var size int
+		var content []byte
+		value := remaining[tagSize:]
+		switch {
+		case number == outcomeField && wireType == protowire.BytesType:
+			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitOutcome != nil {
+				outcome = historypb.Outcome{}
+				err = outcome.UnmarshalVTUnsafe(content)
+				visitor.visitOutcome(&outcome, content)
+			}
+		case number == receiptField && wireType == protowire.BytesType:
+			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitReceipt != nil {
+				receipt = historypb.MessageReceipt{}
+				err = receipt.UnmarshalVTUnsafe(content)
+				visitor.visitReceipt(&receipt)
+			}
+		case number == sequenceField && wireType == protowire.VarintType:
+			block.sequence, size = protowire.ConsumeVarint(value)
+		case number == timeField && wireType == protowire.VarintType:
+			var time uint64
+			time, size = protowire.ConsumeVarint(value)
+			block.time = int64(time)
+		case number == previousHashField && wireType == protowire.Fixed64Type:
+			block.previousHash, size = protowire.ConsumeFixed64(value)
+		default:
+			size = protowire.ConsumeFieldValue(number, wireType, value)
+		}
+		if size < 0 {
+			err = protowire.ParseError(size)
+			break
+		}
+		remaining = value[size:]
+	}
+	if err != nil {
+		return block, newDecodeError(sequence, err)
+	}
+	if block.sequence != sequence || sequence == 0 || sequence > hashindex.MaxSequence {
+		return block, fmt.Errorf("%w: history block has sequence %d, expected %d in [1, %d]",
+			platform.ErrCorrupt, block.sequence, sequence, uint64(hashindex.MaxSequence))
+	}
+	block.summary, block.audits = encoded[:len(encoded)-len(remaining)], remaining
+	return block, nil
+}
+
+// decodeBlock returns a block that aliases encoded.
+func decodeBlock(sequence uint64, encoded []byte) (*historypb.Block, error) {
+	block := &historypb.Block{}
+	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, newDecodeError(sequence, err)
+	}
+	return block, nil
+}
+
+func newDecodeError(sequence uint64, err error) error {
+	return fmt.Errorf("%w: decode history block %d: %w", platform.ErrCorrupt, sequence, err)
+}
+
+func newHashError(sequence, actual, expected uint64) error {
+	return fmt.Errorf("%w: history block %d has hash %016x, expected %016x", platform.ErrCorrupt, sequence, actual, expected)
+}

@@ -1,0 +1,171 @@
+package hashindex
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	bucketSuffix = ".buckets"
+	entrySuffix  = ".entries"
+	// bucketsPerPage is the unit in which buckets are cached and scanned.
+	bucketsPerPage = 64
+)
+
+// RunInfo identifies a run. The caller of Index.Commit stores it, under its own format version.
+type RunInfo struct {
+	Number      uint64 `json:"number"`
+	EntryCount  uint64 `json:"entry_count"`
+	BucketCount uint64 `json:"bucket_count"`
+}
+
+// run is a pair of immutable files: entries in hash order, and buckets that divide the hash space evenly.
+// A hash's bucket is therefore found by arithmetic, and a run needs no memory.
+type run struct {
+	RunInfo
+	pathPrefix string
+	bucketFile platform.File
+	entryFile  platform.File
+	// pages caches verified buckets. It is nil unless the run is within the cache budget, and is guarded
+	// by Index.mutex.
+	pages [][]byte
+}
+
+func getPathPrefix(directory string, number uint64) string {
+	return filepath.Join(directory, fmt.Sprintf("%010d", number))
+}
+
+// openFiles opens or creates both files, or neither.
+func (r *run) openFiles(openFile func(path string) (platform.File, error)) (err error) {
+	if r.bucketFile, err = openFile(r.pathPrefix + bucketSuffix); err != nil {
+		return err
+	}
+	if r.entryFile, err = openFile(r.pathPrefix + entrySuffix); err != nil {
+		return errors.Join(err, r.bucketFile.Close())
+	}
+	return nil
+}
+
+func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*run, error) {
+	opened := &run{RunInfo: info, pathPrefix: getPathPrefix(directory, info.Number)}
+	err := opened.openFiles(fileSystem.OpenReadOnly)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
+	}
+	return opened, err
+}
+
+func (r *run) closeFiles() error { return errors.Join(r.bucketFile.Close(), r.entryFile.Close()) }
+
+// discardFiles ignores errors, because Open removes files that belong to no committed run.
+func (r *run) discardFiles(fileSystem platform.FileSystem) {
+	_ = r.closeFiles()
+	_ = fileSystem.RemoveAll(r.pathPrefix + bucketSuffix)
+	_ = fileSystem.RemoveAll(r.pathPrefix + entrySuffix)
+}
+
+func (r *run) getPageCount() uint64 { return (r.BucketCount + bucketsPerPage - 1) / bucketsPerPage }
+
+func (r *run) getChecksumSeed(bucketIndex uint64) uint64 { return r.Number<<40 ^ bucketIndex }
+
+// readBuffers is reusable memory for the reads of one goroutine.
+type readBuffers struct {
+	buckets []byte
+	entries []byte
+}
+
+// find appends the run's matches for hashes.
+func (r *run) find(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
+	for queryIndex, hash := range hashes {
+		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)
+		if err != nil {
+			return nil, err
+		}
+		if !(*bucket)(encodedBucket).mayContain(hash) {
+			continue
+		}
+		if buffers.entries, err = r.readEntries(encodedBucket, buffers.entries); err != nil {
+			return nil, err
+		}
+		for encoded := buffers.entries; len(encoded) > 0; encoded = encoded[entryBytes:] {
+			if entry := decodeEntry(encoded); entry.hash == hash {
+				matches = append(matches, Match{QueryIndex: queryIndex, Sequence: entry.getSequence()})
+			}
+		}
+	}
+	return matches, nil
+}
+
+func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byte, err error) {
+	if r.pages == nil {
+		buffers.buckets, err = r.readBuckets(bucketIndex, 1, buffers.buckets)
+		return buffers.buckets, err
+	}
+	pageIndex := bucketIndex / bucketsPerPage
+	if r.pages[pageIndex] == nil {
+		if r.pages[pageIndex], err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, nil); err != nil {
+			return nil, err
+		}
+	}
+	return r.pages[pageIndex][bucketIndex%bucketsPerPage*bucketBytes:][:bucketBytes], nil
+}
+
+// readPage reads and verifies the buckets of a page and their entries.
+func (r *run) readPage(pageIndex uint64, buffers *readBuffers) (err error) {
+	if buffers.buckets, err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, buffers.buckets); err != nil {
+		return err
+	}
+	buffers.entries, err = r.readEntries(buffers.buckets, buffers.entries)
+	return err
+}
+
+// readBuckets returns up to maxCount verified buckets, or nil after an error.
+func (r *run) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, error) {
+	count := min(maxCount, r.BucketCount-firstIndex)
+	buffer, err := r.readRange(r.bucketFile, int64(firstIndex*bucketBytes), int64((firstIndex+count)*bucketBytes), buffer)
+	if err != nil {
+		return nil, err
+	}
+	for index := range count {
+		if !(*bucket)(buffer[index*bucketBytes:]).isIntact(r.getChecksumSeed(firstIndex + index)) {
+			return nil, fmt.Errorf("%w: checksum mismatch in bucket %d of %s", platform.ErrCorrupt, firstIndex+index, r.pathPrefix+bucketSuffix)
+		}
+	}
+	return buffer, nil
+}
+
+// readEntries returns the verified entries of consecutive buckets.
+func (r *run) readEntries(buckets, buffer []byte) ([]byte, error) {
+	firstOffset, _ := (*bucket)(buckets).getEntryOffsets()
+	_, endOffset := (*bucket)(buckets[len(buckets)-bucketBytes:]).getEntryOffsets()
+	buffer, err := r.readRange(r.entryFile, firstOffset, endOffset, buffer)
+	if err != nil {
+		return nil, err
+	}
+	for ; len(buckets) > 0; buckets = buckets[bucketBytes:] {
+		start, end := (*bucket)(buckets).getEntryOffsets()
+		if !(*bucket)(buckets).areEntriesIntact(buffer[start-firstOffset : end-firstOffset]) {
+			return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s", platform.ErrCorrupt, start, r.pathPrefix+entrySuffix)
+		}
+	}
+	return buffer, nil
+}
+
+func (r *run) readRange(file platform.File, start, end int64, buffer []byte) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
+	count, err := file.ReadAt(buffer, start)
+	switch {
+	case count == len(buffer):
+		return buffer, nil
+	case errors.Is(err, io.EOF):
+		return nil, fmt.Errorf("%w: a file of run %s ends before offset %d", platform.ErrCorrupt, r.pathPrefix, end)
+	default:
+		return nil, err
+	}
+}

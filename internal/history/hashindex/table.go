@@ -1,0 +1,119 @@
+package hashindex
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	expiryDayBits      = 20
+	maxExpiryDay       = 1<<expiryDayBits - 1
+	microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
+	minChainCount      = 256
+
+	// MaxSequence is the largest sequence that an Entry can hold.
+	MaxSequence = 1<<(64-expiryDayBits) - 1
+)
+
+// Entry states that a block contains a key with a certain hash.
+type Entry struct {
+	hash uint64
+	// value is the block's sequence, followed by the first day since the Unix epoch on which the entry may
+	// be dropped. maxExpiryDay means never.
+	value uint64
+}
+
+// NewEntry returns an entry that is kept at least until expiryTime, in microseconds since the Unix epoch.
+// An expiryTime of math.MaxInt64 means forever.
+func NewEntry(hash, sequence uint64, expiryTime int64) Entry {
+	day := min(max(expiryTime, 0)/microsecondsPerDay+1, maxExpiryDay)
+	return Entry{hash: hash, value: sequence<<expiryDayBits | uint64(day)}
+}
+
+func (e Entry) getSequence() uint64 { return e.value >> expiryDayBits }
+
+func (e Entry) isExpired(now int64) bool {
+	day := int64(e.value & maxExpiryDay)
+	return day != maxExpiryDay && day*microsecondsPerDay <= now
+}
+
+// Match states that the block with Sequence may contain the key whose hash is at QueryIndex in a query.
+type Match struct {
+	QueryIndex int
+	Sequence   uint64
+}
+
+// Table is an in-memory index: a chained hash table without pointers. The zero value is empty.
+// A hash's most significant bits select its chain, so the chains are in hash order.
+type Table struct {
+	entries []Entry
+	// heads, per chain, and links, per entry, contain an index into entries plus 1, or 0 at the end of a chain.
+	heads []uint32
+	links []uint32
+}
+
+// GetEntryCount returns the number of entries.
+func (t *Table) GetEntryCount() int { return len(t.entries) }
+
+// Add inserts entries. Several may have the same hash.
+func (t *Table) Add(entries []Entry) {
+	t.entries = append(t.entries, entries...)
+	if len(t.entries) > 2*len(t.heads) {
+		t.heads = make([]uint32, max(minChainCount, 2*len(t.entries)))
+		t.links = t.links[:0]
+	}
+	for index := len(t.links); index < len(t.entries); index++ {
+		head := &t.heads[scaleHash(t.entries[index].hash, uint64(len(t.heads)))]
+		t.links = append(t.links, *head)
+		*head = uint32(index + 1)
+	}
+}
+
+// Find appends to matches one Match per entry whose hash is in hashes.
+func (t *Table) Find(hashes []uint64, matches []Match) []Match {
+	if len(t.entries) == 0 {
+		return matches
+	}
+	for queryIndex, hash := range hashes {
+		for link := t.heads[scaleHash(hash, uint64(len(t.heads)))]; link != 0; link = t.links[link-1] {
+			if entry := t.entries[link-1]; entry.hash == hash {
+				matches = append(matches, Match{QueryIndex: queryIndex, Sequence: entry.getSequence()})
+			}
+		}
+	}
+	return matches
+}
+
+// Clear removes all entries. It keeps the memory only if most of it was in use.
+func (t *Table) Clear() {
+	if len(t.entries) < cap(t.entries)/4 {
+		*t = Table{}
+		return
+	}
+	t.entries, t.links = t.entries[:0], t.links[:0]
+	clear(t.heads)
+}
+
+// visitSorted calls visit for each entry in hash order.
+func (t *Table) visitSorted(visit func(Entry)) {
+	var chain []Entry
+	for _, link := range t.heads {
+		for chain = chain[:0]; link != 0; link = t.links[link-1] {
+			chain = append(chain, t.entries[link-1])
+		}
+		if len(chain) > 1 {
+			slices.SortFunc(chain, func(a, b Entry) int { return cmp.Compare(a.hash, b.hash) })
+		}
+		for _, entry := range chain {
+			visit(entry)
+		}
+	}
+}
+
+// scaleHash maps hashes monotonically to [0, count).
+func scaleHash(hash, count uint64) uint64 {
+	scaled, _ := bits.Mul64(hash, count)
+	return scaled
+}

@@ -1,0 +1,165 @@
+package history
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	tickInterval = time.Second
+	// maintenanceCommitDelay bounds the time until a merge frees disk space and retention's progress is durable.
+	maintenanceCommitDelay = time.Minute
+	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
+	maxMergeEntriesPerStep = 128 << 10
+	// retentionStepDelay allows retention several times the rate at which a group produces blocks.
+	retentionStepDelay = 5 * time.Millisecond
+)
+
+// maintenance is the loop's state for background work. Each activity has at most one job, on
+// platform.QueueMaintenance. After a transient error the next tick retries it.
+type maintenance struct {
+	isStarted bool
+	cursors   cursors
+
+	isCommitScheduled bool
+	commitTime        time.Duration
+
+	// isMergeDue is set if the index may have runs to merge.
+	isMergeDue bool
+	isMerging  bool
+
+	isRetaining bool
+	retention   retentionState
+
+	isScrubbing    bool
+	blockScrubTime time.Duration
+	indexScrubTime time.Duration
+}
+
+func (s *Store) startMaintenance() {
+	if !s.maintenance.isStarted {
+		s.maintenance.isStarted, s.maintenance.isMergeDue = true, true
+		s.config.Loop.After(tickInterval, s.handleTick)
+	}
+}
+
+func (s *Store) handleTick() {
+	if s.err != nil {
+		return
+	}
+	s.config.Loop.After(tickInterval, s.handleTick)
+	s.requestBlocks()
+	s.startMerge()
+	s.startRetention()
+	s.startScrub()
+	if m := &s.maintenance; m.isCommitScheduled && s.config.Loop.Now() >= m.commitTime {
+		m.isCommitScheduled = false
+		s.Sync(func(err error) {
+			if err != nil {
+				s.scheduleCommit(maintenanceCommitDelay)
+			}
+		})
+	}
+}
+
+// scheduleCommit makes the writes so far durable after at most about delay.
+func (s *Store) scheduleCommit(delay time.Duration) {
+	m := &s.maintenance
+	if commitTime := s.config.Loop.Now() + delay; !m.isCommitScheduled || commitTime < m.commitTime {
+		m.isCommitScheduled, m.commitTime = true, commitTime
+	}
+}
+
+// handleCommit follows each commit, which may have added a run to the index.
+func (s *Store) handleCommit() {
+	s.maintenance.isMergeDue = true
+	s.startMerge()
+}
+
+func (s *Store) startMerge() {
+	m := &s.maintenance
+	if s.err != nil || m.isMerging || !m.isMergeDue {
+		return
+	}
+	m.isMerging, m.isMergeDue = true, false
+	now := s.latestTime
+	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+		hasWorked, err := s.storage.index.Merge(now, maxMergeEntriesPerStep)
+		return func() {
+			m.isMerging, m.isMergeDue = false, m.isMergeDue || hasWorked || err != nil
+			s.handleError("merge index", err)
+			if hasWorked {
+				s.scheduleCommit(maintenanceCommitDelay)
+			}
+			if err == nil {
+				s.startMerge()
+			}
+		}
+	})
+}
+
+// startRetention stays below the first gap, so backfilled blocks are always ahead of its cursor.
+func (s *Store) startRetention() {
+	m := &s.maintenance
+	if s.err != nil || m.isRetaining || s.latestTime < m.retention.dueTime || s.written.getPrefixLength() == 0 {
+		return
+	}
+	m.isRetaining = true
+	step := retentionStep{
+		storage:        s.storage,
+		now:            s.latestTime,
+		retention:      s.config.Retention.Microseconds(),
+		sequence:       m.cursors.RetentionSequence,
+		lastSequence:   s.written.getPrefixLength(),
+		retentionState: m.retention,
+	}
+	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+		hasWorked, err := step.expireData()
+		return func() {
+			m.isRetaining = false
+			if s.handleError("expire data", err); err != nil {
+				return
+			}
+			m.cursors.RetentionSequence, m.retention = step.sequence, step.retentionState
+			s.tail.dropWritten(step.sequence)
+			if hasWorked {
+				s.scheduleCommit(maintenanceCommitDelay)
+				s.config.Loop.After(retentionStepDelay, s.startRetention)
+			}
+		}
+	})
+}
+
+func (s *Store) startScrub() {
+	m, now := &s.maintenance, s.config.Loop.Now()
+	areBlocksDue, isIndexDue := now >= m.blockScrubTime, now >= m.indexScrubTime
+	if m.isScrubbing || (!areBlocksDue && !isIndexDue) {
+		return
+	}
+	m.isScrubbing = true
+	ranges, sequence := s.written, m.cursors.ScrubSequence
+	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+		var err error
+		var isIndexFinished bool
+		if areBlocksDue {
+			sequence, err = s.storage.scrubBlocks(ranges, sequence)
+		}
+		if isIndexDue && err == nil {
+			isIndexFinished, err = s.storage.index.Scrub(indexScrubBytesPerTick)
+		}
+		return func() {
+			m.isScrubbing = false
+			if s.handleError("scrub", err); err != nil {
+				return
+			}
+			m.cursors.ScrubSequence = sequence
+			if areBlocksDue && sequence == 0 {
+				m.blockScrubTime = now + s.config.ScrubInterval
+			}
+			if isIndexFinished {
+				m.indexScrubTime = now + s.config.ScrubInterval
+			}
+		}
+	})
+}

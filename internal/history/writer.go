@@ -1,0 +1,129 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// Blocks are written once they reach minWriteBytes or after writeDelay, to save a wake-up per block.
+	minWriteBytes = 256 << 10
+	writeDelay    = 100 * time.Millisecond
+	// maxWriteBytes bounds one job, unless a single block is larger.
+	maxWriteBytes   = 512 << 10
+	writeRetryDelay = 500 * time.Millisecond
+)
+
+// syncRequest is satisfied by a commit after which no block up to sequence is unwritten.
+type syncRequest struct {
+	sequence uint64
+	done     func(error)
+}
+
+// writer is the loop's state for writing the tail.
+type writer struct {
+	// isBusy is set while a job or a retry timer is pending.
+	isBusy     bool
+	isTimerSet bool
+	syncs      []syncRequest
+}
+
+// Sync calls done once every block that was appended before the call is durable. If the disk fails, done
+// gets the error, and the store keeps trying to write the blocks.
+func (s *Store) Sync(done func(error)) {
+	s.writer.syncs = append(s.writer.syncs, syncRequest{sequence: s.tail.getLastSequence(), done: done})
+	if s.err != nil {
+		s.failSyncs(s.err)
+	}
+	s.scheduleWrite()
+}
+
+func (s *Store) scheduleWrite() {
+	w := &s.writer
+	switch {
+	case w.isBusy:
+	case len(w.syncs) > 0 || s.tail.unwrittenBytes >= minWriteBytes:
+		s.startWrite()
+	case len(s.tail.getUnwritten()) > 0 && !w.isTimerSet:
+		w.isTimerSet = true
+		s.config.Loop.After(writeDelay, func() {
+			w.isTimerSet = false
+			if !w.isBusy && len(s.tail.getUnwritten()) > 0 {
+				s.startWrite()
+			}
+		})
+	}
+}
+
+func (s *Store) startWrite() {
+	if s.err != nil {
+		return
+	}
+	w := &s.writer
+	unwritten := s.tail.getUnwritten()
+	blockCount := 0
+	for sizeBytes := 0; blockCount < len(unwritten) && sizeBytes < maxWriteBytes; blockCount++ {
+		sizeBytes += len(unwritten[blockCount].encoded)
+	}
+	syncCount := 0
+	for syncCount < len(w.syncs) && (blockCount == len(unwritten) || w.syncs[syncCount].sequence < unwritten[blockCount].sequence) {
+		syncCount++
+	}
+	w.isBusy = true
+	s.submitWrite(unwritten[:blockCount], syncCount > 0, func(err error) {
+		if err != nil || s.err != nil {
+			s.failSyncs(cmp.Or(s.err, err))
+			s.config.Loop.After(writeRetryDelay, func() {
+				w.isBusy = false
+				s.scheduleWrite()
+			})
+			return
+		}
+		s.tail.markWritten(blockCount)
+		satisfied := slices.Clone(w.syncs[:syncCount])
+		w.syncs = slices.Delete(w.syncs, 0, syncCount)
+		w.isBusy = false
+		s.scheduleWrite()
+		for _, request := range satisfied {
+			request.done(nil)
+		}
+	})
+}
+
+// submitWrite writes blocks and, if needsCommit is set, makes everything written durable. It may be repeated
+// with the same blocks after an error. A full index is committed first, so that a failing disk bounds it.
+func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(error)) {
+	progress := s.maintenance.cursors
+	s.config.Loop.Submit(platform.QueueHistory, func() func() {
+		var err error
+		isIndexFull := s.storage.isIndexFull()
+		if isIndexFull {
+			err = s.storage.commitManifest(progress)
+		}
+		if err == nil {
+			err = s.storage.writeBlocks(blocks)
+		}
+		if err == nil && needsCommit {
+			err = s.storage.commitManifest(progress)
+		}
+		ranges, latestTime := slices.Clone(s.storage.ranges), s.storage.latestTime
+		return func() {
+			s.written, s.latestTime = ranges, latestTime
+			s.handleError("write", err)
+			if err == nil && (isIndexFull || needsCommit) {
+				s.handleCommit()
+			}
+			done(err)
+		}
+	})
+}
+
+func (s *Store) failSyncs(err error) {
+	for _, request := range s.writer.syncs {
+		s.config.Loop.After(0, func() { request.done(err) })
+	}
+	s.writer.syncs = nil
+}
