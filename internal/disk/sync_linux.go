@@ -5,7 +5,7 @@ import (
 	"syscall"
 )
 
-// Sync uses fdatasync, which needs no journal commit if only timestamps have changed. Other systems
+// Sync uses fdatasync, which writes no metadata if only timestamps have changed. Other systems
 // use os.File.Sync, which is F_FULLFSYNC on macOS.
 func (f osFile) Sync() error {
 	connection, err := f.SyscallConn()

@@ -50,10 +50,7 @@ func (l *Log) validateEntries(entries []*raftpb.Entry) error {
 	}
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
-	if !l.index.canAppendAt(firstIndex) {
-		return fmt.Errorf("entries start at index %d, expected %d to %d", firstIndex, l.index.base.index+1, l.index.getLastIndex()+1)
-	}
-	return nil
+	return l.index.validateAppendIndex(firstIndex)
 }
 
 func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync bool) error {
@@ -71,6 +68,11 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 			return err
 		}
 	}
+	s := l.active.segment
+	if len(entries) > 0 {
+		// This precedes the write, because a crash can recover a record whose Append failed.
+		l.limitRetainedIndex(s, entries[0].GetIndex())
+	}
 	firstSector, err := l.active.appendRecord(state, entries, mustSync)
 	if err != nil {
 		return err
@@ -78,9 +80,8 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 
 	l.stateMutex.Lock()
 	defer l.stateMutex.Unlock()
-	s := l.active.segment
-	if len(entries) > 0 && !l.beginEntriesLocked(s, entries[0].GetIndex()) {
-		panic(fmt.Sprintf("wal: Compact(%d) ran while Append replaced the entries from index %d", l.index.base.index, entries[0].GetIndex()))
+	if len(entries) > 0 {
+		l.index.discardFrom(entries[0].GetIndex())
 	}
 	offset := firstSector*sectorPayloadBytes + recordHeaderBytes
 	for _, entry := range entries {
@@ -93,15 +94,11 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 	return nil
 }
 
-// beginEntriesLocked prepares the index for entries of s from firstIndex on, and reports whether that
-// index is valid.
-func (l *Log) beginEntriesLocked(s *segment, firstIndex uint64) bool {
-	if !l.index.canAppendAt(firstIndex) {
-		return false
-	}
-	l.index.discardFrom(firstIndex)
+// limitRetainedIndex records that s may have a record with entries from firstIndex on.
+func (l *Log) limitRetainedIndex(s *segment, firstIndex uint64) {
+	l.stateMutex.Lock()
+	defer l.stateMutex.Unlock()
 	s.retainedIndex = min(s.retainedIndex, firstIndex-1)
-	return true
 }
 
 // beginSegment records that s follows the current end of the log.

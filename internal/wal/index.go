@@ -1,6 +1,10 @@
 package wal
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	// cacheBytes bounds the entries that stay in memory.
@@ -51,8 +55,11 @@ func (x *entryIndex) getID(index uint64) entryID {
 	return entryID{index: index, term: x.locations[index-x.base.index-1].term}
 }
 
-func (x *entryIndex) canAppendAt(index uint64) bool {
-	return index > x.base.index && index <= x.getLastIndex()+1
+func (x *entryIndex) validateAppendIndex(index uint64) error {
+	if index <= x.base.index || index > x.getLastIndex()+1 {
+		return fmt.Errorf("entries start at index %d, expected %d to %d", index, x.base.index+1, x.getLastIndex()+1)
+	}
+	return nil
 }
 
 // getRange returns a prefix of [lo, hi) that is valid until the index changes.
@@ -78,8 +85,11 @@ func (x *entryIndex) getBytesAfter(index uint64) int64 {
 	return x.endPosition - next.segment.startPosition - offset/sectorPayloadBytes*sectorBytes - offset%sectorPayloadBytes
 }
 
-// discardFrom removes the entries from index on. It requires canAppendAt(index).
+// discardFrom removes the entries from index on.
 func (x *entryIndex) discardFrom(index uint64) {
+	if err := x.validateAppendIndex(index); err != nil {
+		panic(fmt.Sprintf("wal: an Append replaces compacted entries: %v", err))
+	}
 	count := int(index - x.base.index - 1)
 	x.removeFromCache(x.locations[count:])
 	x.locations = x.locations[:count]

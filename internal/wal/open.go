@@ -124,9 +124,12 @@ func (l *Log) replayRecords(scanner *segmentScanner) error {
 		if err := decoded.decode(data); err != nil {
 			return s.newCorruptionError(firstSector, err.Error())
 		}
-		if len(decoded.locations) > 0 && !l.beginEntriesLocked(s, decoded.firstIndex) {
-			return s.newCorruptionError(firstSector, fmt.Sprintf("record starts at index %d, expected %d to %d",
-				decoded.firstIndex, l.index.base.index+1, l.index.getLastIndex()+1))
+		if len(decoded.locations) > 0 {
+			if err := l.index.validateAppendIndex(decoded.firstIndex); err != nil {
+				return s.newCorruptionError(firstSector, err.Error())
+			}
+			l.limitRetainedIndex(s, decoded.firstIndex)
+			l.index.discardFrom(decoded.firstIndex)
 		}
 		for _, entry := range decoded.locations {
 			entry.segment = s

@@ -80,7 +80,7 @@ func (w *segmentWriter) appendRecord(state hardState, entries []*raftpb.Entry, m
 func (w *segmentWriter) computeWriteEnd(start, end int64) int64 {
 	paddedEnd := end
 	if end > w.fileBytes && end-start <= maxPaddedRecordBytes {
-		// The following records overwrite allocated blocks, so their syncs need no journal commit.
+		// The following records overwrite allocated blocks, so their syncs write no metadata.
 		paddedEnd = roundUpToPage(end + min(end, maxGrowthBytes))
 	} else if roundUpToPage(end) > roundUpToPage(start) {
 		// The kernel would read a page of a recycled file from the disk before overwriting a part of it.

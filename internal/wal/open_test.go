@@ -1,0 +1,190 @@
+package wal
+
+import (
+	"errors"
+	"math"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/simulation"
+)
+
+const (
+	sampleSegmentBytes = 4 * sectorBytes
+	sampleRecordBytes  = 2 * sectorBytes
+	sampleEntryCount   = 6
+	lastSampleSegment  = testDirectory + "/0000000003.segment"
+)
+
+// writeSampleLog fills three segments with two synced records each.
+func writeSampleLog(t testing.TB) (*simulation.Disk, *Log, []*raftpb.Entry) {
+	device := simulation.NewDisk(1)
+	log := openLog(t, device.Mount(), sampleSegmentBytes)
+	entries := makeEntries(1, 1, sampleEntryCount, 700)
+	for i := range entries {
+		requireNoError(t, log.Append(nil, entries[i:i+1], true))
+	}
+	return device, log, entries
+}
+
+func tryOpen(device *simulation.Disk) (*Log, error) {
+	return Open(Config{FileSystem: device.Mount(), Directory: testDirectory, SegmentBytes: sampleSegmentBytes})
+}
+
+// Only the last write can be torn: the last Append after a crash, and the empty record after Close.
+func TestDamageAtEveryOffset(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		device, log, entries := writeSampleLog(t)
+		tailOffset, survivors := int64(sampleRecordBytes), entries[:sampleEntryCount-1]
+		if isClosed {
+			requireNoError(t, log.Close())
+			tailOffset, survivors = 2*sampleRecordBytes, entries
+		}
+		image := device.SaveImage()
+		for _, file := range device.ListFiles() {
+			for offset := range file.Size {
+				device.RestoreImage(image)
+				requireNoError(t, device.FlipByte(file.Path, offset))
+				log, err := tryOpen(device)
+				if file.Path == lastSampleSegment && offset >= tailOffset {
+					requireNoError(t, err)
+					requireEntries(t, log, survivors)
+				} else if !errors.Is(err, platform.ErrCorrupt) {
+					t.Fatalf("damage to %s at offset %d gave %v", file.Path, offset, err)
+				}
+			}
+		}
+	}
+}
+
+func TestDamagedFilesAreCorrupt(t *testing.T) {
+	device, _, _ := writeSampleLog(t)
+	image := device.SaveImage()
+	check := func(description string, damage func(platform.FileSystem) error) {
+		device.RestoreImage(image)
+		requireNoError(t, damage(device.Mount()))
+		before := device.ListFiles()
+		if _, err := tryOpen(device); !errors.Is(err, platform.ErrCorrupt) {
+			t.Errorf("%s gave %v", description, err)
+		}
+		if !slices.Equal(device.ListFiles(), before) {
+			t.Errorf("%s: Open changed the files", description)
+		}
+	}
+	for _, file := range device.ListFiles() {
+		check("removing "+file.Path, func(f platform.FileSystem) error { return f.RemoveAll(file.Path) })
+		device.RestoreImage(image)
+		data, err := disk.ReadFile(device.Mount(), file.Path)
+		requireNoError(t, err)
+		if file.Path != lastSampleSegment {
+			check("truncating "+file.Path, func(f platform.FileSystem) error { return disk.WriteFileAtomically(f, file.Path, data[:len(data)/2]) })
+		}
+		if filepath.Ext(file.Path) == segmentSuffix {
+			zeroed := slices.Concat(make([]byte, sampleRecordBytes), data[sampleRecordBytes:])
+			check("zeroing a record of "+file.Path, func(f platform.FileSystem) error { return disk.WriteFileAtomically(f, file.Path, zeroed) })
+		}
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	device, log, _ := writeSampleLog(t)
+	requireNoError(t, disk.WriteChecksummedFile(device.Mount(), log.getManifestPath(), formatVersion+1, nil))
+	if _, err := tryOpen(device); !errors.Is(err, platform.ErrUnsupportedFormat) {
+		t.Fatalf("Open returned %v", err)
+	}
+}
+
+// The data of a torn record holds valid sectors that claim a later sync, at every alignment.
+func TestEntryDataCannotImitateSectors(t *testing.T) {
+	for padding := range sectorBytes {
+		device := simulation.NewDisk(1)
+		log := openLog(t, device.Mount(), 0)
+		entries := makeEntries(1, 1, 2, padding)
+		for number := range int64(4) {
+			imitation := appendRecord(nil, hardState{term: 9}, makeEntries(2, 9, 1, 10))
+			writeSectorHeaders(imitation, 1, 2+number, 2+number)
+			entries[1].Data = append(entries[1].Data, imitation...)
+		}
+		entries[0].Data = nil
+		requireNoError(t, log.Append(nil, entries[:1], true))
+		requireNoError(t, log.Append(nil, entries[1:], false))
+		requireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
+		device.Crash()
+		requireEntries(t, openLog(t, device.Mount(), 0), entries[:1])
+	}
+}
+
+func TestProcessCrashKeepsUnsyncedAppendsAndOpenSyncsThem(t *testing.T) {
+	for seed := range uint64(20) {
+		device := simulation.NewDisk(seed)
+		log := openLog(t, device.Mount(), 0)
+		entries := makeEntries(1, 1, 3, 5000)
+		requireNoError(t, log.Append(nil, entries[:2], false))
+		device.FailSyncs(1)
+		if err := log.Append(nil, entries[2:], true); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Append returned %v, expected EIO", err)
+		}
+		device.Crash()
+		requireEntries(t, openLog(t, device.Mount(), 0), entries[:2])
+		device.LosePower()
+		requireEntries(t, openLog(t, device.Mount(), 0), entries[:2])
+	}
+}
+
+// A power loss can bring back a failed Append, so Compact must keep the segments that it would need.
+func TestCompactAfterFailedReplacement(t *testing.T) {
+	for seed := range uint64(50) {
+		device := simulation.NewDisk(seed)
+		log := openLog(t, device.Mount(), sampleSegmentBytes)
+		requireNoError(t, log.Append(nil, makeEntries(1, 1, 4, 700), true))
+		requireNoError(t, log.Append(nil, makeEntries(5, 1, 1, 10), true))
+		device.FailSyncs(1)
+		if log.Append(nil, makeEntries(3, 2, 1, 10), true) == nil {
+			t.Fatal("Append succeeded although its sync failed")
+		}
+		requireNoError(t, log.Compact(5))
+		device.LosePower()
+		openLog(t, device.Mount(), sampleSegmentBytes)
+	}
+}
+
+// FuzzOpen gives the decoders arbitrary input. With hasValidChecksums, the input gets past the checksums.
+func FuzzOpen(f *testing.F) {
+	device := simulation.NewDisk(1)
+	log := openLog(f, device.Mount(), sampleSegmentBytes)
+	requireNoError(f, log.Append(makeHardState(1, 2, 3), makeEntries(1, 1, 3, 200), true))
+	requireNoError(f, log.Append(nil, makeEntries(2, 2, 1, 10), true))
+	segmentPath, manifestPath := log.active.segment.path, log.getManifestPath()
+	segmentData, err := disk.ReadFile(device.Mount(), segmentPath)
+	requireNoError(f, err)
+	f.Add(log.manifest.encode(), segmentData, true)
+	f.Add(log.manifest.encode(), segmentData[:700], false)
+
+	f.Fuzz(func(t *testing.T, manifestData, segmentData []byte, hasValidChecksums bool) {
+		segmentData = slices.Clone(segmentData)
+		for number := int64(0); hasValidChecksums && (number+1)*sectorBytes <= int64(len(segmentData)); number++ {
+			sector := segmentData[number*sectorBytes:][:sectorBytes]
+			writeSectorHeaders(sector, 1, number, getSyncedCount(sector))
+		}
+		device := simulation.NewDisk(1)
+		requireNoError(t, device.Mount().MakeDirectories(testDirectory))
+		requireNoError(t, disk.WriteChecksummedFile(device.Mount(), manifestPath, formatVersion, manifestData))
+		requireNoError(t, disk.WriteFileAtomically(device.Mount(), segmentPath, segmentData))
+		log, err := tryOpen(device)
+		if errors.Is(err, platform.ErrCorrupt) {
+			return
+		}
+		requireNoError(t, err)
+		if log.GetLastIndex() < math.MaxUint64 {
+			entries := readAllEntries(t, log)
+			device.LosePower()
+			requireEntries(t, openLog(t, device.Mount(), sampleSegmentBytes), entries)
+		}
+	})
+}
