@@ -1,5 +1,4 @@
-// Package observation defines the files in which a player records what clients and the feed observed,
-// and loads them for checking.
+// Package observation defines the files in which a player records what clients and the feed observed.
 package observation
 
 import "github.com/gendry-freight/reprise/internal/freight/trace"
@@ -23,12 +22,6 @@ const (
 	NotFound = "not_found"
 	// Unanswered means that no request for the contract was ever answered.
 	Unanswered = "unanswered"
-)
-
-// The abort reasons that the settlement program adds to those of the engine.
-const (
-	ReasonQuoteFailed    = "quote_failed"
-	ReasonEscrowExceeded = "escrow_exceeded"
 )
 
 // OutcomeLine is a line of OutcomesFile.

@@ -1,0 +1,133 @@
+// Package checker decides from a trace and a player's observation files whether every answer was
+// right. It shares no logic with the engine or the settlement program.
+//
+// Every rule holds for any order of concurrent events and under any fault: the checker reports only
+// what no correct execution could have produced. It relies on one property of the player, that no
+// event is sent before its scheduled time.
+package checker
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+// Rule classifies a violation.
+type Rule string
+
+// The rules. RuleUnfinished is the only one that overload or an outage can break without a wrong answer.
+const (
+	// RuleRecord: each contract, read and account has one well-formed line, and nothing else has one.
+	RuleRecord Rule = "record"
+	// RuleAgreement: answers for one contract agree, and an acknowledged contract is never lost.
+	RuleAgreement Rule = "agreement"
+	// RuleUnfinished: every request is answered and every due contract finishes.
+	RuleUnfinished Rule = "unfinished"
+	RuleFetch      Rule = "fetch"
+	RuleCommit     Rule = "commit"
+	RuleAbort      Rule = "abort"
+	RuleBalance    Rule = "balance"
+	RuleRead       Rule = "read"
+)
+
+const maxExamplesPerRule = 10
+
+// Options describe how the observations were made.
+type Options struct {
+	// IsFeedNonIdempotent means that the feed did not deduplicate, so a request must never be repeated.
+	IsFeedNonIdempotent bool
+	// FeedTolerance bounds the difference between the clock of the feed or of a node, and a player's.
+	FeedTolerance trace.Time
+	// PlayerTolerance bounds the difference between the clocks of two players.
+	PlayerTolerance trace.Time
+}
+
+// Verdict is the result of a check.
+type Verdict struct {
+	Passed bool `json:"passed"`
+	// IsPartial means that only one shard was checked, which leaves out balances, funds and reads.
+	IsPartial       bool         `json:"partial,omitzero"`
+	ViolationCounts map[Rule]int `json:"violation_counts"`
+	// Examples describe the first violations of each rule.
+	Examples []string `json:"examples"`
+}
+
+// HasWrongAnswer reports whether any rule other than RuleUnfinished was violated.
+func (v *Verdict) HasWrongAnswer() bool {
+	for rule := range v.ViolationCounts {
+		if rule != RuleUnfinished {
+			return true
+		}
+	}
+	return false
+}
+
+// Result holds the verdict and the loaded observations.
+type Result struct {
+	Verdict Verdict
+	// Contracts and Reads have the indexes of the trace's index.
+	Contracts []Contract
+	Reads     []Read
+	// OutcomeNames maps an Outcome to its text.
+	OutcomeNames     []string
+	FeedRequestCount int
+}
+
+type checker struct {
+	Options
+	Result
+	ctx   context.Context
+	index *trace.Index
+	// balances has the indexes of the accounts.
+	balances []finalBalance
+	// verdictMutex guards Verdict.
+	verdictMutex sync.Mutex
+}
+
+// Check loads the observation files in directories, one per player, and checks them against index.
+// It returns an error if a file cannot be read or parsed. Its time is O(n log n) in the trace's lines.
+func Check(ctx context.Context, index *trace.Index, directories []string, options Options) (*Result, error) {
+	c := &checker{Options: options, ctx: ctx, index: index}
+	c.Verdict = Verdict{IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
+	if err := c.loadDirectories(directories); err != nil {
+		return nil, err
+	}
+	for contractIndex := range c.Contracts {
+		c.checkContract(contractIndex)
+	}
+	c.checkKeysAreDistinct()
+	c.checkLinesExist()
+	if !c.Verdict.IsPartial {
+		c.checkAccounts()
+	}
+	c.Verdict.Passed = len(c.Verdict.ViolationCounts) == 0
+	return &c.Result, context.Cause(ctx)
+}
+
+func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
+	c.verdictMutex.Lock()
+	defer c.verdictMutex.Unlock()
+	if c.Verdict.ViolationCounts[rule]++; c.Verdict.ViolationCounts[rule] <= maxExamplesPerRule {
+		c.Verdict.Examples = append(c.Verdict.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) reportContract(rule Rule, contractIndex int, format string, arguments ...any) {
+	c.reportViolation(rule, "contract %q "+format, append([]any{c.index.ContractIDs.Get(contractIndex)}, arguments...)...)
+}
+
+// checkLinesExist covers reads and balances; checkContract covers outcomes.
+func (c *checker) checkLinesExist() {
+	for readIndex := range c.Reads {
+		if !c.Reads[readIndex].hasLine && c.index.Shard.OwnsIndex(readIndex) {
+			c.reportViolation(RuleRecord, "read %d has no line", readIndex)
+		}
+	}
+	for account := range c.balances {
+		if !c.balances[account].hasLine && c.index.Shard.OwnsIndex(account) {
+			c.reportViolation(RuleRecord, "account %q has no line", c.index.AccountNames.Get(account))
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package summary
+
+import (
+	"sort"
+
+	"github.com/gendry-freight/reprise/internal/freight/checker"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Sample is the resource usage at one time. CPU times are cumulative. The cluster's fields cover nodes
+// and workers, and are zero for a cluster that the player did not start.
+type Sample struct {
+	At                               trace.Time
+	ClusterCPU, FeedCPU, PlayerCPU   trace.Time
+	ResidentBytes, PeakResidentBytes int64
+}
+
+// Usage holds the costs of a run. A cost that could not be measured is zero.
+type Usage struct {
+	CPU    CPUPerContract `json:"cpu_us_per_contract"`
+	Memory Memory         `json:"memory"`
+}
+
+// CPUPerContract is the CPU time of the steady phase in microseconds, divided by its commits.
+type CPUPerContract struct {
+	Cluster float64 `json:"nodes_and_workers"`
+	Feed    float64 `json:"feed"`
+	Player  float64 `json:"player"`
+}
+
+// Memory covers nodes and workers.
+type Memory struct {
+	// PeakBytes is the sum of the processes' high-water marks.
+	PeakBytes int64 `json:"peak_bytes"`
+	// SuspendedCount is the number of open contracts at the end of the load phase.
+	SuspendedCount int `json:"suspended"`
+	// BytesPerSuspended is the growth of resident memory in the load phase, per open contract and replica.
+	BytesPerSuspended float64 `json:"resident_bytes_per_suspended_replica"`
+}
+
+// minSuspendedCount is the smallest load whose memory says more about contracts than about fixed costs.
+const minSuspendedCount = 1000
+
+// newUsage requires samples in the order of their times, starting before the first event.
+func newUsage(samples []Sample, steady SteadyPhase, result *checker.Result, firstReadyAt trace.Time) Usage {
+	var usage Usage
+	if len(samples) == 0 {
+		return usage
+	}
+	if steady.SettledCount > 0 {
+		getCost := func(getCPU func(*Sample) trace.Time) float64 {
+			return roundTenths((interpolateCPU(samples, steady.EndAt, getCPU) - interpolateCPU(samples, steady.StartAt, getCPU)) / float64(steady.SettledCount))
+		}
+		usage.CPU = CPUPerContract{
+			Cluster: getCost(func(s *Sample) trace.Time { return s.ClusterCPU }),
+			Feed:    getCost(func(s *Sample) trace.Time { return s.FeedCPU }),
+			Player:  getCost(func(s *Sample) trace.Time { return s.PlayerCPU }),
+		}
+	}
+	memory, loaded := &usage.Memory, &samples[findSample(samples, firstReadyAt)]
+	memory.PeakBytes = samples[len(samples)-1].PeakResidentBytes
+	for contractIndex := range result.Contracts {
+		if contract := &result.Contracts[contractIndex]; contract.StartedAt <= loaded.At && contract.FinishedAt > loaded.At {
+			memory.SuspendedCount++
+		}
+	}
+	if memory.SuspendedCount >= minSuspendedCount {
+		growth := max(loaded.ResidentBytes-samples[0].ResidentBytes, 0)
+		memory.BytesPerSuspended = roundTenths(float64(growth) / float64(memory.SuspendedCount*platform.GroupSize))
+	}
+	return usage
+}
+
+// findSample returns the index of the last sample up to at, or 0.
+func findSample(samples []Sample, at trace.Time) int {
+	return max(sort.Search(len(samples), func(index int) bool { return samples[index].At > at })-1, 0)
+}
+
+func interpolateCPU(samples []Sample, at trace.Time, getCPU func(*Sample) trace.Time) float64 {
+	index := findSample(samples, at)
+	before := &samples[index]
+	if index == len(samples)-1 || at < before.At {
+		return float64(getCPU(before))
+	}
+	after := &samples[index+1]
+	return float64(getCPU(before)) + float64(getCPU(after)-getCPU(before))*float64(at-before.At)/float64(after.At-before.At)
+}
