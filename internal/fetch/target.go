@@ -1,0 +1,60 @@
+package fetch
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/signing"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// target is what all requests to one endpoint have in common. It is immutable.
+type target struct {
+	address string
+	// tlsConfig is nil for http.
+	tlsConfig *tls.Config
+	// requestPrefix holds the request line and the constant headers.
+	requestPrefix []byte
+}
+
+// newTarget requires settings to be valid.
+func newTarget(settings topology.Endpoint, baseTLSConfig *tls.Config) (*target, error) {
+	location, err := url.Parse(settings.URL)
+	if err != nil {
+		return nil, err
+	}
+	t := &target{}
+	defaultPort := "80"
+	if location.Scheme == "https" {
+		defaultPort = "443"
+		t.tlsConfig = cmp.Or(baseTLSConfig.Clone(), &tls.Config{})
+		t.tlsConfig.ServerName = location.Hostname()
+		t.tlsConfig.NextProtos = []string{"http/1.1"}
+		t.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
+	t.address = net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
+
+	headers := http.Header{"Content-Type": {"application/json"}, "User-Agent": {"reprise"}, "Accept-Encoding": {"identity"}}
+	for name, value := range settings.Headers {
+		headers.Set(name, value)
+	}
+	prefix := bytes.NewBuffer(fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n", location.RequestURI(), location.Host))
+	err = headers.Write(prefix)
+	t.requestPrefix = prefix.Bytes()
+	return t, err
+}
+
+// appendRequest appends the HTTP/1.1 encoding of request, whose idempotency key must be valid.
+func (t *target) appendRequest(buffer []byte, request platform.FetchRequest) []byte {
+	buffer = append(buffer, t.requestPrefix...)
+	buffer = append(append(buffer, signing.IdempotencyKeyHeader+": "...), request.IdempotencyKey...)
+	buffer = strconv.AppendInt(append(buffer, "\r\nContent-Length: "...), int64(len(request.Body)), 10)
+	return append(append(buffer, "\r\n\r\n"...), request.Body...)
+}

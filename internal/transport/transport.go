@@ -1,0 +1,205 @@
+// Package transport implements platform.Network over TCP.
+//
+// Two nodes share one connection for the bulk channels and one for the others. Whichever node sends
+// first dials, and both send on it, so that TCP acknowledgments travel with replies.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	// maxQueuedBytes is the backlog of a link at which further messages are dropped.
+	maxQueuedBytes = 32 << 20
+	// receiveWindowBytes is the amount of unreleased messages at which a link stops reading.
+	receiveWindowBytes = 16 << 20
+	// messageOverheadBytes is added to each payload's size, so that both limits also bound the count.
+	messageOverheadBytes = 128
+	// maxDirectWriteBytes is the most that Flush checksums, copies and writes to one link by itself.
+	maxDirectWriteBytes = 64 << 10
+	bufferBytes         = 32 << 10
+	// maxConcurrentHandshakes limits accepted connections that have not identified themselves.
+	maxConcurrentHandshakes = 256
+
+	// dialTimeout equals the first SYN retransmission timeout, so that the kernel's backoff never applies.
+	dialTimeout      = time.Second
+	handshakeTimeout = 2 * time.Second
+	redialInterval   = 50 * time.Millisecond
+	// acknowledgmentTimeout ends a connection before the retransmission backoff exceeds one second.
+	acknowledgmentTimeout = 2 * time.Second
+	warningInterval       = 10 * time.Second
+)
+
+// Config describes the transport of one node.
+type Config struct {
+	Self platform.NodeID
+	// Topology must be valid and must not be modified.
+	Topology *topology.Topology
+	// Listener accepts TCP connections on the node's peer address. Close closes it.
+	Listener net.Listener
+	// Logger may be nil.
+	Logger *slog.Logger
+	// TLS, unless nil, is used for both dialed and accepted connections. An empty ServerName stands for
+	// the host of the peer's address.
+	TLS *tls.Config
+	// Deliver is called concurrently for each received message, and must not block. The receiver owns
+	// payload, and calls release once, from any goroutine, when it has consumed or dropped the message.
+	// Reading from a peer pauses while 16 MiB of its messages are not released.
+	Deliver func(from platform.NodeID, channel platform.Channel, payload []byte, release func())
+}
+
+// Transport carries the messages of one node. Send, Flush and Reset must be called by one goroutine at
+// a time, normally the loop's. The other methods are safe for concurrent use.
+type Transport struct {
+	config Config
+	// links is indexed as in getLink.
+	links []link
+	// blockedSlotMask has bit N set if slot N of the own group is blocked.
+	blockedSlotMask atomic.Uint32
+
+	// unflushedLinks are the links with unflushed messages.
+	unflushedLinks []*link
+	directBuffer   []byte
+
+	// ctx ends at Close, which closes every connection.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	warningMutex    sync.Mutex
+	lastWarningTime time.Time
+}
+
+var _ platform.Network = (*Transport)(nil)
+
+// New starts accepting connections. It dials a peer only when there is a message for it.
+func New(config Config) *Transport {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{config: config, links: make([]link, 2*platform.GroupSize*len(config.Topology.Groups))}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for group := range config.Topology.Groups {
+		for slot := range platform.GroupSize {
+			for _, isBulk := range []bool{false, true} {
+				peer := platform.NodeID{Group: group, Slot: slot}
+				*t.getLink(peer, isBulk) = link{transport: t, peer: peer, isBulk: isBulk}
+			}
+		}
+	}
+	t.goroutines.Go(t.acceptConnections)
+	return t
+}
+
+// Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
+// unreachable, or if 32 MiB are already waiting for it.
+func (t *Transport) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
+	if len(payload) > platform.MaxMessageBytes || channel >= platform.ChannelCount {
+		panic(fmt.Sprintf("message to %v on channel %d has %d bytes; the limits are channel %d and %d bytes",
+			to, channel, len(payload), platform.ChannelCount-1, platform.MaxMessageBytes))
+	}
+	if t.isBlocked(to) {
+		return
+	}
+	link := t.getLink(to, channel.IsBulk())
+	if len(link.unflushed) == 0 {
+		t.unflushedLinks = append(t.unflushedLinks, link)
+	}
+	link.unflushed = append(link.unflushed, message{channel: channel, payload: payload})
+}
+
+// Flush passes the messages since the last call to the network, with one write per peer. It never blocks.
+func (t *Transport) Flush() {
+	for _, link := range t.unflushedLinks {
+		link.flush()
+	}
+	t.discardUnflushed()
+}
+
+func (t *Transport) discardUnflushed() {
+	for _, link := range t.unflushedLinks {
+		clear(link.unflushed)
+		link.unflushed = link.unflushed[:0]
+	}
+	t.unflushedLinks = t.unflushedLinks[:0]
+}
+
+// Reset prepares the transport for a new replica instance. It discards unflushed messages and treats
+// all delivered messages as released, because a loop that has stopped drops its callbacks. Call it
+// after Deliver has stopped posting to the old loop.
+func (t *Transport) Reset() {
+	t.discardUnflushed()
+	for index := range t.links {
+		t.links[index].window.reset()
+	}
+}
+
+// SetBlockedSlots silently drops all further messages from and to these nodes of the own group. It
+// replaces the previous set. It is for fault injection.
+func (t *Transport) SetBlockedSlots(slots []int) {
+	var mask uint32
+	for _, slot := range slots {
+		if slot >= 0 && slot < platform.GroupSize {
+			mask |= 1 << slot
+		}
+	}
+	t.blockedSlotMask.Store(mask)
+}
+
+// Close closes the listener and all connections. Deliver is not called after it has returned.
+func (t *Transport) Close() error {
+	t.cancel()
+	err := t.config.Listener.Close()
+	for index := range t.links {
+		t.links[index].close()
+	}
+	t.goroutines.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (t *Transport) isBlocked(peer platform.NodeID) bool {
+	return peer.Group == t.config.Self.Group && t.blockedSlotMask.Load()&(1<<peer.Slot) != 0
+}
+
+func (t *Transport) getLink(peer platform.NodeID, isBulk bool) *link {
+	index := 2 * (peer.Group*platform.GroupSize + peer.Slot)
+	if isBulk {
+		index++
+	}
+	return &t.links[index]
+}
+
+// logWarning logs at most once per warningInterval, because a misconfigured peer redials constantly.
+func (t *Transport) logWarning(message string, attributes ...any) {
+	t.warningMutex.Lock()
+	isDue := t.ctx.Err() == nil && time.Since(t.lastWarningTime) >= warningInterval
+	if isDue {
+		t.lastWarningTime = time.Now()
+	}
+	t.warningMutex.Unlock()
+	if isDue {
+		t.config.Logger.Warn(message, attributes...)
+	}
+}
+
+// sleep returns early at Close.
+func (t *Transport) sleep(duration time.Duration) {
+	select {
+	case <-t.ctx.Done():
+	case <-time.After(duration):
+	}
+}
