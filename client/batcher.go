@@ -1,0 +1,295 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// journal/client-batching.md explains these values.
+const (
+	maxBatchesInFlight = 8
+	// A queue with fullBatchSize writes is sent without waiting for the batch interval.
+	fullBatchSize = 1024
+	maxBatchSize  = min(4*fullBatchSize, limits.MaxBatchItems)
+	maxBatchBytes = min(2<<20, limits.MaxRequestBytes)
+	// While a batch is in flight, further ones are spread evenly over the latency of a Submit.
+	batchesPerRoundTrip = 4
+	minBatchInterval    = time.Millisecond
+	maxBatchInterval    = 5 * time.Millisecond
+	// sweepInterval is the period at which the contexts of unfinished writes are checked.
+	sweepInterval = 50 * time.Millisecond
+)
+
+// batcher collects the writes for one group into Submit calls, and retries those that fail. One
+// goroutine schedules the batches, and each batch in flight has its own.
+//
+// Starts have their own queue, capacity and backoff, because an overloaded group refuses starts and
+// needs the other writes to finish its open transactions.
+//
+// Invariant: each unfinished write is in exactly one of a queue and a batch in flight.
+type batcher struct {
+	client   *Client
+	group    int
+	settings config
+	wakeup   chan struct{}
+
+	mutex           sync.Mutex
+	starts, others  writeQueue
+	batchesInFlight []*batch
+	lastSendTime    time.Time
+	// averageLatency is a moving average over successful Submit calls.
+	averageLatency time.Duration
+}
+
+func startBatcher(client *Client, group int, settings config) *batcher {
+	b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
+	client.goroutines.Go(b.runScheduler)
+	return b
+}
+
+func (b *batcher) getQueue(write *pendingWrite) *writeQueue {
+	if write.Kind == routing.Start {
+		return &b.starts
+	}
+	return &b.others
+}
+
+func (b *batcher) getQueues() [2]*writeQueue { return [...]*writeQueue{&b.others, &b.starts} }
+
+func (b *batcher) wakeScheduler() {
+	select {
+	case b.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// getStopCause returns why write must not be attempted again, or nil.
+func (b *batcher) getStopCause(write *pendingWrite) error {
+	if b.client.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return write.ctx.Err()
+}
+
+func (b *batcher) enqueue(write *pendingWrite) error {
+	queue := b.getQueue(write)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// The check is under the mutex, so the sweep after Close sees every write that passed it.
+	if cause := b.getStopCause(write); cause != nil {
+		return newError(write.GetFinalError(b.group), cause)
+	}
+	for !queue.hasCapacity(write, b.settings) {
+		if b.settings.refuseWhenFull {
+			return b.newQueueFullError(nil)
+		}
+		if queue.capacityFreed == nil {
+			queue.capacityFreed = make(chan struct{})
+		}
+		capacityFreed := queue.capacityFreed
+		b.mutex.Unlock()
+		select {
+		case <-capacityFreed:
+		case <-write.ctx.Done():
+		}
+		b.mutex.Lock()
+		if cause := b.getStopCause(write); cause != nil {
+			return b.newQueueFullError(cause)
+		}
+	}
+	queue.add(write)
+	if len(queue.writes) == 1 || len(queue.writes) == fullBatchSize {
+		b.wakeScheduler()
+	}
+	return nil
+}
+
+func (b *batcher) newQueueFullError(cause error) error {
+	return newError(reprisev1.NewError(rpc.Overloaded, "the client's queue for group %d has reached its limit of %d writes or %d bytes",
+		b.group, b.settings.maxPendingWrites, b.settings.maxPendingBytes), cause)
+}
+
+// abandon finishes a write whose context has ended, unless it is finished already. It runs no callback.
+func (b *batcher) abandon(write *pendingWrite) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.expireLocked(nil, write)
+}
+
+var errInFlight = reprisev1.NewError(rpc.OutcomeUnknown, "an attempt was in flight")
+
+// expireLocked finishes write and appends it to finished, if it is unfinished and has a stop cause.
+func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []*pendingWrite {
+	cause := b.getStopCause(write)
+	if cause == nil || write.state == writeFinished {
+		return finished
+	}
+	if write.state == writeInFlight {
+		write.RecordFailure(errInFlight)
+	}
+	b.getQueue(write).finish(write, WriteResult{}, newError(write.GetFinalError(b.group), cause))
+	return append(finished, write)
+}
+
+func (b *batcher) sweepLocked() (finished []*pendingWrite) {
+	for _, queue := range b.getQueues() {
+		queue.writes = slices.DeleteFunc(queue.writes, func(write *pendingWrite) bool {
+			finished = b.expireLocked(finished, write)
+			return write.state == writeFinished
+		})
+	}
+	for _, current := range b.batchesInFlight {
+		for _, write := range current.writes {
+			finished = b.expireLocked(finished, write)
+		}
+	}
+	return finished
+}
+
+func (b *batcher) runScheduler() {
+	timer := time.NewTimer(sweepInterval)
+	defer timer.Stop()
+	var sweepTime time.Time
+	for isClosed := false; !isClosed; {
+		select {
+		case <-b.wakeup:
+		case <-timer.C:
+		case <-b.client.lifetime.Done():
+			isClosed = true
+		}
+		b.mutex.Lock()
+		now := time.Now()
+		var expired []*pendingWrite
+		if isClosed || !now.Before(sweepTime) {
+			expired, sweepTime = b.sweepLocked(), now.Add(sweepInterval)
+		}
+		sendTime, canSend := b.getSendTimeLocked()
+		for ; canSend && !sendTime.After(now); sendTime, canSend = b.getSendTimeLocked() {
+			expired = b.startBatchLocked(expired, now)
+		}
+		switch {
+		case canSend && sendTime.Before(sweepTime):
+			timer.Reset(sendTime.Sub(now))
+		case canSend || len(b.batchesInFlight) > 0:
+			timer.Reset(sweepTime.Sub(now))
+		default:
+			timer.Stop()
+		}
+		b.mutex.Unlock()
+		if len(expired) > 0 {
+			b.client.goroutines.Go(func() { runCallbacks(expired) })
+		}
+	}
+}
+
+// getSendTimeLocked returns when the next batch is due, unless it has to wait for a write or an answer.
+func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
+	if len(b.batchesInFlight) >= maxBatchesInFlight {
+		return time.Time{}, false
+	}
+	intervalEnd := b.lastSendTime.Add(min(max(b.averageLatency/batchesPerRoundTrip, minBatchInterval), maxBatchInterval))
+	for _, queue := range b.getQueues() {
+		dueTime := queue.resumeTime
+		if len(b.batchesInFlight) > 0 && len(queue.writes) < fullBatchSize && intervalEnd.After(dueTime) {
+			dueTime = intervalEnd
+		}
+		if len(queue.writes) > 0 && (!canSend || dueTime.Before(sendTime)) {
+			sendTime, canSend = dueTime, true
+		}
+	}
+	return sendTime, canSend
+}
+
+// startBatchLocked sends the oldest writes, and appends those whose context has ended to expired.
+func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pendingWrite {
+	next := &batch{writes: make([]*pendingWrite, 0, min(len(b.starts.writes)+len(b.others.writes), maxBatchSize))}
+	// The first pass gives each queue half of the batch, so that neither starves the other.
+	for passIndex := range 2 {
+		for _, queue := range b.getQueues() {
+			maxCount, maxBytes := maxBatchSize, maxBatchBytes
+			if passIndex == 0 {
+				maxCount, maxBytes = len(next.writes)+maxBatchSize/2, next.size+maxBatchBytes/2
+			}
+			if !queue.resumeTime.After(now) {
+				queue.moveToBatch(next, maxCount, maxBytes)
+			}
+		}
+	}
+	for _, write := range next.expired {
+		expired = b.expireLocked(expired, write)
+	}
+	if len(next.writes) > 0 {
+		b.batchesInFlight, b.lastSendTime = append(b.batchesInFlight, next), now
+		b.client.goroutines.Go(func() { b.submitBatch(next) })
+	}
+	return expired
+}
+
+func (b *batcher) submitBatch(current *batch) {
+	writes := make([]*routing.Write, len(current.writes))
+	for index, write := range current.writes {
+		writes[index] = &write.Write
+	}
+	startTime := time.Now()
+	results := b.client.router.SubmitOnce(b.client.lifetime, b.group, writes)
+	runCallbacks(b.recordResults(current, results, startTime))
+}
+
+// recordResults requeues the writes of a batch that need another attempt, and returns the finished ones.
+func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult, startTime time.Time) []*pendingWrite {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	b.batchesInFlight = slices.DeleteFunc(b.batchesInFlight, func(other *batch) bool { return other == current })
+	finished := make([]*pendingWrite, 0, len(current.writes))
+	for _, queue := range b.getQueues() {
+		var retries []*pendingWrite
+		var retryErr *reprisev1.Error
+		for index, write := range current.writes {
+			if write.state == writeFinished || b.getQueue(write) != queue {
+				continue
+			}
+			err := results[index].GetError()
+			if err == nil {
+				queue.backoff = routing.Backoff{}
+				queue.finish(write, WriteResult{Duplicate: results[index].GetDuplicate()}, nil)
+				finished = append(finished, write)
+				continue
+			}
+			write.RecordFailure(err)
+			write.state = writeQueued
+			if !rpc.IsRetryable(err) {
+				queue.finish(write, WriteResult{}, newError(write.GetFinalError(b.group), nil))
+				finished = append(finished, write)
+			} else if finished = b.expireLocked(finished, write); write.state == writeQueued {
+				retries, retryErr = append(retries, write), err
+			}
+		}
+		if len(retries) > 0 {
+			queue.writes = append(retries, queue.writes...)
+			// Batches that were in flight together count as one failure.
+			if !startTime.Before(queue.resumeTime) {
+				queue.resumeTime = now.Add(queue.backoff.RecordFailure(retryErr))
+			}
+		}
+	}
+	if results[0].GetError() == nil {
+		b.averageLatency += (now.Sub(startTime) - b.averageLatency) / 8
+	}
+	if len(b.starts.writes)+len(b.others.writes) > 0 {
+		b.wakeScheduler()
+	}
+	return finished
+}
+
+func runCallbacks(finished []*pendingWrite) {
+	for _, write := range finished {
+		write.callback(write.result, write.err)
+	}
+}

@@ -1,0 +1,193 @@
+// Package client is the Go client of a Reprise cluster.
+//
+// A Client sends each request to the leader of the group that it concerns, batches concurrent writes,
+// and retries with the same ID until the call's context ends. A write that fails with an error that
+// matches ErrOutcomeUnknown may or may not take effect; with any other error it has no effect.
+//
+// Inputs and payloads are Go values, mapped as by encoding/json. Use json.RawMessage to pass JSON text.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+const (
+	defaultMaxPendingWrites = 1 << 18
+	defaultMaxPendingBytes  = 64 << 20
+	// nodeTimeout limits a request that is addressed to one node and that no other can answer.
+	nodeTimeout = 5 * time.Second
+)
+
+type config struct {
+	maxPendingWrites int
+	maxPendingBytes  int
+	refuseWhenFull   bool
+}
+
+// Option configures a Client.
+type Option func(*config)
+
+// WithQueueLimits bounds the unfinished writes of each queue by count and by encoded size. Each group
+// has one queue for starts and one for all other writes. The defaults are 262,144 writes and 64 MiB.
+func WithQueueLimits(writeCount, byteCount int) Option {
+	return func(c *config) { c.maxPendingWrites, c.maxPendingBytes = writeCount, byteCount }
+}
+
+// WithRefusalWhenFull makes a write whose queue is full fail with ErrOverloaded instead of blocking.
+// Use it when one goroutine issues writes for all groups and must not stall on an unavailable one.
+func WithRefusalWhenFull() Option { return func(c *config) { c.refuseWhenFull = true } }
+
+// Client is safe for concurrent use. A process needs one per cluster; sharing it makes batches larger.
+type Client struct {
+	topology  *reprisev1.Topology
+	transport *rpc.Transport
+	router    *routing.Router
+	batchers  []*batcher // By group.
+
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	goroutines  sync.WaitGroup
+}
+
+// New connects to the cluster that has a node at one of addresses, each of the form host:port. It
+// retries until a node answers or ctx ends. ctx does not limit the lifetime of the Client.
+func New(ctx context.Context, addresses []string, options ...Option) (*Client, error) {
+	settings := config{maxPendingWrites: defaultMaxPendingWrites, maxPendingBytes: defaultMaxPendingBytes}
+	for _, option := range options {
+		option(&settings)
+	}
+	if settings.maxPendingWrites <= 0 || settings.maxPendingBytes <= 0 {
+		return nil, newError(validation.NewError("queue limits", "%d writes and %d bytes must both be positive",
+			settings.maxPendingWrites, settings.maxPendingBytes), nil)
+	}
+	client := &Client{transport: rpc.NewTransport()}
+	var err error
+	if client.topology, err = discoverTopology(ctx, client.transport, addresses); err != nil {
+		client.transport.CloseIdleConnections()
+		return nil, convertError(ctx, err)
+	}
+	client.router = routing.New(routing.Config{Topology: client.topology, Transport: client.transport})
+	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
+	for group := range client.topology.Groups {
+		client.batchers = append(client.batchers, startBatcher(client, group, settings))
+	}
+	return client, nil
+}
+
+// discoverTopology asks all addresses concurrently, so that a silent node costs no time.
+func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses []string) (*reprisev1.Topology, error) {
+	if len(addresses) == 0 {
+		return nil, validation.NewError("addresses", "must not be empty")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		topology *reprisev1.Topology
+		err      error
+	}
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
+		address, err := parseAddress(address)
+		if err != nil {
+			return nil, err
+		}
+		go func() {
+			topology, err := fetchTopology(ctx, transport.NewNode(address, "", 0))
+			if err != nil {
+				err = fmt.Errorf("%s: %w", address, err)
+			}
+			answers <- answer{topology, err}
+		}()
+	}
+	var failures []error
+	for range addresses {
+		next := <-answers
+		if next.err == nil {
+			return next.topology, nil
+		}
+		failures = append(failures, next.err)
+	}
+	return nil, reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
+}
+
+func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, error) {
+	var backoff routing.Backoff
+	var lastErr *reprisev1.Error
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, nodeTimeout)
+		topology, err := node.GetTopology(attemptContext, &reprisev1.GetTopologyRequest{})
+		cancel()
+		if err == nil {
+			return topology, checkTopology(topology)
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = rpc.DecodeError(err)
+		}
+		if !rpc.IsRetryable(lastErr) || !backoff.Wait(ctx, lastErr) {
+			return nil, lastErr
+		}
+	}
+}
+
+func checkTopology(topology *reprisev1.Topology) error {
+	if len(topology.Groups) == 0 {
+		return errors.New("the topology has no group")
+	}
+	for index, group := range topology.Groups {
+		if len(group.Addresses) == 0 {
+			return fmt.Errorf("group %d of the topology has no node", index)
+		}
+	}
+	return nil
+}
+
+func parseAddress(text string) (string, error) {
+	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "/")
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/?#@ ") {
+		return "", validation.NewError("address", "%q does not have the form host:port", text)
+	}
+	return address, nil
+}
+
+// Close ends all calls with an error that matches ErrClosed, and returns once the callback of every
+// write has returned. It does not wait for unfinished writes to succeed. A callback must not call it.
+func (c *Client) Close() error {
+	c.endLifetime(ErrClosed)
+	c.goroutines.Wait()
+	c.transport.CloseIdleConnections()
+	return nil
+}
+
+// bindContext returns a context that also ends when the client is closed.
+func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if c.lifetime.Err() != nil {
+		cancel(ErrClosed)
+	}
+	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// GetGroupCount returns the number of groups in the cluster.
+func (c *Client) GetGroupCount() int { return len(c.topology.Groups) }
+
+// GetHomeGroup returns the group that executes the transaction with the given id.
+func (c *Client) GetHomeGroup(id string) int { return keyspace.GetHome(id, c.GetGroupCount()) }
+
+// GetTopology returns the cluster's ID and the addresses of its nodes. The caller must not modify it.
+func (c *Client) GetTopology() *reprisev1.Topology { return c.topology }

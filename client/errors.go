@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// Code classifies an Error. Each Code is itself an error, for use with errors.Is.
+type Code string
+
+// The codes of errors. A write has no effect unless its error is ErrOutcomeUnknown.
+const (
+	// ErrInvalidArgument means that the request is malformed or exceeds a limit.
+	ErrInvalidArgument Code = "invalid_argument"
+	// ErrNotFound means that no transaction has the ID.
+	ErrNotFound Code = "not_found"
+	// ErrFailedPrecondition means that the state does not allow the request.
+	ErrFailedPrecondition Code = "failed_precondition"
+	// ErrUnavailable means that no leader accepted the request before the context ended.
+	ErrUnavailable Code = "unavailable"
+	// ErrOverloaded means that a queue or a capacity limit was reached.
+	ErrOverloaded Code = "overloaded"
+	// ErrOutcomeUnknown means that a write may or may not take effect. Retry it with the same ID.
+	ErrOutcomeUnknown Code = "outcome_unknown"
+	// ErrInternal means that a node failed unexpectedly.
+	ErrInternal Code = "internal"
+)
+
+// Error implements the error interface.
+func (c Code) Error() string { return string(c) }
+
+// ErrClosed is matched, in addition to a Code, by the errors of calls that Client.Close ended.
+var ErrClosed = errors.New("the client is closed")
+
+var codes = map[reprisev1.ErrorCode]Code{
+	rpc.InvalidArgument:    ErrInvalidArgument,
+	rpc.NotFound:           ErrNotFound,
+	rpc.FailedPrecondition: ErrFailedPrecondition,
+	rpc.NotLeader:          ErrUnavailable,
+	rpc.Unavailable:        ErrUnavailable,
+	rpc.Overloaded:         ErrOverloaded,
+	rpc.OutcomeUnknown:     ErrOutcomeUnknown,
+}
+
+// Error is the error of a call. It matches its Code and, if the call's context or Close ended the
+// retries, also the context's error or ErrClosed.
+type Error struct {
+	Code    Code
+	Message string
+	cause   error
+}
+
+// Error implements the error interface.
+func (e *Error) Error() string {
+	if e.cause != nil {
+		return string(e.Code) + ": " + e.Message + " (" + e.cause.Error() + ")"
+	}
+	return string(e.Code) + ": " + e.Message
+}
+
+// Is reports whether target is the error's Code.
+func (e *Error) Is(target error) bool { return target == e.Code }
+
+// Unwrap returns the reason why retries ended, or nil.
+func (e *Error) Unwrap() error { return e.cause }
+
+func newError(err *reprisev1.Error, cause error) error {
+	code, isKnown := codes[err.Code]
+	if !isKnown {
+		code = ErrInternal
+	}
+	return &Error{Code: code, Message: err.Message, cause: cause}
+}
+
+// convertError converts an error of the router, for a context from bindContext.
+func convertError(ctx context.Context, err error) error {
+	cause := ctx.Err()
+	if context.Cause(ctx) == ErrClosed {
+		cause = ErrClosed
+	}
+	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
+		return newError(decoded, cause)
+	}
+	return &Error{Code: ErrUnavailable, Message: "the call ended before its answer", cause: cause}
+}

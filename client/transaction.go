@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// Value is an encoded value of a program's own type. An empty Value is absent.
+type Value []byte
+
+// Decode stores the value in the variable that target points to, ignoring unknown fields. An empty Value
+// stores the zero value.
+func (v Value) Decode(target any) error { return payload.Unmarshal(v, target) }
+
+// MarshalJSON implements json.Marshaler. Integers stay exact.
+func (v Value) MarshalJSON() ([]byte, error) { return payload.ToJSON(v) }
+
+// Status is the state of a transaction.
+type Status string
+
+// The states of a transaction.
+const (
+	StatusNotFound  Status = "not_found"
+	StatusOpen      Status = "open"
+	StatusCommitted Status = "committed"
+	StatusAborted   Status = "aborted"
+)
+
+var statuses = map[reprisev1.TransactionStatus]Status{
+	reprisev1.TransactionStatus_TRANSACTION_STATUS_NOT_FOUND: StatusNotFound,
+	reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN:      StatusOpen,
+	reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED: StatusCommitted,
+	reprisev1.TransactionStatus_TRANSACTION_STATUS_ABORTED:   StatusAborted,
+}
+
+// Transaction is the state of a transaction. An abort is a state, not an error of the call.
+type Transaction struct {
+	ID     string
+	Status Status
+	// Group is the home group.
+	Group int
+	// Result and Timestamp are set for a commit.
+	Result    Value
+	Timestamp int64
+	// ErrorCode and ErrorMessage are set for an abort.
+	ErrorCode    string
+	ErrorMessage string
+	// ReleasePending means that an abort was reported before all its reservations were released.
+	ReleasePending bool
+	// Audit is set on request, until the retention period has passed.
+	Audit *reprisev1.Audit
+}
+
+func convertTransaction(source *reprisev1.Transaction) Transaction {
+	return Transaction{
+		ID: source.Id, Status: statuses[source.Status], Group: int(source.Group),
+		Result: source.Result.GetCbor(), Timestamp: source.Timestamp,
+		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
+		ReleasePending: source.ReleasePending, Audit: source.Audit,
+	}
+}
+
+func convertTransactions(sources []*reprisev1.Transaction) []Transaction {
+	transactions := make([]Transaction, len(sources))
+	for index, source := range sources {
+		transactions[index] = convertTransaction(source)
+	}
+	return transactions
+}
+
+// Wait returns the transaction with the given id once it has committed or aborted. It fails with
+// ErrNotFound at once if the transaction has not been started.
+func (c *Client) Wait(ctx context.Context, id string) (Transaction, error) {
+	if err := validation.CheckID(id); err != nil {
+		return Transaction{}, newError(err, nil)
+	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	for {
+		transaction, err := c.router.Wait(ctx, id, limits.DefaultWaitTimeout, false)
+		if err != nil {
+			return Transaction{}, convertError(ctx, err)
+		}
+		if transaction.Status != reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN {
+			return convertTransaction(transaction), nil
+		}
+	}
+}
+
+// Lookup returns the current state of any number of transactions, in the order of ids. An unknown ID has
+// StatusNotFound. Each state is linearizable, but together they are not a snapshot.
+func (c *Client) Lookup(ctx context.Context, ids ...string) ([]Transaction, error) {
+	return c.lookupTransactions(ctx, &reprisev1.LookupRequest{Ids: ids})
+}
+
+// LookupWithAudit is like Lookup, and also sets Transaction.Audit.
+func (c *Client) LookupWithAudit(ctx context.Context, ids ...string) ([]Transaction, error) {
+	return c.lookupTransactions(ctx, &reprisev1.LookupRequest{Ids: ids, IncludeAudit: true})
+}
+
+func (c *Client) lookupTransactions(ctx context.Context, request *reprisev1.LookupRequest) ([]Transaction, error) {
+	if err := validation.CheckIDs(request.Ids); err != nil {
+		return nil, newError(err, nil)
+	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	response, err := c.router.Lookup(ctx, request)
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	return convertTransactions(response.Transactions), nil
+}

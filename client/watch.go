@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// WatchOptions selects the outcomes that WatchOutcomes delivers. The zero value selects all history.
+type WatchOptions struct {
+	// Cursors is empty, or holds for each group the Cursor of the last batch that was processed, or 0.
+	Cursors []uint64
+	// FromLatest skips the outcomes that precede each group's stream. It excludes Cursors.
+	FromLatest bool
+	// IncludeAudit sets Transaction.Audit.
+	IncludeAudit bool
+	// OnEstablished, if not nil, is called once, when the first batch of every group has been processed.
+	// Even with FromLatest, the outcome of each transaction that is started afterwards is delivered.
+	OnEstablished func()
+}
+
+// OutcomeBatch holds consecutive outcomes of one group.
+type OutcomeBatch struct {
+	Group int
+	// Transactions have committed or aborted. It is empty in a batch that only reports a cursor, as the
+	// first batch of each group does.
+	Transactions []Transaction
+	// Cursor resumes the group's stream after this batch.
+	Cursor uint64
+}
+
+// WatchOutcomes delivers each outcome of every group once, also across leader changes, until ctx ends
+// or callback fails. It always returns an error; an error of callback is returned unchanged.
+//
+// Calls of callback for one group are sequential and in the order of its log; calls for different groups
+// are concurrent. callback may keep the batch, and a slow callback slows only its group's stream.
+func (c *Client) WatchOutcomes(ctx context.Context, options WatchOptions, callback func(OutcomeBatch) error) error {
+	groupCount := c.GetGroupCount()
+	if len(options.Cursors) > 0 && options.FromLatest {
+		return newError(validation.NewError("Cursors", "must be empty with FromLatest"), nil)
+	}
+	if len(options.Cursors) > 0 && len(options.Cursors) != groupCount {
+		return newError(validation.NewError("Cursors", "has %d entries for %d groups", len(options.Cursors), groupCount), nil)
+	}
+	cursors := make([]uint64, groupCount)
+	copy(cursors, options.Cursors)
+
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	var (
+		streams          sync.WaitGroup
+		establishedCount atomic.Int64
+		firstFailure     sync.Once
+		firstErr         error
+	)
+	for group, cursor := range cursors {
+		streams.Go(func() {
+			request := &reprisev1.StreamOutcomesRequest{
+				Group: uint32(group), Cursor: cursor, FromLatest: options.FromLatest, IncludeAudit: options.IncludeAudit,
+			}
+			err := c.watchGroup(ctx, request, callback, func() {
+				if establishedCount.Add(1) == int64(groupCount) && options.OnEstablished != nil {
+					options.OnEstablished()
+				}
+			})
+			firstFailure.Do(func() {
+				firstErr = err
+				cancel()
+			})
+		})
+	}
+	streams.Wait()
+	return firstErr
+}
+
+func (c *Client) watchGroup(ctx context.Context, request *reprisev1.StreamOutcomesRequest, callback func(OutcomeBatch) error, onEstablished func()) error {
+	var (
+		isEstablished bool
+		lastCursor    uint64
+		callbackErr   error
+	)
+	err := c.router.StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
+		if isEstablished && len(batch.Transactions) == 0 && batch.Cursor == lastCursor {
+			return nil
+		}
+		lastCursor = batch.Cursor
+		callbackErr = callback(OutcomeBatch{Group: int(request.Group), Transactions: convertTransactions(batch.Transactions), Cursor: batch.Cursor})
+		if callbackErr == nil && !isEstablished {
+			isEstablished = true
+			onEstablished()
+		}
+		return callbackErr
+	})
+	if callbackErr != nil {
+		return callbackErr
+	}
+	return convertError(ctx, err)
+}

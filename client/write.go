@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// StartRequest describes a new transaction.
+type StartRequest struct {
+	// ID identifies the transaction forever. A repeated ID has no second effect.
+	ID      string
+	Program string
+	// Input is the program's argument. Nil stands for its zero value.
+	Input any
+	// Deadline is the time after which the transaction aborts, rounded up to milliseconds. Zero selects
+	// the default of 7 days.
+	Deadline time.Duration
+}
+
+// Message is a message for a channel or a topic.
+type Message struct {
+	// ID deduplicates the message until its TTL, together with Name, Key and Sender.
+	ID string
+	// Name is the channel or topic, and Key holds the parts of the key.
+	Name   string
+	Key    []string
+	Sender string
+	// Payload is a value of the channel's or topic's type. Nil stands for its zero value.
+	Payload    any
+	Attributes map[string]string
+	// TTL is how long the message is kept, rounded up to milliseconds. Zero selects the default of 7 days.
+	TTL time.Duration
+	// Consumers is how many receivers of a channel get the message. Zero means one.
+	Consumers uint32
+}
+
+// WriteResult is the acknowledgment of a durable write.
+type WriteResult struct {
+	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had
+	// already ended. An earlier attempt of the same call, whose answer was lost, can be the reason.
+	Duplicate bool
+}
+
+// Callback receives the result of an asynchronous write. Callbacks run concurrently on the client's
+// goroutines. They may issue further asynchronous writes, and should otherwise not block.
+type Callback func(WriteResult, error)
+
+// Start starts a transaction, and returns once the start is durable.
+func (c *Client) Start(ctx context.Context, request StartRequest) (WriteResult, error) {
+	return c.performWrite(newStart(ctx, request))
+}
+
+// Send sends a message to a channel, and returns once the message is durable.
+func (c *Client) Send(ctx context.Context, message Message) (WriteResult, error) {
+	return c.performWrite(newMessage(ctx, routing.Send, message))
+}
+
+// Publish publishes a message on a topic, and returns once the message is durable.
+func (c *Client) Publish(ctx context.Context, message Message) (WriteResult, error) {
+	return c.performWrite(newMessage(ctx, routing.Publication, message))
+}
+
+// Cancel aborts the open transaction with the given id.
+func (c *Client) Cancel(ctx context.Context, id string) (WriteResult, error) {
+	return c.performWrite(newCancellation(ctx, id), nil)
+}
+
+// StartAsync is the callback form of Start. It encodes request before it returns, and blocks only while
+// the queue of the write's group is full. If it returns nil, callback runs exactly once; otherwise the
+// write has no effect and callback does not run.
+//
+// The write is retried until ctx ends, which the client notices within about 50 ms. Writes may share one
+// ctx. Writes that are unfinished at the same time take effect in any order.
+func (c *Client) StartAsync(ctx context.Context, request StartRequest, callback Callback) error {
+	write, err := newStart(ctx, request)
+	if err != nil {
+		return err
+	}
+	return c.enqueueWrite(write, callback)
+}
+
+// SendAsync is the callback form of Send. See StartAsync.
+func (c *Client) SendAsync(ctx context.Context, message Message, callback Callback) error {
+	write, err := newMessage(ctx, routing.Send, message)
+	if err != nil {
+		return err
+	}
+	return c.enqueueWrite(write, callback)
+}
+
+// PublishAsync is the callback form of Publish. See StartAsync.
+func (c *Client) PublishAsync(ctx context.Context, message Message, callback Callback) error {
+	write, err := newMessage(ctx, routing.Publication, message)
+	if err != nil {
+		return err
+	}
+	return c.enqueueWrite(write, callback)
+}
+
+// CancelAsync is the callback form of Cancel. See StartAsync.
+func (c *Client) CancelAsync(ctx context.Context, id string, callback Callback) error {
+	return c.enqueueWrite(newCancellation(ctx, id), callback)
+}
+
+func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
+	if callback == nil {
+		return newError(validation.NewError("callback", "must not be nil"), nil)
+	}
+	group, err := write.Route(len(c.batchers))
+	if err != nil {
+		return newError(err, nil)
+	}
+	write.group, write.size, write.callback = group, write.GetSize(), callback
+	return c.batchers[group].enqueue(write)
+}
+
+func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResult, error) {
+	if encodingErr != nil {
+		return WriteResult{}, encodingErr
+	}
+	finished := make(chan struct{})
+	if err := c.enqueueWrite(write, func(WriteResult, error) { close(finished) }); err != nil {
+		return WriteResult{}, err
+	}
+	select {
+	case <-finished:
+	case <-write.ctx.Done():
+		c.batchers[write.group].abandon(write)
+	}
+	return write.result, write.err
+}
+
+func newStart(ctx context.Context, request StartRequest) (*pendingWrite, error) {
+	input, err := encodePayload("input", request.Input)
+	return newPendingWrite(ctx, routing.Start, &reprisev1.StartRequest{
+		Id: request.ID, Program: request.Program, Input: input, DeadlineMs: roundToMilliseconds(request.Deadline),
+	}), err
+}
+
+func newMessage(ctx context.Context, kind routing.WriteKind, message Message) (*pendingWrite, error) {
+	content, err := encodePayload("payload", message.Payload)
+	return newPendingWrite(ctx, kind, &reprisev1.MessageRequest{
+		Id: message.ID, Name: message.Name, Key: slices.Clone(message.Key), Sender: message.Sender, Payload: content,
+		Attributes: maps.Clone(message.Attributes), TtlMs: roundToMilliseconds(message.TTL), Consumers: message.Consumers,
+	}), err
+}
+
+func newCancellation(ctx context.Context, id string) *pendingWrite {
+	return newPendingWrite(ctx, routing.Cancellation, &reprisev1.CancelRequest{Id: id})
+}
+
+func encodePayload(field string, value any) (*reprisev1.Payload, error) {
+	if value == nil {
+		return nil, nil
+	}
+	data, err := payload.Marshal(value)
+	if err != nil {
+		return nil, newError(validation.NewError(field, "%v", err), nil)
+	}
+	return &reprisev1.Payload{Cbor: data}, nil
+}
+
+// roundToMilliseconds rounds away from zero, because zero would select the default.
+func roundToMilliseconds(duration time.Duration) int64 {
+	switch remainder := duration % time.Millisecond; {
+	case remainder > 0:
+		return duration.Milliseconds() + 1
+	case remainder < 0:
+		return duration.Milliseconds() - 1
+	}
+	return duration.Milliseconds()
+}

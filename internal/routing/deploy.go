@@ -1,0 +1,76 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+const (
+	// maxConcurrentUploads bounds the copies of an executable that are in flight.
+	maxConcurrentUploads = 4
+	stageTimeout         = 5 * time.Minute
+	activateTimeout      = time.Minute
+)
+
+// StageDeployment stores executable in one group, which has no effect on transactions.
+func (r *Router) StageDeployment(ctx context.Context, group int, executable []byte) (deployment *reprisev1.Deployment, err error) {
+	err = r.runCall(ctx, call{group: group, timeout: stageTimeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		deployment, err = node.StageDeployment(ctx, executable)
+		return err
+	}})
+	return deployment, err
+}
+
+// ActivateDeployment activates a staged deployment in one group.
+func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (deployment *reprisev1.Deployment, err error) {
+	mayHaveApplied := false
+	err = r.runCall(ctx, call{group: group, timeout: activateTimeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		deployment, err = node.ActivateDeployment(ctx, id)
+		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
+		return err
+	}})
+	if err != nil && mayHaveApplied {
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "deployment %s may be active in group %d: %v", id, group, err)
+	}
+	return deployment, err
+}
+
+// Deploy stages executable in every group, and only then activates it in every group. The error is
+// OUTCOME_UNKNOWN if the deployment may be active in some groups.
+func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
+	deployments, failures := make([]*reprisev1.Deployment, len(r.groups)), make([]error, len(r.groups))
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.SetLimit(maxConcurrentUploads)
+	for group := range r.groups {
+		uploads.Go(func() error {
+			deployments[group], failures[group] = r.StageDeployment(uploadContext, group, executable)
+			return failures[group]
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		return nil, selectError(err, failures)
+	}
+
+	id := deployments[0].GetId()
+	var activations sync.WaitGroup
+	for group := range r.groups {
+		activations.Go(func() { deployments[group], failures[group] = r.ActivateDeployment(ctx, group, id) })
+	}
+	activations.Wait()
+	failedGroup := slices.IndexFunc(failures, func(err error) bool { return err != nil })
+	if failedGroup < 0 {
+		return deployments[0], nil
+	}
+	if slices.ContainsFunc(failures, func(err error) bool { return !rpc.IsRefusal(rpc.DecodeError(err)) }) {
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown,
+			"deployment %s may be active in only some groups; deploy it again: group %d: %v", id, failedGroup, failures[failedGroup])
+	}
+	return nil, failures[failedGroup]
+}

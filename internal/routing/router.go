@@ -1,0 +1,116 @@
+// Package routing sends requests to the leaders of groups. The Go client and forwarding nodes share it.
+//
+// A call is a sequence of attempts, each on one node. A failed attempt moves the group's presumed leader
+// to the hinted slot or to the next one. A slow attempt is not given up merely for being slow: a monitor
+// probes its node, and cancels the attempt if the node is silent or has been replaced.
+package routing
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// Node is one replica, local or remote. server.Backend documents the methods.
+type Node interface {
+	Submit(context.Context, *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
+	Lookup(context.Context, *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
+	Wait(context.Context, *reprisev1.WaitRequest) (*reprisev1.Transaction, error)
+	StreamOutcomes(context.Context, *reprisev1.StreamOutcomesRequest, func(*reprisev1.OutcomeBatch) error) error
+	Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
+	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
+	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
+	GetNodeStatus(context.Context) (*reprisev1.NodeStatus, error)
+}
+
+// Config configures a Router.
+type Config struct {
+	// Topology must have at least one group, and each group at least one address.
+	Topology  *reprisev1.Topology
+	Transport *rpc.Transport
+	// Local, if not nil, is called directly in place of the node LocalID.
+	Local   Node
+	LocalID platform.NodeID
+	// LocalOnly limits each call to one attempt on Local. Other groups fail with NOT_LEADER.
+	LocalOnly bool
+	// RetryTimeout, if positive, is the time after a call's first failure at which it stops retrying, and
+	// makes OVERLOADED final. Otherwise a call retries until its context ends.
+	RetryTimeout time.Duration
+}
+
+// Router is safe for concurrent use. It has goroutines only during calls and shortly afterwards.
+// Requests must have passed validation. Unless a method says otherwise, its errors are *reprisev1.Error,
+// or the context's error if the context ended before any attempt failed.
+type Router struct {
+	config Config
+	groups []*group
+}
+
+// New returns a Router. It opens no connection.
+func New(config Config) *Router {
+	router := &Router{config: config}
+	for index, addresses := range config.Topology.Groups {
+		members := &group{index: index}
+		router.groups = append(router.groups, members)
+		if config.LocalOnly {
+			continue
+		}
+		for slot, address := range addresses.Addresses {
+			node := config.Local
+			if node != nil && config.LocalID == (platform.NodeID{Group: index, Slot: slot}) {
+				members.leaderSlot = slot
+			} else {
+				node = config.Transport.NewNode(address, config.Topology.ClusterId, index)
+			}
+			members.monitors = append(members.monitors, &monitor{group: members, slot: slot, node: node})
+		}
+	}
+	return router
+}
+
+// GetGroupCount returns the number of groups.
+func (r *Router) GetGroupCount() int { return len(r.groups) }
+
+// group caches which node of a group leads it. The cache affects only latency.
+type group struct {
+	index    int
+	monitors []*monitor // By slot.
+
+	mutex      sync.Mutex
+	leaderSlot int
+	// rotationSlot advances independently of hints, so that a cycle of stale hints cannot hide a node.
+	rotationSlot int
+}
+
+func (g *group) getLeaderSlot() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.leaderSlot
+}
+
+func (g *group) setLeaderSlot(slot int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.leaderSlot = slot
+}
+
+// recordFailure moves on from failedSlot, unless a concurrent attempt has already done so.
+func (g *group) recordFailure(failedSlot int, err *reprisev1.Error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.leaderSlot != failedSlot {
+		return
+	}
+	if hint := err.LeaderSlot; hint != nil && int(*hint) != failedSlot && *hint < uint32(len(g.monitors)) {
+		g.leaderSlot = int(*hint)
+		return
+	}
+	if g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors); g.rotationSlot == failedSlot {
+		g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors)
+	}
+	g.leaderSlot = g.rotationSlot
+}

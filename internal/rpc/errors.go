@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"errors"
+	"net"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+)
+
+// Short names of the API's error codes.
+const (
+	InvalidArgument    = reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	NotFound           = reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND
+	NotLeader          = reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER
+	Unavailable        = reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	Overloaded         = reprisev1.ErrorCode_ERROR_CODE_OVERLOADED
+	OutcomeUnknown     = reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	FailedPrecondition = reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION
+	Internal           = reprisev1.ErrorCode_ERROR_CODE_INTERNAL
+)
+
+var connectCodes = map[reprisev1.ErrorCode]connect.Code{
+	InvalidArgument:    connect.CodeInvalidArgument,
+	NotFound:           connect.CodeNotFound,
+	NotLeader:          connect.CodeUnavailable,
+	Unavailable:        connect.CodeUnavailable,
+	Overloaded:         connect.CodeResourceExhausted,
+	OutcomeUnknown:     connect.CodeUnknown,
+	FailedPrecondition: connect.CodeFailedPrecondition,
+}
+
+// IsRetryable reports whether repeating the request that failed with err can succeed.
+func IsRetryable(err *reprisev1.Error) bool {
+	code := err.GetCode()
+	return code == NotLeader || code == Unavailable || code == Overloaded || code == OutcomeUnknown
+}
+
+// IsRefusal reports whether err proves that the request had no effect.
+func IsRefusal(err *reprisev1.Error) bool {
+	_, isKnown := connectCodes[err.GetCode()]
+	return isKnown && err.GetCode() != OutcomeUnknown
+}
+
+// EncodeError returns the Connect error that carries err as a detail.
+func EncodeError(err *reprisev1.Error) *connect.Error {
+	code, isKnown := connectCodes[err.Code]
+	if !isKnown {
+		code = connect.CodeInternal
+	}
+	err = &reprisev1.Error{Code: err.Code, Message: strings.ToValidUTF8(err.Message, "\ufffd"), LeaderSlot: err.LeaderSlot}
+	encoded := connect.NewError(code, err)
+	if detail, detailErr := connect.NewErrorDetail(err); detailErr == nil {
+		encoded.AddDetail(detail)
+	}
+	return encoded
+}
+
+// DecodeError classifies the error of a call to a remote or local node, and returns nil for nil.
+// The code is OUTCOME_UNKNOWN unless the node answered or provably never received the request.
+func DecodeError(err error) *reprisev1.Error {
+	if err == nil {
+		return nil
+	}
+	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
+		return decoded
+	}
+	if connectErr, isConnect := errors.AsType[*connect.Error](err); isConnect && connect.IsWireError(err) {
+		return decodeWireError(connectErr)
+	}
+	// net/http repeats a POST on a new connection only if it wrote nothing to the previous one.
+	if networkErr, isNetwork := errors.AsType[*net.OpError](err); isNetwork && networkErr.Op == "dial" {
+		return reprisev1.NewError(Unavailable, "%v", networkErr)
+	}
+	return reprisev1.NewError(OutcomeUnknown, "no answer: %v", err)
+}
+
+func decodeWireError(err *connect.Error) *reprisev1.Error {
+	for _, detail := range err.Details() {
+		value, _ := detail.Value()
+		if decoded, isDecoded := value.(*reprisev1.Error); isDecoded {
+			return decoded
+		}
+	}
+	code := OutcomeUnknown
+	switch err.Code() {
+	case connect.CodeInvalidArgument:
+		code = InvalidArgument
+	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
+		code = FailedPrecondition
+	}
+	return reprisev1.NewError(code, "%s", err.Message())
+}

@@ -1,0 +1,64 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+)
+
+// Node calls one remote node, without retries and with forwarding disabled. It has the methods of
+// server.Backend, so that routing treats the local replica and remote ones alike.
+type Node struct {
+	reprisev1connect.RepriseServiceClient
+	admin reprisev1connect.AdminServiceClient
+	group uint32
+}
+
+// NewNode returns a Node for a host:port address. Unless clusterID is empty, a node of another cluster
+// refuses its calls. Only the deployment methods use group.
+func (t *Transport) NewNode(address, clusterID string, group int) *Node {
+	client, baseURL := httpClient{transport: t, clusterID: clusterID}, "http://"+address
+	options := connect.WithClientOptions(connect.WithCodec(ProtoCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
+	return &Node{
+		RepriseServiceClient: reprisev1connect.NewRepriseServiceClient(client, baseURL, options),
+		admin:                reprisev1connect.NewAdminServiceClient(client, baseURL, options),
+		group:                uint32(group),
+	}
+}
+
+// StreamOutcomes passes each batch to send. It always ends with an error.
+func (n *Node) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
+	stream, err := n.RepriseServiceClient.StreamOutcomes(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		if err := send(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return errors.New("the node ended the stream")
+}
+
+// StageDeployment stores executable in the node's group.
+func (n *Node) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
+	return n.admin.StageDeployment(ctx, &reprisev1.StageDeploymentRequest{Group: n.group, Executable: executable})
+}
+
+// ActivateDeployment activates a staged deployment in the node's group.
+func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
+	return n.admin.ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Group: n.group, Id: id})
+}
+
+// GetNodeStatus returns the node's state.
+func (n *Node) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
+	return n.admin.GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
+}
