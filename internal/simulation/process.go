@@ -49,6 +49,7 @@ func (p *process) Restart(cause error) {
 	if !p.isStopped {
 		p.isStopped = true
 		p.machine.lastError = cause
+		p.world.After(0, p.restartIfRequested) // In case a test calls this outside of an event.
 	}
 }
 
