@@ -1,0 +1,73 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// errorWriter answers in the protocol of the request. A failed write means that the caller has left.
+var errorWriter = connect.NewErrorWriter()
+
+// requestGuard refuses requests by their headers: those that a web page can make a browser send, and
+// those meant for another cluster.
+type requestGuard struct {
+	next        http.Handler
+	crossOrigin http.CrossOriginProtection
+	// allowedHosts holds lowercase names. Under DNS rebinding a page is same-origin with the node, and
+	// only the Host header reveals it.
+	allowedHosts map[string]bool
+	// clusterID is escaped as in rpc.ClusterIDHeader.
+	clusterID string
+}
+
+func newRequestGuard(topology *reprisev1.Topology, next http.Handler) *requestGuard {
+	guard := &requestGuard{next: next, allowedHosts: map[string]bool{"localhost": true}, clusterID: url.QueryEscape(topology.ClusterId)}
+	for _, group := range topology.Groups {
+		for _, address := range group.Addresses {
+			guard.allowedHosts[getHostName(address)] = true
+		}
+	}
+	return guard
+}
+
+func getHostName(address string) string { return strings.ToLower((&url.URL{Host: address}).Hostname()) }
+
+func (g *requestGuard) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if err := g.checkRequest(request); err != nil {
+		_ = errorWriter.Write(response, request, err)
+		return
+	}
+	g.next.ServeHTTP(response, request)
+}
+
+func (g *requestGuard) checkRequest(request *http.Request) error {
+	if host := getHostName(request.Host); !g.allowedHosts[host] {
+		if address, err := netip.ParseAddr(host); err != nil || !address.IsLoopback() {
+			return connect.NewError(connect.CodePermissionDenied,
+				fmt.Errorf("header Host: %q is neither loopback nor in the topology", payload.Abbreviate(request.Host)))
+		}
+	}
+	if err := g.crossOrigin.Check(request); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err)
+	}
+	if expected := request.Header.Get(rpc.ClusterIDHeader); expected != "" && expected != g.clusterID {
+		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
+			"%s belongs to cluster %q, not %q", request.Host, g.clusterID, payload.Abbreviate(expected)))
+	}
+	// Connect refuses these with an empty body. The form type is curl's default.
+	contentType := request.Header.Get("Content-Type")
+	if request.Method == http.MethodPost && (contentType == "" || contentType == "application/x-www-form-urlencoded") {
+		return rpc.EncodeError(validation.NewError("header Content-Type", "expected application/json or application/proto, got %q", contentType))
+	}
+	return nil
+}
