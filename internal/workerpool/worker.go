@@ -202,7 +202,7 @@ func (p *Pool) handleExit(w *worker, exit exitReport) {
 	if w.removed {
 		return
 	}
-	p.config.Logger.Debug("a worker ended", "executable", w.executable.path, "cause", exit.description)
+	p.config.Logger.Debug("a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
 	p.removeWorkerLocked(w)
 	if w.job != nil && !w.job.batch.finished {
 		p.recoverJobLocked(w.job, exit)
