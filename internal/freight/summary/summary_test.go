@@ -1,0 +1,62 @@
+package summary
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/freight/checker"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const millisecond, second = trace.Millisecond, trace.Second
+
+// newRun returns 1,000 loaded contracts, then 100 contracts per second from 1 s to 11 s. The proof of
+// each follows after 1 s, and its commit after another 20 ms.
+func newRun() (*trace.Index, *checker.Result) {
+	index, result := &trace.Index{}, &checker.Result{OutcomeNames: []string{checker.OutcomeSuspended: "suspended", checker.OutcomeCommitted: "committed"}}
+	for range 1000 {
+		index.Contracts.Append(trace.Contract{TriggerAt: trace.Never})
+		result.Contracts = append(result.Contracts, checker.Contract{Outcome: checker.OutcomeSuspended, StartedAt: 50 * millisecond, FinishedAt: trace.Never})
+	}
+	for at := second; at < 11*second; at += 10 * millisecond {
+		index.Contracts.Append(trace.Contract{At: at, TriggerAt: at + second})
+		result.Contracts = append(result.Contracts, checker.Contract{Outcome: checker.OutcomeCommitted, StartedAt: at + 3*millisecond, FinishedAt: at + 1020*millisecond})
+	}
+	return index, result
+}
+
+func TestSummaryMeasuresSteadyPhase(t *testing.T) {
+	index, result := newRun()
+	samples := []Sample{
+		{At: 0, ResidentBytes: 1_000_000},
+		{At: second, ClusterCPU: 9 * second, ResidentBytes: 3_500_000},
+		{At: 21 * second, ClusterCPU: 10 * second, PeakResidentBytes: 7},
+	}
+	s := NewSummary(index, result, samples)
+	if s.Steady.SettledRate != 100 || s.Steady.StartAt != 2500*millisecond || s.OutcomeCounts["committed"] != 1000 {
+		t.Errorf("the steady phase is %+v, and the counts are %v", s.Steady, s.OutcomeCounts)
+	}
+	if s.Latency.Proof.P99 != 20*millisecond || s.Latency.Start.Max != 3*millisecond || s.Latency.LoadStart.Max != 50*millisecond || s.Latency.Arrival.Count != 0 {
+		t.Errorf("the latencies are %+v", s.Latency)
+	}
+	if s.CPU.Cluster != 500 || s.Memory != (Memory{7, 1000, 500}) {
+		t.Errorf("the usage is %+v", s.Usage)
+	}
+	if s.Series[5] != (Second{5, 100, 20 * millisecond}) || !slices.Equal(s.LongestCommitGaps, []trace.Time{10 * millisecond}) {
+		t.Errorf("second 5 is %+v, and the gaps are %v", s.Series[5], s.LongestCommitGaps)
+	}
+}
+
+func TestMissingAnswersCountAsInfinite(t *testing.T) {
+	index, result := newRun()
+	for contractIndex := 1500; contractIndex < 1511; contractIndex++ {
+		result.Contracts[contractIndex].Outcome, result.Contracts[contractIndex].FinishedAt = checker.OutcomeSuspended, trace.Never
+	}
+	s := NewSummary(index, result, nil)
+	if latency := s.Latency.Settlement; latency.P99 != trace.Never || latency.P90 != 20*millisecond || latency.MissingCount != 11 {
+		t.Errorf("the latency is %+v", latency)
+	}
+	if s.LongestCommitGaps[0] != 120*millisecond {
+		t.Errorf("the gaps are %v", s.LongestCommitGaps)
+	}
+}
