@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/gendry-freight/reprise/internal/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -46,7 +47,7 @@ type Cluster struct {
 	config        Config
 	topology      *topology.Topology
 	directoryLock *os.File
-	ports         portReservations
+	ports         loopback.Reservations
 	httpClient    *http.Client
 	// nodes is ordered by group, then by slot.
 	nodes []*node
@@ -76,6 +77,9 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) error {
+	if runtime.GOOS != "linux" {
+		return fmt.Errorf("the operating system is %s, expected linux", runtime.GOOS)
+	}
 	if err := c.prepareDirectory(ctx); err != nil {
 		return err
 	}
@@ -98,7 +102,7 @@ func (c *Cluster) Stop() {
 	c.isStopped = true
 	killNodes(c.nodes...)
 	c.httpClient.CloseIdleConnections()
-	c.ports.release()
+	c.ports.Release()
 	if c.directoryLock != nil {
 		c.directoryLock.Close()
 	}

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gendry-freight/reprise/internal/childprocess"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -83,11 +84,11 @@ func (c *Cluster) createTopology(clusterID string, groupCount int) (err error) {
 	for group := range groupCount {
 		for slot := range platform.GroupSize {
 			var addresses topology.Node
-			if addresses.Client, err = c.ports.reserve(preferredPort); err != nil {
+			if addresses.Client, err = c.ports.Reserve(preferredPort); err != nil {
 				return err
 			}
 			preferredPort = 0
-			if addresses.Peer, err = c.ports.reserve(0); err != nil {
+			if addresses.Peer, err = c.ports.Reserve(0); err != nil {
 				return err
 			}
 			c.topology.Groups[group].Nodes = append(c.topology.Groups[group].Nodes, addresses)
@@ -152,7 +153,7 @@ func (c *Cluster) initializeNode(ctx context.Context, id platform.NodeID, topolo
 	command := exec.CommandContext(ctx, c.config.Binary, append([]string{"node", "init"}, c.getNodeFlags(id, topologyPath)...)...)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr, command.Env = &output, &output, c.getEnvironment()
-	if err := runChild(command, func() {}); err != nil {
+	if err := childprocess.Run(command, nil); err != nil {
 		return fmt.Errorf("initialize node %v: %w: %s", id, cmp.Or(ctx.Err(), err), bytes.TrimSpace(output.Bytes()))
 	}
 	return nil

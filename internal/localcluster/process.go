@@ -5,13 +5,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/childprocess"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -79,19 +79,6 @@ func (c *Cluster) recordUnexpectedExit(exit Exit) {
 	c.unexpectedExits = append(c.unexpectedExits, exit)
 }
 
-// runChild runs command so that it cannot outlive this process, and calls onStart once it has started.
-// Linux sends the parent-death signal when the creating thread ends, so the thread is held throughout.
-func runChild(command *exec.Cmd, onStart func()) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := command.Start(); err != nil {
-		return err
-	}
-	onStart()
-	return command.Wait()
-}
-
 // startNode starts a process for a node that is down.
 func (c *Cluster) startNode(node *node) error {
 	logFile, err := os.OpenFile(c.GetPaths(node.id).LogFile, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
@@ -109,7 +96,7 @@ func (c *Cluster) startNode(node *node) error {
 	startResult := make(chan error)
 	go func() {
 		defer logFile.Close()
-		err := runChild(command, func() {
+		err := childprocess.Run(command, func() {
 			node.mutex.Lock()
 			node.process = &process{handle: command.Process, startTime: time.Now(), exited: make(chan struct{})}
 			node.mutex.Unlock()

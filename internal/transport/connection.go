@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -76,9 +74,7 @@ func configureSocket(socket net.Conn) (syscall.RawConn, error) {
 		return nil, err
 	}
 	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds()))
-	})
+	err = raw.Control(func(descriptor uintptr) { optionErr = setAcknowledgmentTimeout(int(descriptor)) })
 	return raw, errors.Join(err, optionErr, socket.SetDeadline(time.Now().Add(handshakeTimeout)))
 }
 

@@ -1,0 +1,10 @@
+package childprocess
+
+import (
+	"os/exec"
+	"syscall"
+)
+
+func setParentDeathSignal(command *exec.Cmd) {
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}

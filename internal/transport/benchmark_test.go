@@ -1,0 +1,100 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/eventloop"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// startLoopNode wires a transport to an event loop as a node does.
+func startLoopNode(b *testing.B, cluster *topology.Topology, id platform.NodeID, receive func(*Transport, platform.NodeID, []byte)) (*Transport, *eventloop.Loop) {
+	loop := eventloop.New()
+	var transport *Transport
+	transport = New(Config{
+		Self: id, Topology: cluster, Listener: listen(b, cluster, id),
+		Deliver: func(from platform.NodeID, _ platform.Channel, payload []byte, release func()) {
+			loop.Post(func() {
+				receive(transport, from, payload)
+				release()
+			})
+		},
+	})
+	b.Cleanup(func() { transport.Close() })
+	return transport, loop
+}
+
+// BenchmarkFanOut sends one small message to each peer every millisecond, and each peer replies.
+// It reports CPU per message over both ends, the round's duration, and the sender's time in Flush.
+func BenchmarkFanOut(b *testing.B) {
+	for _, peerCount := range []int{1, 4, 47} {
+		b.Run(fmt.Sprintf("peers=%d", peerCount), func(b *testing.B) {
+			cluster := newTopology(b, peerCount+1)
+			for group := 1; group <= peerCount; group++ {
+				transport, loop := startLoopNode(b, cluster, platform.NodeID{Group: group}, func(transport *Transport, from platform.NodeID, payload []byte) {
+					transport.Send(from, platform.ChannelReplica, payload)
+				})
+				go loop.Run(b.Context(), transport.Flush)
+			}
+			var (
+				sender         *Transport
+				loop           *eventloop.Loop
+				replyCount     int
+				roundStartTime time.Time
+				roundDurations []time.Duration
+				flushTime      time.Duration
+				startCPUTime   time.Duration
+			)
+			payload := make([]byte, 300)
+			startRound := func() {
+				roundStartTime = time.Now()
+				for group := 1; group <= peerCount; group++ {
+					sender.Send(platform.NodeID{Group: group}, platform.ChannelReplica, payload)
+				}
+			}
+			sender, loop = startLoopNode(b, cluster, firstID, func(*Transport, platform.NodeID, []byte) {
+				if replyCount++; replyCount%peerCount != 0 {
+					return
+				}
+				if replyCount == peerCount { // The first round only connects.
+					startCPUTime, flushTime = testkit.GetCPUTime(), 0
+				} else if roundDurations = append(roundDurations, time.Since(roundStartTime)); len(roundDurations) == b.N {
+					loop.Restart(nil)
+				}
+				loop.After(time.Millisecond, startRound)
+			})
+			loop.Post(startRound)
+			testkit.RequireNoError(b, loop.Run(context.Background(), func() {
+				startTime := time.Now()
+				sender.Flush()
+				flushTime += time.Since(startTime)
+			}))
+			testkit.ReportCPUTime(b, startCPUTime, 2*peerCount*b.N)
+			testkit.ReportPercentiles(b, roundDurations)
+			b.ReportMetric(flushTime.Seconds()*1e6/float64(b.N), "flush-µs/round")
+		})
+	}
+}
+
+func BenchmarkReconnectAfterRestart(b *testing.B) {
+	cluster := newTopology(b, 1)
+	sender := startNode(b, cluster, firstID, nil)
+	var durations []time.Duration
+	for b.Loop() {
+		for range 2 + len(durations)%50 {
+			sender.sendText(secondID, "heartbeat")
+			time.Sleep(time.Millisecond)
+		}
+		receiver, startTime := startNode(b, cluster, secondID, nil), time.Now()
+		sender.sendText(secondID, "heartbeat")
+		testkit.Receive(b, receiver.deliveries)
+		durations = append(durations, time.Since(startTime))
+		receiver.Close()
+	}
+	testkit.ReportPercentiles(b, durations)
+}
