@@ -17,6 +17,7 @@ type Disk struct {
 	pendingOperations []directoryOperation
 	isVolatile        bool
 	isFull            bool
+	passingSyncCount  int
 	failingSyncCount  int
 }
 
@@ -82,7 +83,13 @@ func (d *Disk) SetFull(isFull bool) { d.runLocked(func() { d.isFull = isFull }) 
 
 // FailSyncs makes the next count syncs of files or directories fail with EIO. As on Linux, the data of
 // a failed sync stays readable, but a later sync does not store it unless it is written again.
-func (d *Disk) FailSyncs(count int) { d.runLocked(func() { d.failingSyncCount = count }) }
+func (d *Disk) FailSyncs(count int) { d.FailSyncsAfter(0, count) }
+
+// FailSyncsAfter is like FailSyncs, but lets passingCount syncs succeed first. That reaches the later
+// syncs of an operation that stops at its first error.
+func (d *Disk) FailSyncsAfter(passingCount, count int) {
+	d.runLocked(func() { d.passingSyncCount, d.failingSyncCount = passingCount, count })
+}
 
 // Wipe crashes the process and empties the disk. The machine's marker file system stays.
 func (d *Disk) Wipe() { d.RestoreImage(&Image{root: newDirectory()}) }
@@ -185,6 +192,10 @@ func (d *Disk) countOperationLocked() error {
 }
 
 func (d *Disk) consumeSyncFailureLocked() bool {
+	if d.passingSyncCount > 0 {
+		d.passingSyncCount--
+		return false
+	}
 	if d.failingSyncCount <= 0 {
 		return false
 	}

@@ -83,7 +83,7 @@ func (r *modelRun) injectFault() {
 	r.device.SetFull(r.random.IntN(25) == 0)
 	switch r.random.IntN(30) {
 	case 0, 1:
-		r.device.FailSyncs(1 + r.random.IntN(2))
+		r.device.FailSyncsAfter(r.random.IntN(4), 1+r.random.IntN(2))
 	case 2, 3:
 		r.device.CrashAfter(r.random.IntN(10))
 	case 4, 5:

@@ -154,6 +154,50 @@ func TestCompactAfterFailedReplacement(t *testing.T) {
 	}
 }
 
+func TestPowerLossAtEachStepOfARotation(t *testing.T) {
+	for seed := range uint64(1500) {
+		device := simulation.NewDisk(seed)
+		log := openLog(t, device.Mount(), sampleSegmentBytes)
+		entries := makeEntries(1, 1, 4, 700)
+		requireNoError(t, log.Append(nil, entries[:3], true))
+		device.LosePowerAfter(int(seed % 10))
+		err := log.Append(nil, entries[3:], true)
+		device.LosePower()
+		if log = openLog(t, device.Mount(), sampleSegmentBytes); err != nil && log.GetLastIndex() == 3 {
+			entries = entries[:3]
+		}
+		requireEntries(t, log, entries)
+	}
+}
+
+func TestAppendAfterFailedReset(t *testing.T) {
+	device := simulation.NewDisk(1)
+	log := openLog(t, device.Mount(), 0)
+	entries := makeEntries(1, 1, 2, 10)
+	requireNoError(t, log.Append(nil, entries[:1], true))
+	device.FailSyncsAfter(1, 1) // The new manifest already has its name when the directory sync fails.
+	if err := log.Reset(100, 2); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Reset returned %v, expected EIO", err)
+	}
+	requireNoError(t, log.Append(nil, entries[1:], true))
+	device.Crash()
+	requireEntries(t, openLog(t, device.Mount(), 0), entries)
+}
+
+func TestRecordAfterATornOneNeverReappears(t *testing.T) {
+	device := simulation.NewDisk(1)
+	log := openLog(t, device.Mount(), 0)
+	for index := range uint64(3) {
+		requireNoError(t, log.Append(nil, makeEntries(index+1, 1, 1, 10), index == 0))
+	}
+	requireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
+	device.Crash()
+	log = openLog(t, device.Mount(), 2*sectorBytes) // With this size, no zeros follow the next record.
+	requireNoError(t, log.Append(nil, makeEntries(2, 2, 1, 10), true))
+	device.LosePower()
+	requireEntries(t, openLog(t, device.Mount(), 0), append(makeEntries(1, 1, 1, 10), makeEntries(2, 2, 1, 10)...))
+}
+
 // FuzzOpen gives the decoders arbitrary input. With hasValidChecksums, the input gets past the checksums.
 func FuzzOpen(f *testing.F) {
 	device := simulation.NewDisk(1)
