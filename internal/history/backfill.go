@@ -18,8 +18,10 @@ const (
 	maxFragmentBytes = 4 << 20
 	// backfillBytesPerSecond bounds the rate, and thereby the load on the peer, the network and the disk.
 	backfillBytesPerSecond = 64 << 20
-	responseTimeout        = time.Second
-	nextPeerDelay          = 100 * time.Millisecond
+	// The response timeout doubles when it expires and halves with each response, to suit a slow link.
+	minResponseTimeout = time.Second
+	maxResponseTimeout = 8 * time.Second
+	nextPeerDelay      = 100 * time.Millisecond
 	// backfillCommitDelay bounds the progress that a crash loses.
 	backfillCommitDelay = 5 * time.Second
 )
@@ -32,6 +34,7 @@ type backfill struct {
 	anchorHash     uint64
 	// peerSlot is asked until it fails.
 	peerSlot int
+	timeout  time.Duration
 	// isBusy is set from a request until the delay that follows its result.
 	isBusy bool
 	// request is set while a response is expected.
@@ -100,14 +103,15 @@ func (s *Store) sendRequest(request blockRequest) {
 		LastSequence:  request.lastSequence,
 		Offset:        uint64(len(request.received)),
 	}}))
-	s.config.Loop.After(responseTimeout, func() {
+	s.config.Loop.After(s.backfill.timeout, func() {
 		if s.backfill.request == &request {
+			s.backfill.timeout = min(2*s.backfill.timeout, maxResponseTimeout)
 			s.switchPeer(0)
 		}
 	})
 }
 
-// handleResponse accepts blocks from any peer, so that a link slower than responseTimeout makes progress.
+// handleResponse accepts blocks from any peer, so a response that follows its timeout is still used.
 func (s *Store) handleResponse(from platform.NodeID, response *backfillpb.Response) {
 	b := &s.backfill
 	if b.request == nil || response.LastSequence != b.request.lastSequence || response.Offset != uint64(len(b.request.received)) {
@@ -121,6 +125,9 @@ func (s *Store) handleResponse(from platform.NodeID, response *backfillpb.Respon
 	}
 	request := *b.request
 	b.request, b.peerSlot = nil, from.Slot
+	if uint64(len(response.Fragment)) == response.TotalSize { // A timeout between fragments would discard them.
+		b.timeout = max(b.timeout/2, minResponseTimeout)
+	}
 	request.listChecksum = response.Checksum
 	if response.Offset == 0 {
 		request.received = response.Fragment

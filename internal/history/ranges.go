@@ -43,6 +43,14 @@ func (r rangeSet) getPrefixLength() uint64 {
 	return r[0].Last
 }
 
+// getLastSequence returns 0 for an empty set.
+func (r rangeSet) getLastSequence() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1].Last
+}
+
 // addBlock adds a block that is not in the set, unless it does not link with its neighbors.
 func (r *rangeSet) addBlock(sequence, previousHash, hash uint64) error {
 	ranges := *r

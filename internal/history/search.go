@@ -151,7 +151,7 @@ func (r *searcher) visitCandidateBlocks(blocks view, visit func(sequence uint64,
 		}
 		return cmp.Or(cmp.Compare(r.hashes[a.QueryIndex], r.hashes[b.QueryIndex]), a.QueryIndex-b.QueryIndex)
 	})
-	for remaining := slices.Compact(r.matches); len(remaining) > 0; {
+	for remaining := slices.Compact(r.matches); len(remaining) > 0 && remaining[0].Sequence <= blocks.lastSequence; {
 		sequence := remaining[0].Sequence
 		count := sort.Search(len(remaining), func(index int) bool { return remaining[index].Sequence > sequence })
 		summary, err := blocks.readBlock(sequence, false)

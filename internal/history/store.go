@@ -92,11 +92,11 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, storage: opened, written: slices.Clone(opened.ranges), latestTime: opened.latestTime}
 	s.maintenance.cursors = progress
-	s.backfill.peerSlot = s.getNextPeerSlot(config.Self.Slot)
+	s.backfill = backfill{peerSlot: s.getNextPeerSlot(config.Self.Slot), timeout: minResponseTimeout}
 	for _, r := range s.written {
 		s.known = append(s.known, blockRange{First: r.First, Last: r.Last})
-		s.position = r.Last
 	}
+	s.position = s.known.getLastSequence()
 	return s, nil
 }
 
@@ -122,7 +122,7 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 	s.position = sequence
 	s.startMaintenance()
 	// A block below the tail can follow a SetPosition that went back. It is left to the backfill.
-	if s.err != nil || s.known.containsBlock(sequence) || sequence < s.tail.getLastSequence() {
+	if s.err != nil || s.known.containsBlock(sequence) || sequence < s.tail.lastSequence {
 		return
 	}
 	s.known.addSequence(sequence)

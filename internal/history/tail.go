@@ -12,6 +12,8 @@ const maxWrittenTailBytes = 4 << 20
 // so no element is ever overwritten.
 type tail struct {
 	blocks []encodedBlock
+	// lastSequence belongs to the latest block, even if that was dropped. It never decreases.
+	lastSequence uint64
 	// writtenCount is the length of the prefix of blocks that has been written.
 	writtenCount   int
 	writtenBytes   int
@@ -20,17 +22,10 @@ type tail struct {
 	droppedBytes int
 }
 
-func (t *tail) getLastSequence() uint64 {
-	if len(t.blocks) == 0 {
-		return 0
-	}
-	return t.blocks[len(t.blocks)-1].sequence
-}
-
 func (t *tail) getUnwritten() []encodedBlock { return t.blocks[t.writtenCount:] }
 
 func (t *tail) appendBlock(block encodedBlock) {
-	t.blocks = append(t.blocks, block)
+	t.blocks, t.lastSequence = append(t.blocks, block), block.sequence
 	t.unwrittenBytes += len(block.encoded)
 }
 
@@ -62,10 +57,12 @@ type view struct {
 	storage      *storage
 	tailBlocks   []encodedBlock
 	writtenCount int
+	// lastSequence is the highest known sequence. The index may already contain later blocks.
+	lastSequence uint64
 }
 
 func (s *Store) newView() view {
-	return view{storage: s.storage, tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount}
+	return view{storage: s.storage, tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence()}
 }
 
 // readBlock returns an encoded block, which must not be modified.

@@ -34,7 +34,7 @@ type writer struct {
 // Sync calls done once every block that was appended before the call is durable. If the disk fails, done
 // gets the error, and the store keeps trying to write the blocks.
 func (s *Store) Sync(done func(error)) {
-	s.writer.syncs = append(s.writer.syncs, syncRequest{sequence: s.tail.getLastSequence(), done: done})
+	s.writer.syncs = append(s.writer.syncs, syncRequest{sequence: s.tail.lastSequence, done: done})
 	if s.err != nil {
 		s.failSyncs(s.err)
 	}
