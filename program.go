@@ -16,7 +16,9 @@ type Program = execution.Program
 // Like all declarations, NewProgram panics if name is empty, not UTF-8 or longer than 128 bytes.
 func NewProgram[Input, Result any](name string, function func(*Tx, Input) (Result, error)) Program {
 	return execution.NewProgram(name, func(e *execution.Execution, input Input) (Result, error) {
-		return function(&Tx{execution: e}, input)
+		tx := &Tx{}
+		e.BindHandle(&tx.execution)
+		return function(tx, input)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 const (
@@ -47,7 +47,7 @@ func isLongRecord(record []byte) bool {
 		if len(record) == 0 {
 			return false
 		}
-		if _, record, err = wire.CutElement(record); err != nil {
+		if _, record, err = protocol.CutElement(record); err != nil {
 			return false
 		}
 	}
@@ -63,7 +63,8 @@ func (w *workspace) stepLongExecution(program Program, task *programpb.Task) *Ex
 			return entry.execution
 		}
 	}
-	e := newExecution(w, strings.Clone(task.TransactionId))
+	e := &Execution{}
+	e.initialize(w, strings.Clone(task.TransactionId))
 	entry := &cacheEntry{execution: e, programName: program.name, input: bytes.Clone(task.Input)}
 	e.coroutine = w.coroutines.acquire(func() { e.run(program, entry.input) })
 	w.advanceEntry(entry, task)

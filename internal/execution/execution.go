@@ -40,7 +40,9 @@ func (unwinding) Error() string { return "reprise: the execution of this Tx has 
 // and recover cannot emit an operation or an effect while the stack unwinds.
 type Execution struct {
 	workspace *workspace
-	state     state
+	// handle is the program's only pointer to the execution, and also identifies this use of it.
+	handle **Execution
+	state  state
 	// transactionID may alias the task until ownsTransactionID is set.
 	transactionID     string
 	ownsTransactionID bool
@@ -80,11 +82,26 @@ type Execution struct {
 	diagnostic   string
 }
 
-func newExecution(workspace *workspace, transactionID string) *Execution {
-	e := &Execution{workspace: workspace, transactionID: transactionID}
+// endedExecution is what a handle points to after its execution. By the invariant it is immutable.
+var endedExecution = &Execution{state: stateAborted}
+
+// initialize prepares a zero Execution.
+func (e *Execution) initialize(workspace *workspace, transactionID string) {
+	e.workspace, e.transactionID = workspace, transactionID
 	e.operations = e.inlineOperations[:0]
 	e.current = &e.main
-	return e
+}
+
+// BindHandle makes *handle point to e until e is reused for another task. The program must have no
+// other pointer to e, so that a Tx that it has retained cannot affect another transaction.
+func (e *Execution) BindHandle(handle **Execution) { e.handle, *handle = handle, e }
+
+// reset makes e zero for reuse.
+func (e *Execution) reset() {
+	if e.handle != nil {
+		*e.handle = endedExecution
+	}
+	*e = Execution{}
 }
 
 // GetID returns the transaction ID.

@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // randomSeedBytes is the size of the seed that answers a RANDOM operation.
@@ -66,7 +66,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	size := request.SizeVT()
 	// Beyond the limit only the size matters, because the step will not be returned.
 	if w.operationBytes += size; w.operationBytes <= limits.MaxEffectBytes {
-		w.step = appendOperation(wire.AppendElementHeader(w.step, size), request)
+		w.step = appendOperation(protocol.AppendElementHeader(w.step, size), request)
 	}
 }
 
@@ -115,7 +115,7 @@ func (e *Execution) deliverChoice() *branch {
 func (e *Execution) takeChoice() *operation {
 	choice := &e.workspace.choice
 	*choice = programpb.Choice{}
-	encoded, rest, err := wire.CutElement(e.record)
+	encoded, rest, err := protocol.CutElement(e.record)
 	if err == nil {
 		err = choice.UnmarshalVTUnsafe(encoded)
 	}

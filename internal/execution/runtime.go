@@ -10,7 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // Runtime executes the tasks of a set of programs, one at a time. It is safe for concurrent use,
@@ -48,7 +48,7 @@ func NewRuntime(programs ...Program) *Runtime {
 // GetManifest lists the runtime's programs and the declarations of the whole process, sorted by name.
 func (r *Runtime) GetManifest() *programpb.Manifest {
 	return &programpb.Manifest{
-		ProtocolVersion: wire.Version,
+		ProtocolVersion: protocol.Version,
 		Programs:        slices.Sorted(maps.Keys(r.programs)),
 		Channels:        listDeclaredNames(keyspace.Channel),
 		Topics:          listDeclaredNames(keyspace.Topic),
@@ -119,11 +119,13 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 		r.workspace.stepLongExecution(program, task).encodeStep(task, result)
 		return
 	}
-	e := newExecution(r.workspace, task.TransactionId)
+	e := &r.workspace.shortExecution
+	e.initialize(r.workspace, task.TransactionId)
 	e.beginStep(task, task.Record)
 	defer func() {
 		e.verifyStep(task)
 		e.encodeStep(task, result)
+		e.reset()
 	}()
 	e.run(program, task.Input)
 }

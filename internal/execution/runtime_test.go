@@ -291,14 +291,27 @@ func TestHeldTransactionContinuesOnCorrectedProgram(t *testing.T) {
 
 func TestRetainedTxCannotAffectLaterExecution(t *testing.T) {
 	var retained *reprise.Tx
-	programRuntime := newRuntime(func(tx *reprise.Tx) (any, error) {
-		if retained == nil {
-			retained = tx
-		}
-		return nil, balances.Add(retained, "a", 1)
-	})
-	executiontest.Start(t, programRuntime, "first", "test", nil)
-	executiontest.Start(t, programRuntime, "second", "test", nil).RequireAbort("panic")
+	var channel *reprise.PrivateChannel[int]
+	for _, test := range []struct {
+		code string
+		use  func(*reprise.Tx)
+	}{
+		{"panic", func(*reprise.Tx) { _ = balances.Add(retained, "a", 1) }},
+		{"panic", func(*reprise.Tx) { retained.Now() }},
+		{"panic", func(*reprise.Tx) { channel.Send(1) }},
+		{"invalid_argument", func(tx *reprise.Tx) { tx.Select(channel) }},
+	} {
+		programRuntime := newRuntime(func(tx *reprise.Tx) (any, error) {
+			if tx.ID() == "first" {
+				retained, channel = tx, reprise.NewPrivateChannel[int](tx)
+			} else {
+				test.use(tx)
+			}
+			return nil, nil
+		})
+		executiontest.Start(t, programRuntime, "first", "test", nil)
+		executiontest.Start(t, programRuntime, "second", "test", nil).RequireAbort(test.code)
+	}
 }
 
 func TestRuntimeIsSafeForConcurrentUse(t *testing.T) {

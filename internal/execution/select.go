@@ -34,7 +34,8 @@ type Case struct {
 //
 // Invariant: values is empty or waiters is.
 type PrivateChannel struct {
-	owner  *Execution
+	// owner is the handle of the execution that created the channel.
+	owner  **Execution
 	values []any
 	// waiters holds privateWaiter values in order of arrival.
 	waiters list.List
@@ -57,11 +58,11 @@ type privateDelivery struct {
 }
 
 // NewPrivateChannel returns an empty channel.
-func (e *Execution) NewPrivateChannel() *PrivateChannel { return &PrivateChannel{owner: e} }
+func (e *Execution) NewPrivateChannel() *PrivateChannel { return &PrivateChannel{owner: e.handle} }
 
 // Send hands value to the branch that has waited longest, or buffers it. It never blocks.
 func (c *PrivateChannel) Send(value any) {
-	e := c.owner
+	e := *c.owner
 	e.Require(nil)
 	if c.waiters.Len() == 0 {
 		e.Require(CheckLimit("number of values in a private channel", len(c.values)+1, "MaxOperations", limits.MaxOperations))
@@ -116,7 +117,7 @@ func (e *Execution) checkCases(cases []Case) {
 	for index := range cases {
 		c := &cases[index]
 		e.Require(c.Err)
-		if c.Address == nil && c.Timeout == 0 && (c.Private == nil || c.Private.owner != e) {
+		if c.Address == nil && c.Timeout == 0 && (c.Private == nil || c.Private.owner != e.handle) {
 			e.Require(Errorf(abortcode.InvalidArgument, "Select case %d is uninitialized or belongs to another execution", index))
 		}
 	}

@@ -7,13 +7,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // workspace is the reusable memory of a Runtime. Its buffers belong to the task in progress.
 type workspace struct {
 	coroutines coroutinePool
 	cache      executionCache
+	// shortExecution serves every task whose record is too short for the cache.
+	shortExecution Execution
 
 	// choice is the choice delivered last. Its waiter runs before another is delivered.
 	choice programpb.Choice
@@ -82,7 +84,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 		w.step, step.Completion = w.step[:0], e.encodeCompletion()
 		step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
 	}
-	w.step = wire.AppendMessage(w.step, step)
+	w.step = protocol.AppendMessage(w.step, step)
 	result.Step = w.step
 }
 
@@ -97,6 +99,6 @@ func (e *Execution) encodeCompletion() []byte {
 	if e.state == stateAborted {
 		w.completion = programpb.Completion{ErrorCode: e.errorCode, ErrorMessage: e.errorMessage}
 	}
-	w.scratch = wire.AppendMessage(w.scratch[:0], &w.completion)
+	w.scratch = protocol.AppendMessage(w.scratch[:0], &w.completion)
 	return w.scratch
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 // a task that waits for a core is runnable, so neither SIGSTOP nor overload is charged to a task.
 type watchdog struct {
 	worker   *worker
-	settings wire.Settings
+	settings protocol.Settings
 	// samples holds the runnable goroutine count, the mapped memory and the released memory.
 	samples []metrics.Sample
 
@@ -39,7 +39,7 @@ type watchdog struct {
 	lastHeartbeat time.Time
 }
 
-func newWatchdog(w *worker, settings wire.Settings) *watchdog {
+func newWatchdog(w *worker, settings protocol.Settings) *watchdog {
 	return &watchdog{worker: w, settings: settings, samples: []metrics.Sample{
 		{Name: "/sched/goroutines/runnable:goroutines"},
 		{Name: "/memory/classes/total:bytes"},
@@ -66,21 +66,18 @@ func (d *watchdog) inspectWorker() bool {
 		d.observing = false
 		return false
 	}
-	if os.Getppid() != parentID {
-		os.Exit(exitFailure)
-	}
 	if !d.observing || d.finishedCount != w.finishedCount {
 		d.observing, d.finishedCount = true, w.finishedCount
 		d.startCPUTime, d.blockedTime = getCPUTime(), 0
 	}
 	if failure := d.checkLimits(); failure != nil {
 		w.flushResultsLocked()
-		w.writeMessage(wire.KindFailure, failure)
+		w.writeMessage(protocol.KindFailure, failure)
 		os.Exit(exitFailure)
 	}
-	if time.Since(d.lastHeartbeat) >= wire.HeartbeatInterval {
+	if time.Since(d.lastHeartbeat) >= protocol.HeartbeatInterval {
 		d.lastHeartbeat = time.Now()
-		w.flushResultsLocked()
+		w.flushResultsLocked() // It also ends the process if the node has ended.
 	}
 	return true
 }

@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,11 +18,15 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
-// maxBufferedResultBytes is the size from which results are written before the end of their batch.
-const maxBufferedResultBytes = 1 << 20
+const (
+	// maxBufferedResultBytes is the size from which results are written before the end of their batch.
+	maxBufferedResultBytes = 1 << 20
+	// maxReusedBatchBytes keeps one large batch from counting against the memory limit forever.
+	maxReusedBatchBytes = 4 << 20
+)
 
 // The exit statuses of a worker.
 const (
@@ -30,21 +35,17 @@ const (
 	exitUsage   = 2
 )
 
-var (
-	// settings is nil unless a node started this process.
-	settings *wire.Settings
-	// parentID is the node's process ID.
-	parentID = os.Getppid()
-)
+// settings is nil unless a node started this process.
+var settings *protocol.Settings
 
 // The limits are applied during initialization, so that they cover the initializers of the program.
 func init() {
-	if len(os.Args) != 3 || os.Args[1] != wire.Argument || json.Unmarshal([]byte(os.Args[2]), &settings) != nil || settings == nil {
+	if len(os.Args) != 3 || os.Args[1] != protocol.Argument || json.Unmarshal([]byte(os.Args[2]), &settings) != nil || settings == nil {
 		settings = nil
 		return
 	}
-	syscall.CloseOnExec(wire.RequestDescriptor)
-	syscall.CloseOnExec(wire.ResponseDescriptor)
+	syscall.CloseOnExec(protocol.RequestDescriptor)
+	syscall.CloseOnExec(protocol.ResponseDescriptor)
 	debug.SetMaxStack(settings.StackLimitBytes)
 	// The collector must work harder before garbage could count against the limit.
 	debug.SetMemoryLimit(settings.MemoryLimitBytes / 4 * 3)
@@ -61,11 +62,11 @@ func Serve(programRuntime *execution.Runtime) int {
 		return exitUsage
 	}
 	runtime.GOMAXPROCS(1) // The watchdog tells a blocked task from a busy one by the run queue of one P.
-	w := &worker{runtime: programRuntime, responses: os.NewFile(wire.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
+	w := &worker{runtime: programRuntime, responses: os.NewFile(protocol.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
 	go newWatchdog(w, *settings).run()
 	// The caller may be locked to the main thread, where it cannot share coroutines.
 	ended := make(chan error)
-	go func() { ended <- w.serveBatches(newRequestReader()) }()
+	go func() { ended <- w.serveBatches(bufio.NewReaderSize(openRequestPipe(), protocol.PipeBytes)) }()
 	if err := <-ended; !errors.Is(err, io.EOF) {
 		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
 		return exitFailure
@@ -101,32 +102,32 @@ type worker struct {
 }
 
 func (w *worker) serveBatches(requests io.Reader) error {
-	w.writeMessage(wire.KindManifest, w.runtime.GetManifest())
+	w.writeMessage(protocol.KindManifest, w.runtime.GetManifest())
 	var buffer []byte
 	for {
-		kind, batch, err := wire.ReadFrame(requests, buffer)
+		kind, batch, err := protocol.ReadFrame(requests, buffer)
 		if err != nil {
 			return err
 		}
-		if kind != wire.KindBatch && kind != wire.KindUnbufferedBatch {
+		if kind != protocol.KindBatch && kind != protocol.KindUnbufferedBatch {
 			return fmt.Errorf("frame kind %d is not a batch", kind)
 		}
-		if err := w.executeBatch(batch, kind == wire.KindUnbufferedBatch); err != nil {
+		if err := w.executeBatch(batch, kind == protocol.KindUnbufferedBatch); err != nil {
 			return err
 		}
-		if buffer = batch; cap(buffer) > maxBufferedResultBytes {
-			buffer = nil // One large batch must not count against the memory limit forever.
+		if buffer = batch; cap(buffer) > maxReusedBatchBytes {
+			buffer = nil
 		}
 	}
 }
 
 func (w *worker) executeBatch(batch []byte, unbuffered bool) error {
-	taskCount, err := wire.CountElements(batch)
+	taskCount, err := protocol.CountElements(batch)
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
-	w.results, w.pendingCount, w.unbuffered = wire.BeginFrame(w.results, wire.KindResults), taskCount, unbuffered
+	w.results, w.pendingCount, w.unbuffered = protocol.BeginFrame(w.results, protocol.KindResults), taskCount, unbuffered
 	w.mutex.Unlock()
 	select {
 	case w.batchStarted <- struct{}{}:
@@ -137,7 +138,7 @@ func (w *worker) executeBatch(batch []byte, unbuffered bool) error {
 	w.runtime.ExecuteAll(func() *programpb.Task {
 		for len(batch) > 0 {
 			var encoded []byte
-			encoded, batch, _ = wire.CutElement(batch) // CountElements has checked the list.
+			encoded, batch, _ = protocol.CutElement(batch) // CountElements has checked the list.
 			task = programpb.Task{}
 			err := task.UnmarshalVTUnsafe(encoded)
 			if err == nil {
@@ -153,7 +154,7 @@ func (w *worker) executeBatch(batch []byte, unbuffered bool) error {
 func (w *worker) addResult(result *programpb.TaskResult) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.results = wire.AppendElement(w.results, result)
+	w.results = protocol.AppendElement(w.results, result)
 	w.pendingCount--
 	w.finishedCount++
 	if w.pendingCount == 0 || w.unbuffered || len(w.results) > maxBufferedResultBytes {
@@ -163,16 +164,16 @@ func (w *worker) addResult(result *programpb.TaskResult) {
 
 func (w *worker) flushResultsLocked() {
 	w.writeFrame(w.results)
-	w.results = wire.BeginFrame(w.results, wire.KindResults)
+	w.results = protocol.BeginFrame(w.results, protocol.KindResults)
 }
 
-func (w *worker) writeMessage(kind wire.Kind, message wire.Message) {
-	w.writeFrame(wire.AppendMessage(wire.BeginFrame(nil, kind), message))
+func (w *worker) writeMessage(kind protocol.Kind, message protocol.Message) {
+	w.writeFrame(protocol.AppendMessage(protocol.BeginFrame(nil, kind), message))
 }
 
 // writeFrame ends the process if the node no longer reads.
 func (w *worker) writeFrame(frame []byte) {
-	if _, err := w.responses.Write(wire.FinishFrame(frame)); err != nil {
+	if _, err := w.responses.Write(protocol.FinishFrame(frame)); err != nil {
 		fmt.Fprintf(os.Stderr, "reprise: %v\n", err)
 		os.Exit(exitFailure)
 	}

@@ -2,10 +2,11 @@ package workerpool
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // batch is one call of Execute or ExecuteInParts.
@@ -21,6 +22,7 @@ type batch struct {
 	pendingCount int
 	sharedCount  int
 	suspectCount int
+	hasDelivered bool
 	finished     bool
 }
 
@@ -52,14 +54,14 @@ func (j *job) getBatchIndex(jobIndex int) int {
 
 // decodeResults decodes a ResultBatch. The results alias body.
 func decodeResults(body []byte) ([]programpb.TaskResult, error) {
-	resultCount, err := wire.CountElements(body)
+	resultCount, err := protocol.CountElements(body)
 	if err != nil {
 		return nil, err
 	}
 	results := make([]programpb.TaskResult, resultCount)
 	for index := range results {
 		var encoded []byte
-		encoded, body, _ = wire.CutElement(body) // CountElements has checked the list.
+		encoded, body, _ = protocol.CutElement(body) // CountElements has checked the list.
 		if err := results[index].UnmarshalVTUnsafe(encoded); err != nil {
 			return nil, fmt.Errorf("result %d: %w", index, err)
 		}
@@ -85,21 +87,15 @@ func (p *Pool) deliverResultsLocked(b *batch) {
 	switch {
 	case b.pendingCount == 0:
 		p.finishBatchLocked(b, nil)
-	case b.deliversParts && b.sharedCount == 0 && !b.finished && hasResult(b.results):
+	case b.deliversParts && b.sharedCount == 0 && !b.finished && (!b.hasDelivered || slices.ContainsFunc(b.results, isPresent)):
 		results := b.results
+		b.hasDelivered = true
 		b.results = make([]*programpb.TaskResult, len(results))
 		p.callbacks = append(p.callbacks, func() { b.deliver(results, nil) })
 	}
 }
 
-func hasResult(results []*programpb.TaskResult) bool {
-	for _, result := range results {
-		if result != nil {
-			return true
-		}
-	}
-	return false
-}
+func isPresent(result *programpb.TaskResult) bool { return result != nil }
 
 // finishBatchLocked makes the last call of b.deliver, unless it has been made. The remaining jobs of b
 // are dropped when they reach the front of their queue.

@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // sharedTimeDivisor gives a task in a batch 1/20 of the CPU limit before it is isolated.
@@ -22,7 +22,7 @@ type Config struct {
 	CPULimit time.Duration
 	// MemoryLimitBytes bounds the memory of one worker. The default is 512 MiB.
 	MemoryLimitBytes int64
-	// StackLimitBytes bounds the stack of one branch. The default is 32 MiB.
+	// StackLimitBytes bounds the stack of one branch. The default is 16 MiB.
 	StackLimitBytes int
 
 	// MaxSharedWorkers bounds the workers that execute ordinary batches, except that every executable
@@ -50,7 +50,7 @@ func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.CPULimit = cmp.Or(c.CPULimit, time.Second)
 	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes, 512<<20)
-	c.StackLimitBytes = cmp.Or(c.StackLimitBytes, 32<<20)
+	c.StackLimitBytes = cmp.Or(c.StackLimitBytes, 16<<20)
 	c.MaxSharedWorkers = cmp.Or(c.MaxSharedWorkers, max(2, coreCount))
 	c.MaxIsolatedWorkers = cmp.Or(c.MaxIsolatedWorkers, min(max(1, coreCount/2), 8))
 	c.MaxBatches = cmp.Or(c.MaxBatches, 4096)
@@ -62,8 +62,8 @@ func (c Config) applyDefaults() Config {
 }
 
 // getSettings returns the limits of a worker that executes one task alone, or several tasks.
-func (c Config) getSettings(alone bool) wire.Settings {
-	settings := wire.Settings{TimeLimit: c.CPULimit, MemoryLimitBytes: c.MemoryLimitBytes, StackLimitBytes: c.StackLimitBytes}
+func (c Config) getSettings(alone bool) protocol.Settings {
+	settings := protocol.Settings{TimeLimit: c.CPULimit, MemoryLimitBytes: c.MemoryLimitBytes, StackLimitBytes: c.StackLimitBytes}
 	if !alone {
 		settings.TimeLimit /= sharedTimeDivisor
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // maxAloneAttempts bounds how often a task runs alone while its workers are killed from outside.
@@ -70,10 +70,10 @@ func (p *Pool) judgeSuspectLocked(j *job, exit exitReport) {
 
 func (j *job) listUnansweredTasks() []unansweredTask {
 	var tasks []unansweredTask
-	list := j.frame[wire.HeaderBytes:]
+	list := j.frame[protocol.HeaderBytes:]
 	for jobIndex := range j.taskCount {
 		var encoded []byte
-		encoded, list, _ = wire.CutElement(list) // submitBatch has checked the list.
+		encoded, list, _ = protocol.CutElement(list) // submitBatch has checked the list.
 		if jobIndex >= j.answeredCount {
 			header := &programpb.Task{}
 			_ = header.UnmarshalVTUnsafe(encoded) // The worker rejects a malformed task.
@@ -90,14 +90,14 @@ func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isol
 	}
 	e := interrupted.executable
 	j := &job{
-		executable: e, batch: interrupted.batch, frame: wire.BeginFrame(nil, wire.KindUnbufferedBatch),
+		executable: e, batch: interrupted.batch, frame: protocol.BeginFrame(nil, protocol.KindUnbufferedBatch),
 		taskCount: len(tasks), unbuffered: true, isolated: isolated, queuedAt: time.Now(),
 	}
 	for _, task := range tasks {
-		j.frame = append(wire.AppendElementHeader(j.frame, len(task.encoded)), task.encoded...)
+		j.frame = append(protocol.AppendElementHeader(j.frame, len(task.encoded)), task.encoded...)
 		j.batchIndexes = append(j.batchIndexes, task.batchIndex)
 	}
-	wire.FinishFrame(j.frame)
+	protocol.FinishFrame(j.frame)
 	if isolated && !interrupted.isolated {
 		j.batch.sharedCount -= len(tasks)
 	}

@@ -90,7 +90,7 @@ func (h *harness) startIsolatedTask() (parts *[]string, markerPath string, relea
 	return parts, markerPath, release
 }
 
-// sendSignal signals a worker of the test's own pool.
+// sendSignal signals a process that the test has started.
 func (h *harness) sendSignal(processID int, signal syscall.Signal) {
 	h.t.Helper()
 	if err := syscall.Kill(processID, signal); err != nil {
@@ -151,16 +151,21 @@ func TestLoopingWorkerDiesWithKilledNode(t *testing.T) {
 		t.Skip("the test reads /proc")
 	}
 	h := newHarness(t, stableConfig)
-	markerPath := filepath.Join(t.TempDir(), "marker")
-	node := exec.CommandContext(t.Context(), os.Args[0], nodeArgument, faultyPath, "loop", markerPath)
-	if err := node.Start(); err != nil {
-		t.Fatal(err)
+	// The worker of the wrapper gets no signal from the kernel, as on other systems than Linux.
+	wrapperPath := filepath.Join(t.TempDir(), "wrapper")
+	h.writeFile(wrapperPath, fmt.Appendf(nil, "#!/bin/sh\n'%s' \"$@\"\nexit", faultyPath))
+	for path, program := range map[string]string{faultyPath: "loop-without-preemption", wrapperPath: "loop"} {
+		markerPath := filepath.Join(t.TempDir(), "marker")
+		node := exec.CommandContext(t.Context(), os.Args[0], nodeArgument, path, program, markerPath)
+		if err := node.Start(); err != nil {
+			t.Fatal(err)
+		}
+		processID := h.waitForRun(markerPath, 1)
+		h.sendSignal(node.Process.Pid, syscall.SIGKILL)
+		_ = node.Wait()
+		h.waitUntil("the worker has exited", func() bool {
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
+			return err != nil || bytes.Contains(status, []byte("zombie"))
+		})
 	}
-	processID := h.waitForRun(markerPath, 1)
-	h.sendSignal(node.Process.Pid, syscall.SIGKILL)
-	_ = node.Wait()
-	h.waitUntil("the worker has exited", func() bool {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
-		return err != nil || bytes.Contains(status, []byte("zombie"))
-	})
 }

@@ -16,7 +16,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 var (
@@ -97,19 +97,20 @@ func (p *Pool) Execute(path string, tasks []byte, done func([]*programpb.TaskRes
 }
 
 // ExecuteInParts is like Execute, but does not withhold results while a suspected task runs. It calls
-// deliver until every task has had its result or it has passed an error. The results of a call are
-// indexed like the tasks, and are nil for the tasks of other calls. The calls may come in any order.
+// deliver once only isolated tasks remain, even without a result, and then until every task has had its
+// result or a call has passed an error. The results of a call are indexed like the tasks, and are nil
+// for the tasks of other calls. The calls may reach the loop in any order.
 func (p *Pool) ExecuteInParts(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
 	p.submitBatch(path, tasks, &batch{deliver: deliver, deliversParts: true})
 }
 
 func (p *Pool) submitBatch(path string, tasks []byte, b *batch) {
-	taskCount, err := wire.CountElements(tasks)
-	if len(tasks) > wire.MaxBodyBytes {
-		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), wire.MaxBodyBytes)
+	taskCount, err := protocol.CountElements(tasks)
+	if len(tasks) > protocol.MaxBodyBytes {
+		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), protocol.MaxBodyBytes)
 	}
 	b.results, b.pendingCount = make([]*programpb.TaskResult, taskCount), taskCount
-	frame := wire.FinishFrame(bytes.Join([][]byte{wire.BeginFrame(nil, wire.KindBatch), tasks}, nil))
+	frame := protocol.FinishFrame(bytes.Join([][]byte{protocol.BeginFrame(nil, protocol.KindBatch), tasks}, nil))
 
 	p.mutex.Lock()
 	defer p.unlockOnLoop()

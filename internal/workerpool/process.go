@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // workerEnvironment is all that a worker inherits. One thread of Go code avoids the wake-ups of idle
@@ -22,8 +22,6 @@ import (
 var workerEnvironment = []string{"GOMAXPROCS=1", "GOGC=400"}
 
 const (
-	// pipeBytes is the default capacity of a pipe, and so the most that one read returns.
-	pipeBytes = 64 << 10
 	// A file that was just written is busy (ETXTBSY) while a concurrently forked child of the node
 	// still has the descriptor open, which is until that child's exec.
 	busyRetryInterval = 10 * time.Millisecond
@@ -37,7 +35,7 @@ type process struct {
 	ctx      context.Context
 	kill     context.CancelCauseFunc
 	path     string
-	settings wire.Settings
+	settings protocol.Settings
 	command  *exec.Cmd
 
 	requests    *os.File
@@ -49,7 +47,7 @@ type process struct {
 }
 
 // spawnProcess starts the executable at path as a worker.
-func spawnProcess(ctx context.Context, path string, settings wire.Settings, logger *slog.Logger) (*process, error) {
+func spawnProcess(ctx context.Context, path string, settings protocol.Settings, logger *slog.Logger) (*process, error) {
 	for {
 		child, err := trySpawnProcess(ctx, path, settings, logger)
 		if err == nil {
@@ -66,7 +64,7 @@ func spawnProcess(ctx context.Context, path string, settings wire.Settings, logg
 	}
 }
 
-func trySpawnProcess(ctx context.Context, path string, settings wire.Settings, logger *slog.Logger) (_ *process, err error) {
+func trySpawnProcess(ctx context.Context, path string, settings protocol.Settings, logger *slog.Logger) (_ *process, err error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
@@ -96,13 +94,13 @@ func trySpawnProcess(ctx context.Context, path string, settings wire.Settings, l
 	}
 	defer responseWriter.Close()
 	context.AfterFunc(child.ctx, func() { responseReader.Close() })
-	child.requests, child.responses = requestWriter, bufio.NewReaderSize(responseReader, pipeBytes)
+	child.requests, child.responses = requestWriter, bufio.NewReaderSize(responseReader, protocol.PipeBytes)
 	if child.rawRequests, err = requestWriter.SyscallConn(); err != nil {
 		return nil, err
 	}
 
 	child.output = &outputMonitor{logger: logger.With("executable", path)}
-	command := exec.CommandContext(child.ctx, absolutePath, wire.Argument, string(encodedSettings))
+	command := exec.CommandContext(child.ctx, absolutePath, protocol.Argument, string(encodedSettings))
 	command.Env, command.Dir, command.SysProcAttr = workerEnvironment, "/", getProcessAttributes()
 	command.Stdout, command.Stderr, command.WaitDelay = child.output, child.output, outputDrainTimeout
 	command.ExtraFiles = []*os.File{requestReader, responseWriter} // Descriptors 3 and 4.
@@ -119,16 +117,16 @@ func trySpawnProcess(ctx context.Context, path string, settings wire.Settings, l
 }
 
 func (c *process) readManifest() (*programpb.Manifest, error) {
-	kind, body, err := wire.ReadFrame(c.responses, nil)
+	kind, body, err := protocol.ReadFrame(c.responses, nil)
 	if err != nil {
 		return nil, err
 	}
 	manifest := &programpb.Manifest{}
-	if kind != wire.KindManifest || manifest.UnmarshalVT(body) != nil {
+	if kind != protocol.KindManifest || manifest.UnmarshalVT(body) != nil {
 		return nil, errors.New("its first frame is not a manifest")
 	}
-	if manifest.ProtocolVersion != wire.Version {
-		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports version %d", manifest.ProtocolVersion, wire.Version)
+	if manifest.ProtocolVersion != protocol.Version {
+		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports version %d", manifest.ProtocolVersion, protocol.Version)
 	}
 	return manifest, nil
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // maxStartAttempts bounds the starts of one worker while its process is killed from outside.
@@ -21,7 +21,7 @@ var errRemoved = errors.New("the pool stopped it")
 type worker struct {
 	executable *executable
 	isolated   bool
-	settings   wire.Settings
+	settings   protocol.Settings
 	kill       context.CancelCauseFunc
 
 	// process is nil until the manifest has arrived.
@@ -106,12 +106,12 @@ func (p *Pool) startProcess(ctx context.Context, w *worker) (*process, *programp
 // readResults returns the failure that the worker reported, or the error that ended its frames.
 func (p *Pool) readResults(w *worker, child *process) (*programpb.TaskResult, error) {
 	for {
-		kind, body, err := wire.ReadFrame(child.responses, nil)
+		kind, body, err := protocol.ReadFrame(child.responses, nil)
 		if err != nil {
 			return nil, err
 		}
 		switch kind {
-		case wire.KindResults:
+		case protocol.KindResults:
 			results, err := decodeResults(body)
 			if err == nil {
 				err = p.handleResults(w, results)
@@ -119,7 +119,7 @@ func (p *Pool) readResults(w *worker, child *process) (*programpb.TaskResult, er
 			if err != nil {
 				return nil, err
 			}
-		case wire.KindFailure:
+		case protocol.KindFailure:
 			failure := &programpb.TaskResult{}
 			if err := failure.UnmarshalVT(body); err != nil {
 				return nil, err

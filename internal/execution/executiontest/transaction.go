@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/wire"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // Transaction is a transaction whose operations a test answers one by one.
@@ -69,7 +69,7 @@ func (x *Transaction) RecordAnswer(operationID int, choice *programpb.Choice) {
 
 // RecordChoice appends choice to the record as it is.
 func (x *Transaction) RecordChoice(choice *programpb.Choice) {
-	x.next.Record = wire.AppendElement(x.next.Record, choice)
+	x.next.Record = protocol.AppendElement(x.next.Record, choice)
 }
 
 // SetRuntime moves the transaction to another runtime, as a migration or a new leader does.
@@ -100,7 +100,7 @@ func (x *Transaction) RunStep() {
 
 // executeFromReusedBuffer overwrites the task's memory after the call, as a worker does.
 func executeFromReusedBuffer(t testing.TB, runtime *execution.Runtime, task *programpb.Task) *programpb.TaskResult {
-	buffer, borrowed := wire.AppendMessage(nil, task), &programpb.Task{}
+	buffer, borrowed := protocol.AppendMessage(nil, task), &programpb.Task{}
 	if err := borrowed.UnmarshalVTUnsafe(buffer); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-// Package wire is the protocol between a node and its worker subprocesses.
+// Package protocol defines the exchange between a node and its worker subprocesses.
 //
 // The node starts the executable with the arguments Argument and a JSON Settings, and with two pipes
 // on RequestDescriptor and ResponseDescriptor. Standard output and error carry only the program's
@@ -11,7 +11,7 @@
 // The worker first writes KindManifest. The node then writes one batch at a time, and the worker
 // answers with KindResults frames until every task has its result, or with KindFailure.
 // The header and the arguments are the same in every version, so either side can report a mismatch.
-package wire
+package protocol
 
 import (
 	"encoding/binary"
@@ -55,6 +55,8 @@ const (
 	HeaderBytes = 6
 	// MaxBodyBytes is the largest body of a frame.
 	MaxBodyBytes = 128 << 20
+	// PipeBytes is the default capacity of a pipe, and so the most that one read returns.
+	PipeBytes = 64 << 10
 	// HeartbeatInterval is how often a worker writes a frame while it executes a batch.
 	HeartbeatInterval = 100 * time.Millisecond
 )
