@@ -54,6 +54,14 @@ type Verdict struct {
 	Examples []string `json:"examples"`
 }
 
+// AddViolation counts a violation, and keeps its description if it is among the first of its rule.
+func (v *Verdict) AddViolation(rule Rule, format string, arguments ...any) {
+	v.Passed = false
+	if v.ViolationCounts[rule]++; v.ViolationCounts[rule] <= maxExamplesPerRule {
+		v.Examples = append(v.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
 // HasWrongAnswer reports whether any rule other than RuleUnfinished was violated.
 func (v *Verdict) HasWrongAnswer() bool {
 	for rule := range v.ViolationCounts {
@@ -90,7 +98,7 @@ type checker struct {
 // It returns an error if a file cannot be read or parsed. Its time is O(n log n) in the trace's lines.
 func Check(ctx context.Context, index *trace.Index, directories []string, options Options) (*Result, error) {
 	c := &checker{Options: options, ctx: ctx, index: index}
-	c.Verdict = Verdict{IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
+	c.Verdict = Verdict{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
 	if err := c.loadDirectories(directories); err != nil {
 		return nil, err
 	}
@@ -102,16 +110,13 @@ func Check(ctx context.Context, index *trace.Index, directories []string, option
 	if !c.Verdict.IsPartial {
 		c.checkAccounts()
 	}
-	c.Verdict.Passed = len(c.Verdict.ViolationCounts) == 0
 	return &c.Result, context.Cause(ctx)
 }
 
 func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
 	c.verdictMutex.Lock()
 	defer c.verdictMutex.Unlock()
-	if c.Verdict.ViolationCounts[rule]++; c.Verdict.ViolationCounts[rule] <= maxExamplesPerRule {
-		c.Verdict.Examples = append(c.Verdict.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
-	}
+	c.Verdict.AddViolation(rule, format, arguments...)
 }
 
 func (c *checker) reportContract(rule Rule, contractIndex int, format string, arguments ...any) {

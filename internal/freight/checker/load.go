@@ -57,7 +57,7 @@ type Contract struct {
 	price                        uint8
 	isReleasePending             bool
 	hasInvalidSignature          bool
-	// hasError means that a request failed for good, so the outcome may be out of date.
+	// hasError means that the final query failed, so the outcome may be out of date.
 	hasError bool
 }
 
@@ -175,7 +175,7 @@ func (c *checker) addOutcome(contractIndex int, line *observation.OutcomeLine) {
 		c.reportContract(RuleRecord, contractIndex, "is %s, which does not agree with the presence of payout and finished_ms", line.Outcome)
 	}
 	if contract.hasError {
-		c.reportContract(RuleUnfinished, contractIndex, "had a request that failed: %s", line.Error)
+		c.reportContract(RuleUnfinished, contractIndex, "could not be queried at the end: %s", line.Error)
 	}
 }
 

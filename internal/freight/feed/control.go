@@ -34,8 +34,10 @@ type Status struct {
 type LogQuery struct {
 	Since trace.Time `json:"since_ms"`
 	// Origin is subtracted from the time of each request.
-	Origin trace.Time  `json:"origin_ms"`
+	Origin trace.Time `json:"origin_ms"`
+	// Shard and Prefix select by contract ID.
 	Shard  trace.Shard `json:"shard"`
+	Prefix string      `json:"prefix"`
 }
 
 // GetProcessCPUTime returns the user and system time of this process.

@@ -3,6 +3,7 @@ package feed
 import (
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -101,10 +102,10 @@ func (l *ledger) writeLog(writer io.Writer, query LogQuery) error {
 		part.mutex.Unlock()
 		var line observation.FeedLine
 		for index := range requests.Len() {
-			request := requests.Get(index)
-			if request.at >= query.Since && query.Shard.OwnsKey(contracts.Get(index)) {
+			request, contract := requests.Get(index), contracts.Get(index)
+			if request.at >= query.Since && strings.HasPrefix(contract, query.Prefix) && query.Shard.OwnsKey(contract) {
 				line = observation.FeedLine{
-					At: request.at - query.Origin, Contract: contracts.Get(index), IdempotencyKey: keys.Get(int(request.key)),
+					At: request.at - query.Origin, Contract: contract, IdempotencyKey: keys.Get(int(request.key)),
 					Price: int64(request.quote.price), HasInvalidSignature: request.quote.signature != validSignature,
 				}
 				encoder.Encode(&line)

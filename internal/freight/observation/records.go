@@ -38,7 +38,7 @@ type OutcomeLine struct {
 	CancelledAt *trace.Time `json:"cancel_acknowledged_ms,omitzero"`
 	// IsReleasePending means that the abort was reported before the escrow was released.
 	IsReleasePending bool `json:"release_pending,omitzero"`
-	// Error describes a write that was refused for good, or a final query that failed.
+	// Error is why the final query failed.
 	Error string `json:"error,omitzero"`
 }
 

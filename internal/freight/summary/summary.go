@@ -199,11 +199,11 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 		}
 	}
 	for second, latencies := range latenciesBySecond {
-		s.Series[second].P99 = newPercentiles(latencies).P99
+		s.Series[second].P99 = NewPercentiles(latencies).P99
 	}
 	s.Latency = Latencies{
-		Proof: newPercentiles(proofs), Arrival: newPercentiles(arrivals), Settlement: newPercentiles(append(proofs, arrivals...)),
-		LoadStart: newPercentiles(loadStarts), Start: newPercentiles(starts), Read: newPercentiles(reads),
+		Proof: NewPercentiles(proofs), Arrival: NewPercentiles(arrivals), Settlement: NewPercentiles(append(proofs, arrivals...)),
+		LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
 	}
 }
 
@@ -214,8 +214,8 @@ func getLatency(scheduledAt, answeredAt trace.Time) trace.Time {
 	return answeredAt - scheduledAt
 }
 
-// newPercentiles sorts latencies. Without any, every percentile is zero.
-func newPercentiles(latencies []trace.Time) Percentiles {
+// NewPercentiles sorts latencies. Without any, every percentile is zero.
+func NewPercentiles(latencies []trace.Time) Percentiles {
 	count := len(latencies)
 	if count == 0 {
 		return Percentiles{}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/freight/bench"
+	"github.com/gendry-freight/reprise/internal/freight/generator"
+)
+
+// Results are comparable across commits only while these defaults and the generator's stay the same.
+const (
+	benchSuspended        = 3_000_000
+	benchDuration         = 20 * time.Second
+	benchStartRate        = 10_000
+	benchMaxP99           = 100 * time.Millisecond
+	benchPrecisionPercent = 5
+)
+
+func newBenchCommand() *cobra.Command {
+	config := bench.Config{Workload: generator.NewOptions()}
+	config.Workload.Suspended, config.Workload.Duration = benchSuspended, benchDuration
+	var fixedRate, startRate int
+	var precisionPercent float64
+	command := &cobra.Command{
+		Use: "bench", Short: "Find the highest rate that passes the check with a bounded p99", Args: cobra.NoArgs,
+		Long: "Bench loads a cluster with suspended contracts, then generates and plays trials on it. The last line of its\n" +
+			"output is one JSON object. It exits with 0 if the check passed at --rate or, in a search, if any rate passed.",
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&fixedRate, "rate", 0, "run one trial at this many contracts per second, instead of a search")
+	flags.IntVar(&startRate, "start-rate", benchStartRate, "first rate of the search")
+	flags.Float64Var(&precisionPercent, "precision-percent", benchPrecisionPercent, "end the search when a failing rate is this close to a passing one")
+	flags.DurationVar(&config.MaxP99, "max-p99", benchMaxP99, "highest p99 from proof to commit that passes")
+	flags.StringVar(&config.OutputDirectory, "out", "", "keep the output files in this `directory`")
+	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "contracts per second in the load phase (default: as fast as the cluster accepts)")
+	environment := addEnvironmentFlags(flags)
+	addWorkloadFlags(flags, &config.Workload)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
+		config.Precision, config.DrainTimeout = precisionPercent/100, environment.drainTimeout
+		if config.Environment, err = environment.getOptions(); err != nil {
+			return err
+		}
+		if err := config.Validate(); err != nil {
+			return err
+		}
+		result, err := bench.Run(command.Context(), config)
+		if err != nil {
+			return err
+		}
+		line, err := json.Marshal(result)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%s\n", line)
+		if !result.CheckPassed || config.IsSearch && !result.Passed {
+			return errFailureReported
+		}
+		return nil
+	}
+	return command
+}

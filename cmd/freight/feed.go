@@ -1,0 +1,62 @@
+package main
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/runner"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const noDeduplicationFlag = "no-deduplication"
+
+// addFeedBehaviorFlags adds the flags for the behavior that no trace event changes.
+func addFeedBehaviorFlags(flags *pflag.FlagSet, prefix string) *feed.Behavior {
+	behavior := &feed.Behavior{}
+	flags.BoolVar(&behavior.DisableDeduplication, prefix+noDeduplicationFlag, false, "draw a new price for every request, like an endpoint that is not idempotent")
+	flags.Float64Var(&behavior.ForgePercent, prefix+"forge-percent", 0, "share of quotes that are signed with another key")
+	flags.Float64Var(&behavior.ReplayPercent, prefix+"replay-percent", 0, "share of quotes that carry the signature of another request")
+	return behavior
+}
+
+func newFeedCommand() *cobra.Command {
+	var address, encodedSeed string
+	var latency time.Duration
+	command := &cobra.Command{Use: "feed", Short: "Serve signed fuel prices and log every request", Args: cobra.NoArgs}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&address, "listen", "127.0.0.1:7500", "`host:port` to listen on; anyone who reaches it can control the feed")
+	flags.StringVar(&encodedSeed, "key", "", "Ed25519 private key as 32 bytes in `base64` (default: a random key)")
+	flags.DurationVar(&latency, "latency", trace.DefaultFeedLatency.ToDuration(), "time from a request to its reply")
+	behavior := addFeedBehaviorFlags(flags, "")
+	flags.Float64Var(&behavior.ErrorPercent, "error-percent", 0, "share of requests that fail with status 503")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		seed, err := base64.StdEncoding.DecodeString(encodedSeed)
+		if err != nil {
+			return fmt.Errorf("--key: %w", err)
+		}
+		if encodedSeed == "" {
+			seed = make([]byte, feed.SeedBytes)
+			rand.Read(seed)
+		}
+		behavior.Latency = trace.NewTime(latency)
+		server, err := feed.NewServer(seed, *behavior)
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), runner.FeedAnnouncementFormat, listener.Addr(), server.GetPublicKey())
+		return server.Serve(command.Context(), listener)
+	}
+	return command
+}

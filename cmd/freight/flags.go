@@ -1,0 +1,79 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/gendry-freight/reprise/internal/freight/generator"
+	"github.com/gendry-freight/reprise/internal/freight/runner"
+)
+
+const (
+	defaultGroupCount   = 2
+	defaultDrainTimeout = 30 * time.Second
+)
+
+// addWorkloadFlags takes the defaults from options. The caller adds --rate and --load-rate.
+func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the steady phase")
+	flags.IntVar(&options.Suspended, "suspended", options.Suspended, "contracts that are loaded first and stay suspended")
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of all random choices")
+	flags.StringVar(&options.Prefix, "prefix", "", "prefix of every ID and account, for a cluster that has been used before")
+	flags.IntVar(&options.Shippers, "shippers", options.Shippers, "shipper accounts, drawn by a Zipf distribution")
+	flags.IntVar(&options.Carriers, "carriers", options.Carriers, "carrier accounts, drawn by a Zipf distribution")
+	flags.DurationVar(&options.ProofDelay, "proof-delay", options.ProofDelay, "longest time from a contract to its proof; the shortest is half of it")
+	flags.DurationVar(&options.FeedLatency, "feed-latency", options.FeedLatency, "initial latency of the feed")
+	for _, field := range options.Percents.ListFields() {
+		flags.Float64Var(field.Value, field.Name, *field.Value, "share of "+field.Description)
+	}
+	flags.IntVar(&options.WakeCount, "wake", 0, "further loaded contracts that one arrival wakes at --burst-at")
+	flags.IntVar(&options.ExpiryCount, "deadline-burst", 0, "further loaded contracts whose deadlines pass at --burst-at")
+	flags.DurationVar(&options.BurstAt, "burst-at", 0, "time of the bursts in the steady phase (default: its middle)")
+	flags.Func("event", "a fault or feed event at a time in the steady phase, as `TIME,ACTION,FIELD=VALUE,...`; repeatable. Examples:\n"+
+		"5s,kill,group=0-3,leader,followers=1,erase  6s,pause,group=1,followers=2\n"+
+		"7s,partition,group=0,sizes=2+3  9s,recover  10s,feed,latency_ms=500,error_percent=20", func(text string) error {
+		events, err := generator.ParseEvents(text)
+		options.Events = append(options.Events, events...)
+		return err
+	})
+}
+
+// environmentFlags are the flags that choose a cluster and a feed.
+type environmentFlags struct {
+	options      runner.Options
+	drainTimeout time.Duration
+	// feedFlags are passed on to `freight feed` without their prefix.
+	feedFlags *pflag.FlagSet
+}
+
+const feedFlagPrefix = "feed-"
+
+func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
+	e := &environmentFlags{options: runner.Options{Log: os.Stderr}, feedFlags: pflag.NewFlagSet("", pflag.ContinueOnError)}
+	flags.IntVar(&e.options.GroupCount, "groups", defaultGroupCount, "groups of five nodes to start")
+	flags.DurationVar(&e.drainTimeout, "drain", defaultDrainTimeout, "how long to wait for due contracts after the last event")
+	flags.StringSliceVar(&e.options.ClusterAddresses, "cluster", nil, "use the running cluster with nodes at these `host:port` addresses")
+	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
+	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
+	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")
+	addFeedBehaviorFlags(e.feedFlags, feedFlagPrefix)
+	flags.AddFlagSet(e.feedFlags)
+	return e
+}
+
+// getOptions returns the validated options once the flags are parsed.
+func (e *environmentFlags) getOptions() (runner.Options, error) {
+	options := e.options
+	e.feedFlags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			options.FeedArguments = append(options.FeedArguments, fmt.Sprintf("--%s=%s", flag.Name[len(feedFlagPrefix):], flag.Value))
+		}
+	})
+	if e.drainTimeout < 0 {
+		return options, fmt.Errorf("--drain is %v; the minimum is 0s", e.drainTimeout)
+	}
+	return options, options.Validate()
+}

@@ -1,0 +1,208 @@
+// Package bench measures the main job: the highest rate at which contracts settle with a bounded p99.
+//
+// A cluster is loaded with suspended contracts once. Each trial then plays and checks a trace of its
+// own, with its own accounts, on top of them. The loaded contracts are checked when the cluster stops.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/freight/generator"
+	"github.com/gendry-freight/reprise/internal/freight/runner"
+	"github.com/gendry-freight/reprise/internal/freight/summary"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	resultVersion    = 1
+	progressInterval = 5 * time.Second
+	// unlimitedLoadRate is above what a cluster accepts, so the client's bounded queues pace the load.
+	unlimitedLoadRate = 5_000_000
+	// maxTrialSuspended limits the suspended contracts that a trial loads itself, to settle and replace them.
+	maxTrialSuspended = 10_000
+)
+
+// Config describes a benchmark.
+type Config struct {
+	Environment runner.Options
+	// Workload's Rate is the only rate, or with IsSearch the first.
+	Workload generator.Options
+	IsSearch bool
+	// Precision is the relative resolution of the search.
+	Precision    float64
+	MaxP99       time.Duration
+	DrainTimeout time.Duration
+	// OutputDirectory, if not empty, keeps the output files.
+	OutputDirectory string
+}
+
+// Validate checks the configuration. Its errors use the names of the command-line flags.
+func (c *Config) Validate() error {
+	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 {
+		return fmt.Errorf("--precision-percent, --max-p99 and --duration are %v, %v and %v; each must be positive", 100*c.Precision, c.MaxP99, c.Workload.Duration)
+	}
+	for _, event := range c.Workload.Events {
+		if event.Fault != nil {
+			if err := c.Environment.ValidateFault(event.Fault); err != nil {
+				return fmt.Errorf("--event: %w", err)
+			}
+		}
+	}
+	return c.Workload.Validate()
+}
+
+// Result describes the trial with the highest passing rate or, if none passed, the last one.
+type Result struct {
+	Version int `json:"version"`
+	// Passed means that the trial passed its check and met MaxP99.
+	Passed bool `json:"passed"`
+	// CheckPassed means that the trial and the loaded contracts passed their checks.
+	CheckPassed       bool       `json:"check_passed"`
+	Rate              int        `json:"rate"`
+	SettledRate       float64    `json:"settled_per_second"`
+	P50               trace.Time `json:"p50_ms"`
+	P99               trace.Time `json:"p99_ms"`
+	CPUPerContract    float64    `json:"cpu_us_per_contract"`
+	BytesPerSuspended float64    `json:"bytes_per_suspended"`
+	PeakMemoryBytes   int64      `json:"peak_memory_bytes"`
+	GroupCount        int        `json:"groups"`
+	SuspendedCount    int        `json:"suspended"`
+	DurationSeconds   float64    `json:"duration_s"`
+}
+
+type benchmark struct {
+	Config
+	// environment and loadRun are nil while there is no loaded cluster.
+	environment       *runner.Environment
+	loadRun           *runner.Run
+	bytesPerSuspended float64
+	trialCount        int
+}
+
+// Run runs the benchmark. A wrong answer at any rate is an error.
+func Run(ctx context.Context, config Config) (Result, error) {
+	b := &benchmark{Config: config}
+	defer func() {
+		if b.environment != nil {
+			b.environment.Close()
+		}
+	}()
+	var best Result
+	rates := search{precision: config.Precision}
+	for rate := config.Workload.Rate; rate != 0; {
+		result, err := b.runTrial(ctx, rate)
+		if err != nil {
+			return Result{}, err
+		}
+		if result.Passed || !best.Passed {
+			best = result
+		}
+		if rate = rates.getNextRate(rate, result.Passed); !config.IsSearch {
+			rate = 0
+		}
+		// Contracts that are still due would load the next trial, and a fault may not have been undone.
+		hasFaults := slices.ContainsFunc(config.Workload.Events, func(event trace.Event) bool { return event.Fault != nil })
+		if isLocal := len(config.Environment.ClusterAddresses) == 0; rate == 0 || isLocal && (!result.CheckPassed || hasFaults) {
+			if err := b.stopCluster(ctx, result.CheckPassed); err != nil {
+				return Result{}, err
+			}
+		}
+	}
+	best.BytesPerSuspended = b.bytesPerSuspended
+	return best, nil
+}
+
+// getTrialSuspended returns the part of the suspended contracts that each trial loads.
+func (b *benchmark) getTrialSuspended() int { return min(b.Workload.Suspended/10, maxTrialSuspended) }
+
+func (b *benchmark) startCluster(ctx context.Context) (err error) {
+	if b.environment, err = runner.StartEnvironment(ctx, b.Environment); err != nil {
+		return err
+	}
+	load := b.Workload
+	load.Prefix, load.Suspended = load.Prefix+"load-", load.Suspended-b.getTrialSuspended()
+	load.LoadRate = cmp.Or(load.LoadRate, unlimitedLoadRate)
+	load.Duration, load.WakeCount, load.ExpiryCount, load.Events, load.Percents.Replace = 0, 0, 0, nil, 0
+	config, err := b.newRunConfig(ctx, load, "load")
+	if err == nil {
+		b.loadRun, err = b.environment.PlayTrace(ctx, config)
+	}
+	return err
+}
+
+// stopCluster checks the loaded contracts. After an overload they may fail only by being unanswered.
+func (b *benchmark) stopCluster(ctx context.Context, mustAnswer bool) error {
+	loaded, err := b.loadRun.Finish(ctx)
+	if err != nil {
+		return err
+	}
+	if loaded.Error != "" || loaded.Check.HasWrongAnswer() || mustAnswer && !loaded.Passed {
+		return errors.New("the loaded contracts failed:\n" + loaded.FormatText())
+	}
+	b.bytesPerSuspended = cmp.Or(b.bytesPerSuspended, loaded.Memory.BytesPerSuspended)
+	b.environment.Close()
+	b.environment, b.loadRun = nil, nil
+	return nil
+}
+
+func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
+	if b.environment == nil {
+		if err := b.startCluster(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	b.trialCount++
+	b.Environment.Logf("trial %d: %d contracts/s for %v", b.trialCount, rate, b.Workload.Duration)
+	workload, subdirectory := b.Workload, ""
+	workload.Rate, workload.Prefix, workload.Suspended = rate, fmt.Sprintf("%st%d-", workload.Prefix, b.trialCount), b.getTrialSuspended()
+	if b.IsSearch {
+		subdirectory = fmt.Sprintf("rate-%d", rate)
+	}
+	config, err := b.newRunConfig(ctx, workload, subdirectory)
+	if err != nil {
+		return Result{}, err
+	}
+	trial, err := b.environment.RunTrace(ctx, config)
+	if err != nil {
+		return Result{}, err
+	}
+	// The trial's own few contracts say nothing about memory; the load does.
+	trial.Memory.BytesPerSuspended = 0
+	if trial.Error != "" || trial.Check.HasWrongAnswer() {
+		return Result{}, fmt.Errorf("the trial at %d contracts/s failed:\n%s", rate, trial.FormatText())
+	}
+	result := b.newResult(rate, trial)
+	b.Environment.Logf("%strial %d: %d contracts/s, p99 %s, passed: %v", trial.FormatText(), b.trialCount, rate, summary.FormatLatency(result.P99), result.Passed)
+	return result, nil
+}
+
+func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
+	latency := trial.Latency.Settlement
+	if b.Workload.WakeCount > 0 {
+		latency = trial.Latency.Proof // A mass wake-up is judged by its effect on the other contracts.
+	}
+	return Result{
+		Version: resultVersion, Passed: trial.Passed && latency.Count > 0 && latency.P99 <= trace.NewTime(b.MaxP99), CheckPassed: trial.Passed,
+		Rate: rate, SettledRate: trial.Steady.SettledRate, P50: latency.P50, P99: latency.P99,
+		CPUPerContract: trial.CPU.Cluster, PeakMemoryBytes: trial.Memory.PeakBytes,
+		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: b.Workload.Duration.Seconds(),
+	}
+}
+
+func (b *benchmark) newRunConfig(ctx context.Context, workload generator.Options, subdirectory string) (config runner.RunConfig, err error) {
+	config = runner.RunConfig{Source: generator.NewSource(workload), DrainTimeout: b.DrainTimeout, Prefix: workload.Prefix, ProgressInterval: progressInterval}
+	if b.OutputDirectory != "" {
+		config.OutputDirectory = filepath.Join(b.OutputDirectory, subdirectory)
+		if err := runner.PrepareOutputDirectory(config.OutputDirectory); err != nil {
+			return config, err
+		}
+	}
+	config.Index, err = b.Environment.BuildIndex(ctx, config.Source)
+	return config, err
+}

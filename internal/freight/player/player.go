@@ -1,0 +1,133 @@
+// Package player sends a trace to a cluster on schedule, without waiting for answers, and records
+// what it observes.
+package player
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+// Cluster is the part of client.Client that a Player uses.
+type Cluster interface {
+	StartAsync(context.Context, client.StartRequest, client.Callback) error
+	SendAsync(context.Context, client.Message, client.Callback) error
+	PublishAsync(context.Context, client.Message, client.Callback) error
+	CancelAsync(context.Context, string, client.Callback) error
+	Read(context.Context, ...client.ReadKey) (client.Snapshot, error)
+	Lookup(context.Context, ...string) ([]client.Transaction, error)
+	WatchOutcomes(context.Context, client.WatchOptions, func(client.OutcomeBatch) error) error
+	GetGroupCount() int
+}
+
+// Config describes one player.
+type Config struct {
+	Cluster Cluster
+	Source  trace.Source
+	// Index was built from Source. Its Shard selects the events that this player sends.
+	Index *trace.Index
+	// DrainTimeout limits the wait for due contracts. It counts from the trace's last event or from the
+	// last write that was sent or acknowledged, whichever is later.
+	DrainTimeout time.Duration
+	// QueryTimeout limits each query outside the trace.
+	QueryTimeout time.Duration
+}
+
+// Player plays one trace once: call CreateAccounts, Play, and then the Write methods.
+type Player struct {
+	Config
+	clock    trace.Clock
+	records  *recordTable
+	reads    *reader
+	progress progress
+
+	sentCount, answeredCount atomic.Int64
+	unansweredWriteCount     int
+	// groupErrors holds, by group, the first final query that failed. Later ones fail at once.
+	groupErrors []atomic.Pointer[error]
+}
+
+// New returns a player that has sent nothing.
+func New(config Config) *Player {
+	p := &Player{
+		Config: config, records: newRecordTable(config.Index),
+		groupErrors: make([]atomic.Pointer[error], config.Cluster.GetGroupCount()),
+	}
+	p.reads = newReader(p)
+	return p
+}
+
+// Play subscribes to outcomes, calls startClock, sends the trace and waits for due contracts. An
+// expired DrainTimeout is no error, because the observations show what is missing. No write or read
+// is retried after Play has returned.
+func (p *Player) Play(ctx context.Context, startClock func(context.Context) (trace.Clock, error)) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(errors.New("the drain timeout expired"))
+
+	established, clockStarted := make(chan struct{}), make(chan struct{})
+	tasks.Go(func() {
+		options := client.WatchOptions{FromLatest: true, OnEstablished: func() { close(established) }}
+		err := p.Cluster.WatchOutcomes(ctx, options, func(batch client.OutcomeBatch) error {
+			select {
+			case <-clockStarted:
+				p.recordOutcomes(batch.Transactions)
+			default: // No contract has been sent yet.
+			}
+			return nil
+		})
+		stop(fmt.Errorf("watch outcomes: %w", err))
+	})
+	select {
+	case <-established:
+	case <-time.After(p.QueryTimeout):
+		return fmt.Errorf("the outcome streams did not start within %v", p.QueryTimeout)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	var err error
+	if p.clock, err = startClock(ctx); err != nil {
+		return err
+	}
+	close(clockStarted)
+
+	var isSent atomic.Bool
+	tasks.Go(func() { p.reads.sendReads(ctx) })
+	tasks.Go(func() {
+		if err := newSender(ctx, p, stop).sendTrace(); err != nil {
+			stop(err)
+		}
+		isSent.Store(true)
+	})
+	p.drainContracts(ctx, isSent.Load)
+	p.unansweredWriteCount = int(p.sentCount.Load() - p.answeredCount.Load())
+	return context.Cause(ctx)
+}
+
+// GetUnansweredWriteCount returns how many writes were still being retried at the end of Play.
+func (p *Player) GetUnansweredWriteCount() int { return p.unansweredWriteCount }
+
+func (p *Player) recordOutcomes(transactions []client.Transaction) {
+	now := p.clock.GetTime()
+	latencies, abortedCount := make([]trace.Time, 0, len(transactions)), 0
+	for position := range transactions {
+		transaction := &transactions[position]
+		contractIndex, found := p.Index.ContractIDs.Find(transaction.ID)
+		if !found || !p.records.recordAnswer(contractIndex, transaction, now, now) {
+			continue
+		}
+		if transaction.Status == client.StatusCommitted {
+			latencies = append(latencies, now-p.Index.Contracts.Get(contractIndex).GetReadyAt())
+		} else {
+			abortedCount++
+		}
+	}
+	p.progress.addOutcomes(latencies, abortedCount)
+}

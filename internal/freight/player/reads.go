@@ -1,0 +1,104 @@
+package player
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	maxReadsInFlight = 4096
+	// The timeout of an attempt starts short, so that the answered attempt has a narrow interval, and
+	// doubles, so that a slow cluster can answer.
+	firstReadTimeout    = time.Second
+	maxTimeoutDoublings = 4
+)
+
+var errReadNotSent = errors.New("the run ended before the read was sent")
+
+// readRecord is the latest attempt of a read.
+type readRecord struct {
+	sentAt, receivedAt trace.Time
+	timestamp          int64
+	balances           []int64
+	err                error
+	attemptCount       int
+}
+
+// reader sends the reads of a trace. A read that times out goes to the end of the queue, so reads of
+// an unavailable group do not hold every slot.
+type reader struct {
+	*Player
+	// records[index] belongs to whoever has taken index from the queue.
+	records      []readRecord
+	pendingCount atomic.Int64
+}
+
+func newReader(player *Player) *reader {
+	r := &reader{Player: player, records: make([]readRecord, player.Index.Reads.Len())}
+	for readIndex := range r.records {
+		if at := player.Index.Reads.Get(readIndex).At; player.Index.Shard.OwnsIndex(readIndex) {
+			r.records[readIndex] = readRecord{sentAt: at, receivedAt: at, err: errReadNotSent}
+			r.pendingCount.Add(1)
+		}
+	}
+	return r
+}
+
+// sendReads returns when ctx has ended and no attempt is in flight.
+func (r *reader) sendReads(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	// The queue can hold every read, so a send to it never blocks.
+	queue, slots := make(chan int, len(r.records)), make(chan struct{}, maxReadsInFlight)
+	tasks.Go(func() {
+		for readIndex := range r.records {
+			if r.Index.Shard.OwnsIndex(readIndex) && r.clock.SleepUntil(ctx, r.Index.Reads.Get(readIndex).At) {
+				queue <- readIndex
+			}
+		}
+	})
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case readIndex := <-queue:
+			slots <- struct{}{}
+			tasks.Go(func() {
+				defer func() { <-slots }()
+				if needsRetry := r.attemptRead(ctx, readIndex); needsRetry {
+					queue <- readIndex
+				} else {
+					r.pendingCount.Add(-1)
+				}
+			})
+		}
+	}
+}
+
+func (r *reader) attemptRead(ctx context.Context, readIndex int) (needsRetry bool) {
+	record := &r.records[readIndex]
+	ctx, cancel := context.WithTimeout(ctx, firstReadTimeout<<min(record.attemptCount, maxTimeoutDoublings))
+	defer cancel()
+	record.attemptCount++
+	record.sentAt = r.clock.GetTime()
+	snapshot, err := r.readAccounts(ctx, r.Index.Reads.Get(readIndex).Accounts)
+	record.receivedAt, record.timestamp, record.err = r.clock.GetTime(), snapshot.Timestamp, err
+	for _, value := range snapshot.Values {
+		record.balances = append(record.balances, value.Amount)
+	}
+	return err != nil && ctx.Err() != nil
+}
+
+func (p *Player) readAccounts(ctx context.Context, accounts []int32) (client.Snapshot, error) {
+	keys := make([]client.ReadKey, len(accounts))
+	for position, account := range accounts {
+		keys[position] = client.ReadKey{Counter: settlement.AccountsCounter, Key: p.Index.AccountNames.Get(int(account))}
+	}
+	return p.Cluster.Read(ctx, keys...)
+}

@@ -1,0 +1,257 @@
+// Package runner starts or connects to a cluster and a feed, plays traces on them, and checks the results.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// startTimeout limits the start of a local cluster, and also the deployment.
+	startTimeout = 2 * time.Minute
+)
+
+// Options describe an Environment.
+type Options struct {
+	// ClusterAddresses, if not empty, are nodes of a running cluster. FeedAddress must then be its feed.
+	ClusterAddresses []string
+	// FeedAddress, if not empty, is a running feed.
+	FeedAddress string
+	// FeedArguments are passed to a feed that is started.
+	FeedArguments []string
+	// GroupCount, EnableProfiling and FetchConcurrency apply to a cluster that is started.
+	GroupCount       int
+	EnableProfiling  bool
+	FetchConcurrency int
+	// Shard is the part of each trace that this process plays.
+	Shard trace.Shard
+	// Log receives progress. It must be safe for concurrent use.
+	Log io.Writer
+}
+
+// Validate checks the options. Its errors use the names of the command-line flags.
+func (o *Options) Validate() error {
+	switch isClusterGiven := len(o.ClusterAddresses) > 0; {
+	case o.GroupCount < 1 || o.GroupCount > keyspace.ShardCount:
+		return fmt.Errorf("--groups is %d; expected 1 to %d", o.GroupCount, keyspace.ShardCount)
+	case o.FetchConcurrency < 0:
+		return fmt.Errorf("--fetch-concurrency is %d; the minimum is 0", o.FetchConcurrency)
+	case isClusterGiven && o.FeedAddress == "":
+		return errors.New("--cluster requires --feed, the feed that the cluster fetches its quotes from")
+	case o.Shard.Count > 1 && !isClusterGiven:
+		return errors.New("--shard requires --cluster and --feed")
+	case o.FeedAddress != "" && len(o.FeedArguments) > 0:
+		return errors.New("the --feed-* flags do not apply with --feed; pass them to `freight feed`")
+	}
+	return nil
+}
+
+// BuildIndex validates and indexes a trace for an environment with these options.
+func (o *Options) BuildIndex(ctx context.Context, source trace.Source) (*trace.Index, error) {
+	return trace.BuildIndex(ctx, source, trace.IndexOptions{Shard: o.Shard, ValidateFault: o.ValidateFault})
+}
+
+// ValidateFault refuses a fault that an environment with these options cannot apply.
+func (o *Options) ValidateFault(fault *trace.Fault) error {
+	if len(o.ClusterAddresses) > 0 {
+		return errors.New("a fault event needs a cluster that this command starts, but --cluster is set")
+	}
+	if fault.Group >= o.GroupCount {
+		return fmt.Errorf(`field "group" is %d, but --groups is %d, and groups count from 0`, fault.Group, o.GroupCount)
+	}
+	return nil
+}
+
+// Environment is a cluster with the freight programs deployed, and its feed.
+type Environment struct {
+	Options
+	// directory holds all temporary data.
+	directory           string
+	client              *client.Client
+	feed                *feed.Client
+	isFeedNonIdempotent bool
+	// cluster and feedProcess are nil unless they were started here.
+	cluster     *localcluster.Cluster
+	feedProcess *feedProcess
+	// cleanups run in reverse order.
+	cleanups []func()
+}
+
+// StartEnvironment starts what options do not name as running, and deploys this executable.
+func StartEnvironment(ctx context.Context, options Options) (*Environment, error) {
+	e := &Environment{Options: options}
+	if err := e.startComponents(ctx); err != nil {
+		if exitErr := e.findUnexpectedExit(); exitErr != nil {
+			err = exitErr
+		}
+		e.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// Close stops every process that the environment started and removes its temporary data.
+func (e *Environment) Close() {
+	for _, cleanup := range slices.Backward(e.cleanups) {
+		cleanup()
+	}
+	e.cleanups = nil
+}
+
+// GetGroupCount returns the number of groups in the cluster.
+func (e *Environment) GetGroupCount() int { return e.client.GetGroupCount() }
+
+// Logf writes one line of progress.
+func (o *Options) Logf(format string, arguments ...any) {
+	fmt.Fprintf(o.Log, format+"\n", arguments...)
+}
+
+func (e *Environment) startComponents(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if e.directory, err = os.MkdirTemp("", "freight-"); err != nil {
+		return err
+	}
+	e.cleanups = append(e.cleanups, func() {
+		if err := os.RemoveAll(e.directory); err != nil {
+			e.Logf("cannot remove temporary data: %v", err)
+		}
+	})
+	endpoint, err := e.connectFeed(ctx, executable)
+	if err != nil {
+		return err
+	}
+	addresses := e.ClusterAddresses
+	if len(addresses) == 0 {
+		if err := e.startCluster(ctx, filepath.Join(filepath.Dir(executable), "reprise"), endpoint); err != nil {
+			return err
+		}
+		addresses = e.cluster.GetClientAddresses()
+	}
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if e.client, err = client.New(connectContext, addresses); err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	e.cleanups = append(e.cleanups, func() { e.client.Close() })
+	if e.Shard.Index == 0 {
+		if err := e.deployExecutable(ctx, executable); err != nil {
+			return fmt.Errorf("deploy %s: %w", executable, err)
+		}
+	}
+	_, err = e.waitForShards(ctx, "deployed")
+	return err
+}
+
+func (e *Environment) connectFeed(ctx context.Context, executable string) (endpoint topology.Endpoint, err error) {
+	address := e.FeedAddress
+	if address == "" {
+		if e.feedProcess, err = startFeedProcess(executable, e.FeedArguments); err != nil {
+			return endpoint, err
+		}
+		e.cleanups, address = append(e.cleanups, e.feedProcess.stop), e.feedProcess.address
+	}
+	e.feed = feed.NewClient(address)
+	e.cleanups = append(e.cleanups, e.feed.Close)
+	status, err := e.feed.GetStatus(ctx)
+	e.isFeedNonIdempotent = status.Behavior.DisableDeduplication
+	return topology.Endpoint{
+		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
+	}, err
+}
+
+func (e *Environment) startCluster(ctx context.Context, binary string, endpoint topology.Endpoint) (err error) {
+	if _, err := exec.LookPath(binary); err != nil {
+		return fmt.Errorf("the reprise executable must be beside this one; `go build -o bin/ ./cmd/...` builds both: %w", err)
+	}
+	config := localcluster.Config{
+		Binary: binary, Directory: filepath.Join(e.directory, "cluster"), GroupCount: e.GroupCount,
+		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint},
+	}
+	if e.EnableProfiling {
+		config.NodeArguments = []string{"--enable-profiling"}
+	}
+	e.Logf("starting %d node processes in groups of %d", e.GroupCount*platform.GroupSize, platform.GroupSize)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if e.cluster, err = localcluster.Start(ctx, config); err != nil {
+		return err
+	}
+	e.cleanups = append(e.cleanups, e.cluster.Stop)
+	for group := 0; e.EnableProfiling && group < e.GroupCount; group++ {
+		leader, err := e.cluster.FindLeader(ctx, group)
+		if err != nil {
+			return err
+		}
+		for slot, node := range e.cluster.GetTopology().Groups[group].Nodes {
+			role := "follower"
+			if slot == leader.Slot {
+				role = "leader"
+			}
+			e.Logf("node %d/%d (%s): http://%s/debug/pprof/", group, slot, role, node.Client)
+		}
+	}
+	return nil
+}
+
+// deployExecutable deploys the running program, which serves the settlement programs as a worker.
+func (e *Environment) deployExecutable(ctx context.Context, path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	_, err = e.client.Deploy(ctx, content)
+	return err
+}
+
+// waitForShards returns the time on the feed's clock at which all players had reached the named stage.
+func (e *Environment) waitForShards(ctx context.Context, stage string) (trace.Time, error) {
+	if e.Shard.Count > 1 {
+		e.Logf("waiting until all %d players have %s", e.Shard.Count, stage)
+	}
+	return e.feed.WaitForShards(ctx, stage, e.Shard)
+}
+
+// getExitSignals returns channels that are closed when a node or the feed exits unexpectedly.
+func (e *Environment) getExitSignals() (node, feed <-chan struct{}) {
+	if e.cluster != nil {
+		node = e.cluster.GetExitSignal()
+	}
+	if e.feedProcess != nil {
+		feed = e.feedProcess.exited
+	}
+	return node, feed
+}
+
+func (e *Environment) findUnexpectedExit() error {
+	nodeExited, feedExited := e.getExitSignals()
+	select {
+	case <-nodeExited:
+		return e.cluster.GetUnexpectedExits()[0]
+	case <-feedExited:
+		return e.feedProcess.exitErr
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,68 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/summary"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	sampleInterval = 500 * trace.Millisecond
+	// garbageAllowanceBytes is about how much the player allocates between two collections.
+	garbageAllowanceBytes = 256 << 20
+)
+
+// monitorRun samples resource usage and logs progress until ctx ends.
+func (r *Run) monitorRun(ctx context.Context, clock trace.Clock) {
+	r.addSample(ctx, clock)
+	defer r.addSample(context.WithoutCancel(ctx), clock)
+	var loggedAt trace.Time
+	var loggedCommitCount int
+	for at := sampleInterval; clock.SleepUntil(ctx, at); at = (clock.GetTime()/sampleInterval + 1) * sampleInterval {
+		if at-loggedAt >= trace.NewTime(r.ProgressInterval) {
+			current := r.player.TakeProgress()
+			line := fmt.Sprintf("%6.1f s  started %8d  suspended %8d  aborted %6d  settled %8d",
+				at.ToDuration().Seconds(), current.StartedCount, max(current.StartedCount-current.CommittedCount-current.AbortedCount, 0),
+				current.AbortedCount, current.CommittedCount)
+			if len(current.Latencies) > 0 {
+				rate := float64(current.CommittedCount-loggedCommitCount) / (at - loggedAt).ToDuration().Seconds()
+				line += fmt.Sprintf("  %6.0f/s  p99 %s", rate, summary.FormatLatency(summary.NewPercentiles(current.Latencies).P99))
+			}
+			r.environment.Logf("%s", line)
+			loggedAt, loggedCommitCount = at, current.CommittedCount
+		}
+		r.addSample(ctx, clock)
+	}
+}
+
+func (r *Run) addSample(ctx context.Context, clock trace.Clock) {
+	status, err := r.environment.feed.GetStatus(ctx)
+	if err != nil {
+		return // The cost is interpolated from the other samples.
+	}
+	sample := summary.Sample{At: clock.GetTime(), FeedCPU: status.CPUTime, PlayerCPU: feed.GetProcessCPUTime()}
+	if cluster := r.environment.cluster; cluster != nil {
+		usage := cluster.GetUsage()
+		sample.ClusterCPU, sample.ResidentBytes, sample.PeakResidentBytes = trace.NewTime(usage.CPUTime), usage.ResidentBytes, usage.PeakResidentBytes
+	}
+	r.samples = append(r.samples, sample)
+}
+
+// setGarbageAllowance replaces the collector's default of doubling the heap, unless GOGC is set. The
+// heap is almost free of pointers, so a collection is cheap at any size, and doubling would waste
+// gigabytes on a long trace and collect too often on a short one.
+func setGarbageAllowance() {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	debug.SetGCPercent(int(min(max(100*garbageAllowanceBytes/statistics.HeapAlloc, 15), 400)))
+}

@@ -1,0 +1,226 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/freight/checker"
+	"github.com/gendry-freight/reprise/internal/freight/faults"
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/observation"
+	"github.com/gendry-freight/reprise/internal/freight/player"
+	"github.com/gendry-freight/reprise/internal/freight/summary"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	queryTimeout = 30 * time.Second
+	// startDelay gives every player time to learn the common time 0.
+	startDelay = 250 * trace.Millisecond
+	// baseClockTolerance covers the rounding and the drift between the clocks of processes.
+	baseClockTolerance = 2 * trace.Millisecond
+)
+
+// RunConfig describes one run of one trace.
+type RunConfig struct {
+	Source trace.Source
+	// Index comes from Options.BuildIndex.
+	Index        *trace.Index
+	DrainTimeout time.Duration
+	// OutputDirectory comes from PrepareOutputDirectory. If it is empty, the output is temporary.
+	OutputDirectory string
+	// Prefix, if not empty, starts each contract ID of the trace and none of another run on the feed.
+	Prefix           string
+	ProgressInterval time.Duration
+}
+
+// Run is a trace that has been played.
+type Run struct {
+	RunConfig
+	environment *Environment
+	player      *player.Player
+	logQuery    feed.LogQuery
+	// clockUncertainty bounds the error in the offset between the feed's clock and the local one.
+	clockUncertainty time.Duration
+	samples          []summary.Sample
+	// failure is why the trace was not played to its end.
+	failure error
+}
+
+// PrepareOutputDirectory creates directory and removes the output of an earlier run from it.
+func PrepareOutputDirectory(directory string) error {
+	err := os.MkdirAll(directory, 0o777)
+	for _, name := range []string{observation.SummaryFile, observation.OutcomesFile, observation.ReadsFile, observation.BalancesFile, observation.FeedFile} {
+		if removeErr := os.Remove(filepath.Join(directory, name)); err == nil && !errors.Is(removeErr, fs.ErrNotExist) {
+			err = removeErr
+		}
+	}
+	return err
+}
+
+// RunTrace plays a trace and finishes its run.
+func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.Summary, error) {
+	run, err := e.PlayTrace(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return run.Finish(ctx)
+}
+
+// PlayTrace creates the accounts, plays the trace and waits for due contracts. A failure after time 0
+// is not returned but reported by Finish, which still writes the observations.
+func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
+	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
+		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
+	})}
+	playContext, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		nodeExited, feedExited := e.getExitSignals()
+		select {
+		case <-nodeExited:
+		case <-feedExited:
+		case <-playContext.Done():
+			return
+		}
+		stop(e.findUnexpectedExit())
+	}()
+	e.Logf("creating %d accounts", len(config.Index.Balances))
+	if err := r.player.CreateAccounts(playContext); err != nil {
+		return nil, cmp.Or(context.Cause(playContext), err)
+	}
+
+	var events, monitor sync.WaitGroup
+	monitorContext, stopMonitor := context.WithCancel(playContext)
+	defer stopMonitor()
+	isStarted := false
+	r.failure = r.player.Play(playContext, func(ctx context.Context) (trace.Clock, error) {
+		clock, err := r.startClock(ctx)
+		if isStarted = err == nil; isStarted {
+			monitor.Go(func() { r.monitorRun(monitorContext, clock) })
+			for _, apply := range []func(context.Context, trace.Clock) error{r.applyFeedChanges, r.applyFaults} {
+				events.Go(func() {
+					if err := apply(playContext, clock); err != nil {
+						stop(err)
+					}
+				})
+			}
+		}
+		return clock, err
+	})
+	if r.failure != nil {
+		stop(r.failure)
+	}
+	events.Wait()
+	stopMonitor()
+	monitor.Wait()
+	if r.failure = context.Cause(playContext); !isStarted || ctx.Err() != nil {
+		return nil, r.failure
+	}
+	return r, nil
+}
+
+// startClock agrees on time 0 with the other players, through the feed's clock.
+func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
+	e := r.environment
+	setGarbageAllowance()
+	epoch, uncertainty, err := e.feed.EstimateClock(ctx)
+	if err != nil {
+		return trace.Clock{}, err
+	}
+	readyAt, err := e.waitForShards(ctx, "created their accounts")
+	r.clockUncertainty = uncertainty
+	r.logQuery = feed.LogQuery{Since: readyAt, Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix}
+	e.Logf("playing %d contracts for %.1f s", r.Index.Contracts.Len(), r.Index.EndAt.ToDuration().Seconds())
+	return trace.Clock{Origin: epoch.Add(r.logQuery.Origin.ToDuration())}, err
+}
+
+func (r *Run) applyFeedChanges(ctx context.Context, clock trace.Clock) error {
+	if r.environment.Shard.Index != 0 {
+		return nil
+	}
+	for _, event := range r.Index.FeedChanges {
+		// A change at time 0 is applied early, so that it covers the first request.
+		if event.At > 0 && !clock.SleepUntil(ctx, event.At) {
+			return context.Cause(ctx)
+		}
+		if err := r.environment.feed.ChangeBehavior(ctx, *event.Feed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Run) applyFaults(ctx context.Context, clock trace.Clock) error {
+	injector := faults.Injector{Cluster: r.environment.cluster, Clock: clock, Report: func(description string) {
+		r.environment.Logf("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
+	}}
+	return injector.ApplyEvents(ctx, r.Index.Faults)
+}
+
+// Finish makes the final queries, writes the output files and checks them. A failed run or check is
+// reported in the summary; an error means that there is no summary.
+func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
+	e, directory := r.environment, r.OutputDirectory
+	if directory == "" {
+		var err error
+		if directory, err = os.MkdirTemp(e.directory, "output-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(directory)
+	}
+	e.Logf("querying and checking %d contracts", r.Index.Contracts.Len())
+	writeErr := r.writeObservations(ctx, directory)
+	failure := cmp.Or(e.findUnexpectedExit(), r.failure, writeErr)
+	unansweredWriteCount := r.player.GetUnansweredWriteCount()
+	r.player = nil // Its records are in the files now.
+
+	result, err := checker.Check(ctx, r.Index, []string{directory}, checker.Options{
+		IsFeedNonIdempotent: e.isFeedNonIdempotent, FeedTolerance: baseClockTolerance + trace.NewTime(r.clockUncertainty),
+	})
+	if err != nil {
+		return nil, errors.Join(failure, err)
+	}
+	if unansweredWriteCount > 0 {
+		result.Verdict.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
+	}
+	runSummary := summary.NewSummary(r.Index, result, r.samples)
+	if failure != nil {
+		runSummary.Passed, runSummary.Error = false, failure.Error()
+	}
+	return runSummary, runSummary.WriteFile(filepath.Join(directory, observation.SummaryFile))
+}
+
+// writeObservations writes every file, even after an error.
+func (r *Run) writeObservations(ctx context.Context, directory string) error {
+	e := r.environment
+	writeFile := func(name string, write func(io.Writer) error) error {
+		file, err := os.Create(filepath.Join(directory, name))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(write(file), file.Close()); err != nil {
+			return fmt.Errorf("write %s: %w", file.Name(), err)
+		}
+		return nil
+	}
+	// Balances are final only when no player has a due contract. A player that is gone must not block the others.
+	barrierContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+startTimeout)
+	defer cancel()
+	_, barrierErr := e.waitForShards(barrierContext, "finished")
+	return errors.Join(
+		barrierErr,
+		writeFile(observation.ReadsFile, r.player.WriteReads),
+		writeFile(observation.OutcomesFile, func(writer io.Writer) error { return r.player.WriteOutcomes(ctx, writer) }),
+		writeFile(observation.BalancesFile, func(writer io.Writer) error { return r.player.WriteBalances(ctx, writer) }),
+		writeFile(observation.FeedFile, func(writer io.Writer) error { return e.feed.CopyLog(ctx, writer, r.logQuery) }),
+	)
+}
