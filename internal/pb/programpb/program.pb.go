@@ -283,7 +283,7 @@ type Operation struct {
 	// For SELECT and LOCK. Zero means no timeout.
 	Timeout  int64  `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	Endpoint string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	// FETCH: the JSON request body. RANDOM: the seed, filled in by the leader.
+	// The JSON request body of a FETCH.
 	Body          []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+// Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
+// the next Apply. A listed transaction may have moved on later in the same entry.
+type Result struct {
+	// Cancellations has one status per cancellation of the entry.
+	Cancellations []CancelStatus
+	// Runnable lists transactions whose record grew.
+	Runnable []*Transaction
+	// Fetches lists new fetch operations, and Claimed the successful claims.
+	Fetches, Claimed []Fetch
+	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
+	Replays []*Transaction
+	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
+	ScheduledStarts []uint64
+	// Changes lists the committed writes to counters and maps.
+	Changes []Change
+	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
+	Block        historypb.Block
+	EncodedBlock []byte
+	// DeploymentsChanged is set if a deployment was registered or activated.
+	DeploymentsChanged bool
+}
+
+// CancelStatus is the result of a cancellation.
+type CancelStatus uint8
+
+// The results of a cancellation.
+const (
+	// CancelAccepted means that the transaction is aborted.
+	CancelAccepted CancelStatus = iota
+	// CancelNotOpen means that the transaction has ended or does not exist.
+	CancelNotOpen
+	// CancelDisabled means that the program has disabled cancellation.
+	CancelDisabled
+)
+
+// Fetch is a pending fetch operation.
+type Fetch struct {
+	Transaction *Transaction
+	Operation   *enginepb.PendingOperation
+}
+
+// Apply executes one log entry, which it may modify. The result shares memory with entry.
+func (s *State) Apply(entry *enginepb.Entry) *Result {
+	s.beginEntry()
+	s.randomSeed = entry.RandomSeed
+	s.root.Time = max(s.root.Time, entry.Time)
+	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
+
+	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
+	if entry.Exclusion != nil {
+		s.setExclusion(entry.Exclusion)
+	}
+	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+	applyEach(s, entry.Starts, s.startTransaction)
+	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
+	applyEach(s, entry.Messages, s.acceptClientMessage)
+	applyEach(s, entry.Cancellations, s.cancelTransaction)
+	applyEach(s, entry.Chunks, s.receiveChunk)
+	applyEach(s, entry.FetchReplies, s.recordFetchReply)
+	applyEach(s, entry.Steps, s.applyStep)
+	applyEach(s, entry.FetchClaims, s.claimFetch)
+	applyEach(s, entry.Verdicts, s.applyVerdict)
+	applyEach(s, entry.ReplayRequests, s.requestReplay)
+	s.continueWakeUps(int(entry.WakeBudget))
+	s.fireTimers(int(entry.TimerBudget))
+
+	s.endEntry()
+	return &s.result
+}
+
+func applyEach[T any](s *State, commands []T, apply func(T)) {
+	for _, command := range commands {
+		apply(command)
+		s.drainLocalQueue()
+	}
+}
+
+func (s *State) beginEntry() {
+	s.transactions.dropCache()
+	s.participations.dropCache()
+	s.messages.dropCache()
+	for _, table := range s.listTables() {
+		table.Reclaim()
+	}
+	r := &s.result
+	r.Cancellations, r.ScheduledStarts = r.Cancellations[:0], r.ScheduledStarts[:0]
+	r.Runnable, r.Replays = truncate(r.Runnable), truncate(r.Replays)
+	r.Fetches, r.Claimed, r.Changes = truncate(r.Fetches), truncate(r.Claimed), truncate(r.Changes)
+	r.Block.Outcomes, r.Block.Messages = truncate(r.Block.Outcomes), truncate(r.Block.Messages)
+	r.Block.Audits = truncate(r.Block.Audits)
+	r.EncodedBlock, r.DeploymentsChanged = nil, false
+}
+
+// truncate empties a slice for reuse without keeping its elements reachable.
+func truncate[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+func (s *State) endEntry() {
+	for _, transaction := range s.transactions.records[:s.transactions.usedCount] {
+		s.updateLeaderWork(transaction)
+	}
+	s.transactions.writeBack(s)
+	s.participations.writeBack(s)
+	s.messages.writeBack(s)
+	for group := range s.outgoing {
+		s.sealChunk(group)
+	}
+	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
+		s.root.HistorySequence++
+		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
+		s.root.HistoryHash = history.HashBlock(block)
+		s.result.EncodedBlock = wire.Encode(block)
+	}
+}

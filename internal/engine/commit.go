@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+// releaseTimeout is how long an abort waits for its participants before it is reported regardless.
+const releaseTimeout = 3 * time.Second
+
+// finish starts the two conditions of a commit, which proceed concurrently: the replicas replay the
+// record, and the participants prepare.
+func (s *State) finish(t *Transaction, progress *programpb.Step) {
+	var completion programpb.Completion
+	if err := completion.UnmarshalVTUnsafe(progress.Completion); err != nil {
+		s.abort(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
+		return
+	}
+	for len(t.Pending) > 0 {
+		s.cancelOperation(t, t.Pending[0].Id)
+	}
+	t.Phase = phaseFinished
+	t.Ending = &enginepb.Ending{Completion: progress.Completion, Diagnostic: progress.Diagnostic, Commits: completion.ErrorCode == ""}
+	s.result.Replays = append(s.result.Replays, t)
+	if !t.Ending.Commits {
+		t.Ending.Failure = &enginepb.Failure{Code: completion.ErrorCode, Message: completion.ErrorMessage}
+		return
+	}
+
+	t.addParticipant(s.group)
+	var ownerBuffer [8]int
+	owners := ownerBuffer[:0]
+	for _, effect := range completion.Effects {
+		owner := keyspace.GetOwner(effect.Address, s.groupCount)
+		if effect.Kind == effectStart {
+			owner = keyspace.GetHome(effect.Id, s.groupCount)
+		}
+		owners = append(owners, owner)
+		t.addParticipant(owner)
+	}
+	t.Ending.Awaited = slices.Clone(t.Participants)
+	for _, group := range t.Participants {
+		prepare := &enginepb.GroupMessage{Kind: kindPrepare, Transaction: t.Number}
+		for i, effect := range completion.Effects {
+			if owners[i] == int(group) {
+				prepare.Effects = append(prepare.Effects, effect)
+			}
+		}
+		s.send(int(group), prepare)
+	}
+}
+
+func (s *State) requestReplay(number uint64) {
+	if t := s.transactions.find(number); t != nil && t.NeedsVerdict() {
+		s.result.Replays = append(s.result.Replays, t)
+	}
+}
+
+func (s *State) applyVerdict(verdict *enginepb.Verdict) {
+	t := s.modifyUndecided(verdict.Transaction)
+	if t == nil || t.Phase != phaseFinished {
+		return
+	}
+	if verdict.Mismatch != "" {
+		s.abort(t, abortcode.ReplayMismatch, verdict.Mismatch)
+		return
+	}
+	t.Ending.Attesters = verdict.Attesters
+	if failure := t.Ending.Failure; failure != nil {
+		message := failure.Message
+		if t.Ending.Diagnostic != "" {
+			message += ": " + t.Ending.Diagnostic
+		}
+		s.abort(t, failure.Code, message)
+		return
+	}
+	s.commitIfReady(t)
+}
+
+func (s *State) handlePrepared(source int, message *enginepb.GroupMessage) {
+	t := s.modifyUndecided(message.Transaction)
+	if t == nil {
+		return
+	}
+	if message.Failure != nil {
+		s.abort(t, message.Failure.Code, message.Failure.Message)
+		return
+	}
+	t.removeAwaited(source)
+	t.Ending.Timestamp = max(t.Ending.Timestamp, message.Timestamp)
+	s.commitIfReady(t)
+}
+
+func (t *Transaction) removeAwaited(group int) {
+	t.Ending.Awaited = slices.DeleteFunc(t.Ending.Awaited, func(awaited uint32) bool { return int(awaited) == group })
+}
+
+// commitIfReady is the only place where a transaction commits.
+func (s *State) commitIfReady(t *Transaction) {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 {
+		return
+	}
+	commit := &enginepb.GroupMessage{Kind: kindCommit, Transaction: t.Number, Timestamp: t.Ending.Timestamp}
+	for _, group := range t.Participants {
+		s.send(int(group), commit)
+	}
+	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	var completion programpb.Completion
+	decode(t.Ending.Completion, &completion)
+	s.recordOutcome(t, &historypb.Outcome{Timestamp: t.Ending.Timestamp, Result: completion.Result})
+}
+
+// abort decides the outcome at once. It is reported when the participants have released their holds, so
+// that a client that sees it can reserve the same funds.
+func (s *State) abort(t *Transaction, code, message string) {
+	for len(t.Pending) > 0 {
+		s.removePending(t, t.Pending[0])
+	}
+	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	if t.Ending == nil {
+		t.Ending = &enginepb.Ending{}
+	}
+	t.Phase = phaseAborting
+	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
+	t.Ending.Awaited = slices.Clone(t.Participants)
+	if len(t.Participants) == 0 {
+		s.reportAbort(t)
+		return
+	}
+	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
+	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
+	request := &enginepb.GroupMessage{Kind: kindAbort, Transaction: t.Number}
+	for _, group := range t.Participants {
+		s.send(int(group), request)
+	}
+}
+
+func (s *State) handleAborted(source int, number uint64) {
+	if t := s.transactions.modify(number); t != nil {
+		if t.removeAwaited(source); len(t.Ending.Awaited) == 0 {
+			s.reportAbort(t)
+		}
+	}
+}
+
+func (s *State) reportAbort(t *Transaction) {
+	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
+	s.recordOutcome(t, &historypb.Outcome{
+		ErrorCode:      t.Ending.Failure.Code,
+		ErrorMessage:   t.Ending.Failure.Message,
+		ReleasePending: len(t.Ending.Awaited) > 0,
+	})
+}
+
+// recordOutcome moves a transaction from memory to the history.
+func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
+	outcome.Id = t.Id
+	audit := historypb.Audit{
+		Program:    t.Program,
+		Input:      t.Input,
+		Record:     t.Record,
+		Completion: t.Ending.Completion,
+		Attesters:  t.Ending.Attesters,
+		StartTime:  t.StartTime,
+	}
+	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
+		deployment.OpenTransactionCount--
+		audit.Deployment = deployment.Digest
+	}
+	block := &s.result.Block
+	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, wire.Encode(&audit))
+	s.transactionNumbers.Delete([]byte(t.Id))
+	t.deleted = true
+}

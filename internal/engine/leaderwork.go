@@ -1,0 +1,70 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/memory"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+)
+
+// The kinds of items in State.leaderWork. The values are part of the snapshot format.
+const (
+	workTransaction    = 0
+	workScheduledStart = 1
+)
+
+// IsFetch reports whether the leader has to send a request for operation.
+func IsFetch(operation *enginepb.PendingOperation) bool { return operation.Kind == operationFetch }
+
+func (s *State) updateLeaderWork(t *Transaction) {
+	if !t.modified {
+		return
+	}
+	item := memory.Item{Key: workTransaction, Rank: t.Number}
+	if t.IsRunnable() || t.NeedsVerdict() || slices.ContainsFunc(t.Pending, IsFetch) {
+		s.leaderWork.Insert(item)
+	} else if t.stored {
+		s.leaderWork.Delete(item)
+	}
+}
+
+// ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a verdict, and
+// the sequences of the scheduled starts.
+func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
+	s.leaderWork.Scan(func(item memory.Item) bool {
+		if item.Key == workTransaction {
+			transactions = append(transactions, item.Rank)
+		} else {
+			scheduledStarts = append(scheduledStarts, item.Rank)
+		}
+		return true
+	})
+	return transactions, scheduledStarts
+}
+
+// scheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
+func (s *State) scheduleStart(start *enginepb.Start) {
+	sequence := s.takeSequence()
+	var key numberKey
+	s.scheduledStarts.Put(key.encode(sequence), s.encode(start))
+	s.leaderWork.Insert(memory.Item{Key: workScheduledStart, Rank: sequence})
+	s.result.ScheduledStarts = append(s.result.ScheduledStarts, sequence)
+}
+
+// GetScheduledStart returns a copy of a scheduled start, or nil if it is resolved.
+func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
+	var key numberKey
+	encoded, exists := s.scheduledStarts.Get(key.encode(sequence))
+	if !exists {
+		return nil
+	}
+	start := &enginepb.Start{}
+	decode(slices.Clone(encoded), start)
+	return start
+}
+
+func (s *State) removeScheduledStart(sequence uint64) {
+	var key numberKey
+	s.scheduledStarts.Delete(key.encode(sequence))
+	s.leaderWork.Delete(memory.Item{Key: workScheduledStart, Rank: sequence})
+}

@@ -1,0 +1,38 @@
+package engine
+
+// GetTime returns the time of the last entry, in microseconds since the Unix epoch.
+func (s *State) GetTime() int64 { return s.root.Time }
+
+// GetClock returns the hybrid logical clock. Every later prepare has a higher timestamp.
+func (s *State) GetClock() int64 { return s.root.Clock }
+
+// GetHistoryPosition returns the sequence and the hash of the last history block.
+func (s *State) GetHistoryPosition() (sequence, hash uint64) {
+	return s.root.HistorySequence, s.root.HistoryHash
+}
+
+// Usage is the size of the state.
+type Usage struct {
+	OpenTransactionCount int
+	// ParticipationCount counts the transactions of any group that hold or wait for keys of this one.
+	ParticipationCount int
+	// LeaderWorkCount counts the transactions that wait for a step, a fetch or a verdict.
+	LeaderWorkCount int
+	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
+	RecordBytes, MessageBytes, OutboxBytes int
+}
+
+// GetUsage returns the size of the state.
+func (s *State) GetUsage() Usage {
+	usage := Usage{
+		OpenTransactionCount: s.transactions.table.GetCount(),
+		ParticipationCount:   s.participations.table.GetCount(),
+		LeaderWorkCount:      s.leaderWork.GetCount(),
+		MessageBytes:         s.messages.table.GetLiveByteCount(),
+		OutboxBytes:          s.outbox.GetLiveByteCount(),
+	}
+	for _, table := range s.listTables() {
+		usage.RecordBytes += table.GetLiveByteCount()
+	}
+	return usage
+}

@@ -1,0 +1,142 @@
+// Package engine is the replicated state machine of one group. Apply is its only writer. It runs no
+// user code and does no I/O apart from the data store, and its result depends only on the log.
+//
+// A group has two roles. As the home of a transaction it keeps the choice record and decides the
+// outcome (transaction.go, commit.go). As a participant it grants what transactions request of its
+// keys (participant.go and the files for each kind of key). The roles talk only through group
+// messages, whether they are in the same group or not (outbox.go).
+package engine
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/memory"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+)
+
+// FormatVersion is the version of log entries and snapshots.
+const FormatVersion = 1
+
+// Data holds the committed values of counters and map entries.
+type Data interface {
+	// Get returns nil for an absent address.
+	Get(address []byte) []byte
+	// Put deletes the address if value is empty.
+	Put(address, value []byte)
+	GetHash() uint64
+}
+
+// State is the replicated state of one group. It is not safe for concurrent use.
+type State struct {
+	group, groupCount int
+	data              Data
+	root              *enginepb.Root
+
+	// transactions is keyed by transaction number, and transactionNumbers maps IDs to those numbers.
+	transactions       numberedTable[Transaction, *Transaction]
+	transactionNumbers memory.Table
+	// participations is keyed by reference.
+	participations numberedTable[participation, *participation]
+	// messages is keyed by sequence.
+	messages numberedTable[storedMessage, *storedMessage]
+	// These four are keyed by address.
+	counters, locks, subscriptions, subscribers memory.Table
+	// idleSubscriptions maps the generation of a subscription without waiters to its address.
+	idleSubscriptions memory.Table
+	// outbox maps (group, sequence) to the content of a chunk that is not yet acknowledged.
+	outbox memory.Table
+	// scheduledStarts maps a sequence to a Start that a committed transaction requested.
+	scheduledStarts memory.Table
+
+	// timers holds (time, kind and operation, subject).
+	timers *memory.Set
+	// These three hold (address hash, position, reference) for each waiting Hold.
+	messageWaiters, lockWaiters, blockedWaiters *memory.Set
+	// messageIndex holds (address hash, order, sequence) for listed channel messages and retained
+	// publications, and copyIndex the same for a subscriber's copies.
+	messageIndex, copyIndex *memory.Set
+	// wakeUps holds (turn, message sequence, next waiter position) for each unfinished wake-up.
+	wakeUps *memory.Set
+	// prepared holds (address hash, prepare timestamp, reference).
+	prepared *memory.Set
+	// leaderWork holds (kind, subject) for everything that waits for an action of the leader, so that
+	// a new leader finds it without a scan.
+	leaderWork *memory.Set
+
+	// The remaining fields are derived, or are empty between entries.
+	routes       map[route]uint32
+	randomSeed   []byte
+	localQueue   []*enginepb.GroupMessage
+	outgoing     []outgoingChunk
+	result       Result
+	encodeBuffer []byte
+}
+
+// New returns the initial state of a group.
+func New(group, groupCount int) *State {
+	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, outgoing: make([]outgoingChunk, groupCount)}
+	for range groupCount {
+		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
+	}
+	for _, set := range s.listSets() {
+		*set = memory.NewSet()
+	}
+	return s
+}
+
+// AttachData sets the data store. It must precede Apply and GetHash.
+func (s *State) AttachData(data Data) { s.data = data }
+
+// The order of listTables and listSets is part of the snapshot format.
+func (s *State) listTables() [11]*memory.Table {
+	return [...]*memory.Table{
+		&s.transactions.table, &s.transactionNumbers, &s.participations.table, &s.messages.table,
+		&s.counters, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
+		&s.scheduledStarts,
+	}
+}
+
+func (s *State) listSets() [9]**memory.Set {
+	return [...]**memory.Set{
+		&s.timers, &s.messageWaiters, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex, &s.copyIndex,
+		&s.wakeUps, &s.prepared, &s.leaderWork,
+	}
+}
+
+// GetHash returns the group state hash. It covers the memory, the committed data and, through the
+// root's hash chain, every outcome.
+func (s *State) GetHash() uint64 {
+	buffer := s.encode(s.root)
+	for _, table := range s.listTables() {
+		buffer = binary.LittleEndian.AppendUint64(buffer, table.GetHash())
+	}
+	for _, set := range s.listSets() {
+		buffer = binary.LittleEndian.AppendUint64(buffer, (*set).GetHash())
+	}
+	s.encodeBuffer = binary.LittleEndian.AppendUint64(buffer, s.data.GetHash())
+	return xxh3.Hash(s.encodeBuffer)
+}
+
+func (s *State) takeSequence() uint64 {
+	s.root.Sequence++
+	return s.root.Sequence
+}
+
+// reference identifies a transaction in any group: its home above referenceNumberBits, its number below.
+type reference = uint64
+
+const referenceNumberBits = 51
+
+func newReference(home int, number uint64) reference {
+	return uint64(home)<<referenceNumberBits | number
+}
+
+func splitReference(r reference) (home int, number uint64) {
+	return int(r >> referenceNumberBits), r & (1<<referenceNumberBits - 1)
+}
+
+// hashAddress returns the key of an address in the sets. Collisions cost time only: users of the sets
+// compare the addresses where it matters.
+func hashAddress(address []byte) uint64 { return xxh3.Hash(address) }

@@ -1,0 +1,115 @@
+// Package groupclock computes the time that a leader writes into log entries, so that two wrong clocks
+// in a group can neither expire transactions early nor stop their expiry.
+//
+// The time is the latest that a majority of the clocks has reached. Because that can lag when a slow
+// clock is among only three, the time also advances with the monotonic clock, from the last entry on.
+package groupclock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// tolerance is the largest difference between clocks that agree.
+	tolerance = 500 * time.Millisecond
+	// maxSampleDelay bounds the time that a usable sample may have spent in queues.
+	maxSampleDelay = time.Second
+	sampleLifetime = 5 * time.Second
+	// The monotonic advance is slower than real time by 1/slewDivisor, so that drift cannot accumulate
+	// and a time that is ahead converges.
+	slewDivisor = 100
+)
+
+// Clock is the group's time as one replica sees it. Times are microseconds since the Unix epoch.
+type Clock struct {
+	loop  platform.Loop
+	peers [platform.GroupSize]peer
+	// floor is a time that the log has reached.
+	floor sample
+}
+
+// sample is a reading of a clock, and the local monotonic time at which it was known.
+type sample struct {
+	time      int64
+	localTime time.Duration
+}
+
+type peer struct {
+	sample
+	lastMonotonicTime int64
+}
+
+// New returns a clock without samples.
+func New(loop platform.Loop) *Clock { return &Clock{loop: loop} }
+
+// FillStatus writes this node's clocks into a status for the peer in slot.
+func (c *Clock) FillStatus(slot int, status *peerpb.Status) {
+	status.WallTime = c.loop.WallTime().UnixMicro()
+	status.MonotonicTime = int64(c.loop.Now())
+	status.EchoedMonotonicTime = c.peers[slot].lastMonotonicTime
+}
+
+// ReceiveStatus takes a sample from a peer's status. The echo proves that the sample is recent.
+func (c *Clock) ReceiveStatus(slot int, status *peerpb.Status) {
+	now := c.loop.Now()
+	c.peers[slot].lastMonotonicTime = status.MonotonicTime
+	if delay := now - time.Duration(status.EchoedMonotonicTime); status.EchoedMonotonicTime != 0 && delay >= 0 && delay <= maxSampleDelay {
+		c.peers[slot].sample = sample{status.WallTime, now}
+	}
+}
+
+// ObserveEntry records the time of an applied entry.
+func (c *Clock) ObserveEntry(entryTime int64) {
+	if now := c.loop.Now(); entryTime > c.getFloor(now) {
+		c.floor = sample{entryTime, now}
+	}
+}
+
+func (c *Clock) getFloor(now time.Duration) int64 {
+	if c.floor.time == 0 {
+		return 0
+	}
+	elapsed := (now - c.floor.localTime).Microseconds()
+	return c.floor.time + elapsed - elapsed/slewDivisor
+}
+
+// readClocks returns the present readings of this node's clock and the sampled ones, in ascending order.
+func (c *Clock) readClocks(now time.Duration, ownTime int64, readings []int64) []int64 {
+	readings = append(readings, ownTime)
+	for _, p := range c.peers {
+		if age := now - p.localTime; p.time != 0 && age <= sampleLifetime {
+			readings = append(readings, p.time+age.Microseconds())
+		}
+	}
+	slices.Sort(readings)
+	return readings
+}
+
+// GetTime returns the time for the next entry.
+func (c *Clock) GetTime() int64 {
+	now, ownTime := c.loop.Now(), c.loop.WallTime().UnixMicro()
+	var buffer [platform.GroupSize]int64
+	readings := c.readClocks(now, ownTime, buffer[:0])
+	if len(readings) < platform.Majority {
+		return c.getFloor(now)
+	}
+	estimate := readings[len(readings)-platform.Majority]
+	// The local clock has no message delay in it.
+	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
+		estimate = ownTime
+	}
+	return max(estimate, c.getFloor(now))
+}
+
+// GetQuality reports whether a majority of the clocks is sampled, and whether a majority agrees.
+func (c *Clock) GetQuality() (isSampled, agrees bool) {
+	readings := c.readClocks(c.loop.Now(), c.loop.WallTime().UnixMicro(), nil)
+	for i := platform.Majority - 1; i < len(readings); i++ {
+		agrees = agrees || readings[i]-readings[i-platform.Majority+1] <= tolerance.Microseconds()
+	}
+	return len(readings) >= platform.Majority, agrees
+}

@@ -1,0 +1,295 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// admission decides which writes enter the log. Apply does not read the history, so admission alone keeps
+// an ID from executing twice. That holds because every earlier entry was applied before this Leader began,
+// and an ID is always in one of three places: in starts or messages from its admission until its entry is
+// applied, then in the open transactions, and then in the history.
+type admission struct {
+	*Leader
+	starts   map[string]*write
+	messages map[messageDigest]*write
+	// requests holds the unanswered requests by their number.
+	requests    map[uint64]*request
+	lastRequest uint64
+	// writeCount and byteCount cover the unfinished writes.
+	writeCount, byteCount int
+	// These wait for the next batch of history look-ups.
+	transactionLookups, messageLookups []*write
+}
+
+func (a *admission) initialize(l *Leader) {
+	a.Leader = l
+	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*request{}
+}
+
+// Submit performs the validated writes of a request for this group, and calls done once each has a result.
+func (l *Leader) Submit(submitted *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse)) {
+	a := &l.admission
+	r := newRequest(submitted, done)
+	a.lastRequest++
+	r.number = a.lastRequest
+	a.requests[r.number] = r
+	load := l.measureLoad()
+	for i := range r.writes {
+		w := &r.writes[i]
+		w.refusal = load.check(w)
+		a.add(w)
+	}
+	a.releaseRequest(r)
+}
+
+func (a *admission) admitScheduledStart(sequence uint64) {
+	a.add(&write{start: a.State.GetScheduledStart(sequence), scheduledSequence: sequence})
+}
+
+func (a *admission) add(w *write) {
+	a.writeCount++
+	a.byteCount += w.getByteCount()
+	if w.refusal != nil {
+		a.finish(w)
+	} else {
+		a.admit(w)
+	}
+}
+
+func (a *admission) admit(w *write) {
+	switch {
+	case w.start != nil:
+		a.admitStart(w)
+	case w.message != nil:
+		a.admitMessage(w)
+	case a.starts[w.cancelledID] != nil:
+		a.starts[w.cancelledID].addSuccessor(w)
+	default:
+		w.proposal = a.proposer.reserve(len(w.cancelledID))
+		w.proposal.entry.Cancellations = append(w.proposal.entry.Cancellations, w.cancelledID)
+		w.proposal.cancellations = append(w.proposal.cancellations, w)
+	}
+}
+
+// admitStart runs the history look-up and the first step concurrently. The step validates the input.
+func (a *admission) admitStart(w *write) {
+	start := w.start
+	if earlier := a.starts[start.Id]; earlier != nil {
+		earlier.addSuccessor(w)
+		return
+	}
+	if _, w.isDuplicate = a.State.FindTransactionNumber(start.Id); w.isDuplicate {
+		a.finish(w)
+		return
+	}
+	a.starts[start.Id], w.ownsID = w, true
+	w.checkCount = 1
+	a.transactionLookups = append(a.transactionLookups, w)
+	if start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program); start.Deployment == 0 {
+		w.reject("program: no active deployment has a program named %q", start.Program)
+		return
+	}
+	w.checkCount++
+	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
+	a.Tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
+		if result.Rejection != "" {
+			w.reject("%s", result.Rejection)
+		}
+		start.Step = newStep(result)
+		a.completeCheck(w)
+	})
+}
+
+// admitMessage checks the payload against the declared type, so that no receiver gets a malformed one.
+func (a *admission) admitMessage(w *write) {
+	if earlier := a.messages[w.digest]; earlier != nil {
+		earlier.addSuccessor(w)
+		return
+	}
+	a.messages[w.digest], w.ownsID = w, true
+	w.checkCount = 1
+	a.messageLookups = append(a.messageLookups, w)
+	deployment := a.State.FindRoute(w.validation, w.name)
+	if deployment == 0 {
+		w.reject("name: no active deployment declares a %s named %q", w.getObjectKind(), w.name)
+		return
+	}
+	w.checkCount++
+	content := w.message.Content
+	a.Tasks.Add(deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: content.Payload}, func(result *programpb.TaskResult) {
+		if result.Rejection != "" {
+			w.reject("%s", result.Rejection)
+		} else if result.FailureCode != "" {
+			w.reject("payload: decoding it failed with %s: %s", result.FailureCode, result.FailureMessage)
+		}
+		a.completeCheck(w)
+	})
+	if t, record := a.State.PredictMatch(content); t != nil {
+		w.prediction = a.steps.predict(t, record, false)
+	}
+}
+
+func (a *admission) flush() {
+	transactions, messages := a.transactionLookups, a.messageLookups
+	if len(transactions)+len(messages) == 0 {
+		return
+	}
+	a.transactionLookups, a.messageLookups = nil, nil
+	ids, digests := make([]string, len(transactions)), make([]messageDigest, len(messages))
+	for i, w := range transactions {
+		ids[i] = w.getTransactionID()
+	}
+	for i, w := range messages {
+		digests[i] = w.digest
+	}
+	a.History.Lookup(ids, digests, a.State.GetTime(), func(transactionExists, messageExists []bool, err error) {
+		if !a.closed {
+			a.completeLookups(transactions, transactionExists, err)
+			a.completeLookups(messages, messageExists, err)
+		}
+	})
+}
+
+func (a *admission) completeLookups(writes []*write, exists []bool, err error) {
+	for i, w := range writes {
+		if err != nil {
+			w.refusal = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "group %d cannot read its history: %v", a.Self.Group, err)
+		} else {
+			w.isDuplicate = exists[i]
+		}
+		a.completeCheck(w)
+	}
+}
+
+func (a *admission) completeCheck(w *write) {
+	if w.checkCount--; w.checkCount > 0 {
+		return
+	}
+	switch {
+	case w.isDuplicate || w.refusal != nil:
+		a.finish(w)
+	case w.start != nil:
+		if w.rejection != nil && w.request != nil {
+			a.finish(w)
+			return
+		}
+		if w.rejection != nil {
+			// A scheduled start has no client to refuse, so its outcome reports the rejection.
+			w.start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}}
+		}
+		w.proposal = a.proposer.reserve(w.getByteCount() + len(w.start.Step.Progress))
+		w.proposal.entry.Starts = append(w.proposal.entry.Starts, w.start)
+		w.proposal.starts = append(w.proposal.starts, w)
+	case w.message != nil && w.rejection == nil:
+		w.proposal = a.proposer.reserve(w.getByteCount())
+		w.proposal.entry.Messages = append(w.proposal.entry.Messages, w.message)
+		w.proposal.messages = append(w.proposal.messages, w)
+		a.steps.confirm(w.prediction)
+	case w.message != nil:
+		a.finish(w)
+	default:
+		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: no transaction has the ID %q", w.cancelledID)
+		a.finish(w)
+	}
+}
+
+func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
+	for _, w := range applied.starts {
+		a.finish(w)
+	}
+	for _, w := range applied.messages {
+		a.finish(w)
+	}
+	for i, w := range applied.cancellations {
+		a.finishCancellation(w, result.Cancellations[i])
+	}
+	for _, sequence := range result.ScheduledStarts {
+		a.admitScheduledStart(sequence)
+	}
+}
+
+func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
+	w.proposal = nil
+	switch status {
+	case engine.CancelDisabled:
+		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+			"the program of transaction %q has disabled cancellation", w.cancelledID)
+	case engine.CancelNotOpen:
+		// An aborted transaction stays open until its participants have released.
+		if _, w.isDuplicate = a.State.FindTransactionNumber(w.cancelledID); !w.isDuplicate {
+			w.checkCount = 1
+			a.transactionLookups = append(a.transactionLookups, w)
+			return
+		}
+	case engine.CancelAccepted:
+	}
+	a.finish(w)
+}
+
+// finish answers a write, and admits the writes with the same ID that waited for it.
+func (a *admission) finish(w *write) {
+	a.writeCount--
+	a.byteCount -= w.getByteCount()
+	if w.ownsID && w.start != nil {
+		delete(a.starts, w.start.Id)
+	} else if w.ownsID {
+		delete(a.messages, w.digest)
+	}
+	if w.proposal == nil {
+		a.steps.discard(w.prediction)
+	}
+	if w.request != nil {
+		w.setResult()
+		a.releaseRequest(w.request)
+	} else {
+		a.finishScheduledStart(w)
+	}
+	exists := w.isDuplicate || w.proposal != nil
+	for _, successor := range w.successors {
+		if successor.isDuplicate = exists && successor.cancelledID == ""; successor.isDuplicate {
+			a.finish(successor)
+		} else {
+			a.admit(successor)
+		}
+	}
+}
+
+func (a *admission) finishScheduledStart(w *write) {
+	if w.refusal != nil {
+		a.after(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
+		return
+	}
+	entry := &a.proposer.reserve(0).entry
+	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
+}
+
+func (a *admission) releaseRequest(r *request) {
+	if r.unfinishedCount--; r.unfinishedCount == 0 {
+		delete(a.requests, r.number)
+		r.done(r.response)
+	}
+}
+
+func (a *admission) close() {
+	refused := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "node %v no longer leads its group", a.Self)
+	unknown := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"group %d lost its leader before the write was committed; retry with the same ID", a.Self.Group)
+	for _, number := range slices.Sorted(maps.Keys(a.requests)) {
+		r := a.requests[number]
+		for i := range r.writes {
+			if w := &r.writes[i]; !w.isFinished && w.proposal != nil {
+				w.result.Error = unknown
+			} else if !w.isFinished {
+				w.result.Error = refused
+			}
+		}
+		r.done(r.response)
+	}
+}

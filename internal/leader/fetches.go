@@ -1,0 +1,206 @@
+package leader
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	firstRetryDelay = 20 * time.Millisecond
+	maxRetryDelay   = 5 * time.Second
+)
+
+// fetchScheduler sends the requests of committed fetch operations and proposes their replies.
+//
+// A request to an idempotent endpoint is repeated with the same key until it gets a final reply. A request
+// to any other endpoint is claimed in the log first, and only the Leader that proposed the claim sends it.
+// A later Leader that finds a claim cannot know what happened, and records OUTCOME_UNKNOWN.
+type fetchScheduler struct {
+	*Leader
+	endpoints []*endpointQueue
+	// claims holds the endpoint of each proposed claim, in the order of the log. Each occupies a slot.
+	claims fifo.Queue[*endpointQueue]
+}
+
+type endpointQueue struct {
+	name string
+	// First attempts and retries take turns, so that the backlog of an outage does not delay new requests.
+	first, retries fifo.Queue[fetchJob]
+	retryIsNext    bool
+	usedSlotCount  int
+}
+
+type fetchJob struct {
+	transaction  uint64
+	operation    uint32
+	attemptCount uint8
+	// ownsClaim is set once this Leader's claim is applied.
+	ownsClaim bool
+}
+
+func (f *fetchScheduler) initialize(l *Leader) { f.Leader = l }
+
+func (f *fetchScheduler) getQueue(name string) *endpointQueue {
+	for _, queue := range f.endpoints {
+		if queue.name == name {
+			return queue
+		}
+	}
+	f.endpoints = append(f.endpoints, &endpointQueue{name: strings.Clone(name)})
+	return f.endpoints[len(f.endpoints)-1]
+}
+
+// resume takes over the fetches of a transaction from the previous leader.
+func (f *fetchScheduler) resume(t *engine.Transaction) {
+	for _, operation := range t.Pending {
+		if engine.IsFetch(operation) {
+			f.enqueue(engine.Fetch{Transaction: t, Operation: operation})
+		}
+	}
+}
+
+func (f *fetchScheduler) enqueue(fetch engine.Fetch) {
+	job := fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id}
+	if _, isConfigured := f.Fetcher.GetEndpoint(fetch.Operation.Endpoint); isConfigured {
+		f.getQueue(fetch.Operation.Endpoint).first.Push(job)
+	} else {
+		f.proposeUnconfigured(job, fetch.Operation.Endpoint)
+	}
+}
+
+func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+	for _, fetch := range result.Fetches {
+		f.enqueue(fetch)
+	}
+	claimed := result.Claimed
+	for _, claim := range entry.FetchClaims {
+		queue := f.claims.Pop()
+		queue.usedSlotCount--
+		if len(claimed) > 0 && claimed[0].Transaction.Number == claim.Transaction && claimed[0].Operation.Id == claim.Operation {
+			claimed = claimed[1:]
+			f.start(queue, fetchJob{transaction: claim.Transaction, operation: claim.Operation, ownsClaim: true})
+		}
+	}
+}
+
+func (f *fetchScheduler) flush() {
+	for _, queue := range f.endpoints {
+		if queue.first.Len()+queue.retries.Len() == 0 {
+			continue
+		}
+		endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
+		for queue.first.Len()+queue.retries.Len() > 0 && (queue.usedSlotCount < endpoint.MaxConcurrency || !isConfigured) {
+			queue.retryIsNext = !queue.retryIsNext
+			if queue.first.Len() == 0 || (queue.retryIsNext && queue.retries.Len() > 0) {
+				f.start(queue, queue.retries.Pop())
+			} else {
+				f.start(queue, queue.first.Pop())
+			}
+		}
+	}
+}
+
+// findFetch returns the job's operation, or nil if it was answered or its transaction has ended.
+func (f *fetchScheduler) findFetch(job fetchJob) (*engine.Transaction, *enginepb.PendingOperation) {
+	t := f.State.FindTransaction(job.transaction)
+	if t == nil {
+		return nil, nil
+	}
+	return t, t.FindPending(job.operation)
+}
+
+func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
+	t, operation := f.findFetch(job)
+	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
+	switch {
+	case operation == nil:
+	case operation.Claimed && !job.ownsClaim:
+		f.proposeReply(job, &programpb.Choice{
+			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
+			Detail: "the leader changed while the request may have been in flight",
+		})
+	case !isConfigured:
+		f.proposeUnconfigured(job, queue.name)
+	case !endpoint.Idempotent && !job.ownsClaim:
+		queue.usedSlotCount++
+		f.claims.Push(queue)
+		entry := &f.proposer.reserve(0).entry
+		entry.FetchClaims = append(entry.FetchClaims, &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation})
+	default:
+		queue.usedSlotCount++
+		request := platform.FetchRequest{
+			Endpoint:       queue.name,
+			IdempotencyKey: newIdempotencyKey(f.ClusterID, t.Id, job.operation),
+			Body:           slices.Clone(operation.Body),
+		}
+		f.Fetcher.Fetch(request, func(result platform.FetchResult) {
+			if !f.closed {
+				queue.usedSlotCount--
+				f.handleResult(queue, job, result)
+			}
+		})
+	}
+}
+
+// newIdempotencyKey is the same on every leader, and differs between clusters that share an endpoint.
+func newIdempotencyKey(clusterID, transactionID string, operation uint32) string {
+	var storage [256]byte
+	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(clusterID))), clusterID...)
+	hash := sha256.Sum256(append(binary.AppendUvarint(buffer, uint64(operation)), transactionID...))
+	var key [32]byte
+	hex.Encode(key[:], hash[:len(key)/2])
+	return string(key[:])
+}
+
+func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result platform.FetchResult) {
+	isTransient := result.Status == platform.FetchLost || (result.Status == platform.FetchReplied &&
+		(result.HTTPStatus >= 500 || result.HTTPStatus == http.StatusTooManyRequests || result.HTTPStatus == http.StatusRequestTimeout))
+	if result.Status == platform.FetchNotSent || (isTransient && !job.ownsClaim) {
+		delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
+		if delay < maxRetryDelay {
+			job.attemptCount++
+		}
+		f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.retries.Push(job) })
+		return
+	}
+	choice := &programpb.Choice{Number: int64(result.HTTPStatus), Value: result.Body, Signature: result.Signature, Detail: result.Detail}
+	switch {
+	case result.Status == platform.FetchLost:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+	case result.Status == platform.FetchInvalidSignature:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
+	case result.Status != platform.FetchReplied || result.HTTPStatus/100 != 2:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
+	}
+	f.proposeReply(job, choice)
+}
+
+func (f *fetchScheduler) proposeUnconfigured(job fetchJob, name string) {
+	f.proposeReply(job, &programpb.Choice{
+		Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED,
+		Detail: fmt.Sprintf("the topology has no endpoint named %q", name),
+	})
+}
+
+func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
+	t, operation := f.findFetch(job)
+	if operation == nil {
+		return
+	}
+	choice.Operation = job.operation
+	entry := &f.proposer.reserve(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
+	entry.FetchReplies = append(entry.FetchReplies, &enginepb.FetchReply{Transaction: job.transaction, Choice: choice})
+	f.steps.predict(t, t.ExtendRecord(operation, choice), true)
+}

@@ -1,0 +1,162 @@
+// Package leader does what only the leader of a group does: it admits writes, executes steps, sends
+// fetches, collects attestations, streams chunks to other groups and serves reads.
+//
+// A Leader exists for one term, from the moment that all earlier entries are applied. It holds no state
+// that matters afterwards: it only proposes commands, which Apply validates, and acts on applied state.
+// Nothing therefore leaves the node before its cause is committed.
+package leader
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/datastore"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/groupclock"
+	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/peers"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/taskqueue"
+)
+
+// tickInterval is the precision of deadlines and timeouts on an idle group.
+const tickInterval = 10 * time.Millisecond
+
+// Log is the leader's side of consensus.
+type Log interface {
+	// Propose appends an entry. Accepted entries are applied in order and without gaps, or the term ends.
+	Propose(data []byte) error
+	// ReadIndex calls done once everything committed before the call is applied.
+	ReadIndex(done func(error))
+}
+
+// Settings are the operator's choices. Every field must be positive.
+type Settings struct {
+	AttestationWait     time.Duration
+	BatchInterval       time.Duration
+	MaxOpenTransactions int
+}
+
+// Config holds the dependencies of a Leader.
+type Config struct {
+	ClusterID  string
+	Self       platform.NodeID
+	GroupCount int
+	Settings   Settings
+	Loop       platform.Loop
+	Log        Log
+	State      *engine.State
+	// Data is the State's data store.
+	Data    *datastore.Store
+	History *history.Store
+	Clock   *groupclock.Clock
+	Peers   *peers.Directory
+	// Tasks is closed with the Leader.
+	Tasks   *taskqueue.Queue
+	Fetcher platform.Fetcher
+	Logger  *slog.Logger
+}
+
+// Leader is confined to the loop.
+type Leader struct {
+	Config
+	closed bool
+
+	proposer  proposer
+	admission admission
+	steps     stepScheduler
+	fetches   fetchScheduler
+	verdicts  verdictCollector
+	streams   streamManager
+	reads     readServer
+}
+
+// New starts leading, and resumes whatever the previous leader left unfinished.
+func New(config Config) *Leader {
+	l := &Leader{Config: config}
+	l.proposer.initialize(l)
+	l.admission.initialize(l)
+	l.steps.initialize(l)
+	l.fetches.initialize(l)
+	l.verdicts.initialize(l)
+	l.streams.initialize(l)
+	l.reads.initialize(l)
+
+	transactions, scheduledStarts := l.State.ListLeaderWork()
+	for _, number := range transactions {
+		t := l.State.FindTransaction(number)
+		l.steps.schedule(t)
+		l.fetches.resume(t)
+		l.verdicts.requestReplay(number)
+	}
+	for _, sequence := range scheduledStarts {
+		l.admission.admitScheduledStart(sequence)
+	}
+	l.tick()
+	return l
+}
+
+// after is Loop.After for the lifetime of the Leader.
+func (l *Leader) after(delay time.Duration, callback func()) {
+	l.Loop.After(delay, func() {
+		if !l.closed {
+			callback()
+		}
+	})
+}
+
+func (l *Leader) tick() {
+	now := l.Loop.Now()
+	l.proposer.tick(now)
+	l.verdicts.tick(now)
+	l.streams.tick(now)
+	l.reads.tick(now)
+	l.after(tickInterval, l.tick)
+}
+
+// HandleApplied must be called for each applied entry that has a payload, after its block was appended
+// to the history. stateHash is required only if the result has replays.
+func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+	l.admission.handleApplied(l.proposer.handleApplied(), result)
+	l.steps.handleApplied(entry, result)
+	l.fetches.handleApplied(entry, result)
+	l.verdicts.handleApplied(index, entry, result, stateHash)
+	l.streams.handleApplied()
+	l.reads.handleApplied(result)
+}
+
+// Receive handles the parts of a frame that are meant for a leader. leaderChanged tells whether the
+// frame named a new leader of the sender's group.
+func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
+	if from.Group == l.Self.Group {
+		for _, attestation := range frame.Attestations {
+			l.verdicts.receive(from.Slot, attestation)
+		}
+	} else {
+		l.streams.receive(from, frame, leaderChanged)
+	}
+	for _, request := range frame.ReadRequests {
+		l.reads.receive(from, request)
+	}
+}
+
+// Flush sends what the last batch of loop events has produced.
+func (l *Leader) Flush() {
+	l.admission.flush()
+	l.steps.flush()
+	l.Tasks.Flush()
+	l.fetches.flush()
+	l.streams.flush()
+	l.proposer.flush()
+}
+
+// Close ends the term. Unfinished requests are answered as refused or of unknown outcome.
+func (l *Leader) Close() {
+	l.closed = true
+	l.Tasks.Close()
+	l.admission.close()
+	l.proposer.close()
+	l.reads.close()
+}

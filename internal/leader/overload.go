@@ -1,0 +1,81 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/engine"
+)
+
+// The limits at which a group refuses starts. Messages and cancellations resume or end transactions, so
+// they are refused only at resumptionFactor times the queue limits.
+const (
+	maxUnfinishedWrites   = 16_384
+	maxUnfinishedBytes    = 32 << 20
+	maxBusyTransactions   = 16_384
+	maxQueuedEntryBytes   = 16 << 20
+	maxStoreBacklog       = 64 << 20
+	maxCommitDelay        = time.Second
+	resumptionFactor      = 2
+	maxOutboxBytes        = 128 << 20
+	maxStateBytes         = 8 << 30
+	maxBufferedMessageMiB = 1024
+)
+
+// load holds the reasons for refusing each kind of write at one moment. A nil error admits.
+type load struct {
+	state                                   *engine.State
+	start, resumption, messageWithoutWaiter *reprisev1.Error
+}
+
+// gauge is a quantity with a limit.
+type gauge struct {
+	name         string
+	value, limit int
+}
+
+func (l *Leader) measureLoad() load {
+	usage := l.State.GetUsage()
+	queues := []gauge{
+		{"unfinished writes", l.admission.writeCount, maxUnfinishedWrites},
+		{"bytes of unfinished writes", l.admission.byteCount, maxUnfinishedBytes},
+		{"transactions waiting for a step or a verdict", l.getBusyTransactionCount(), maxBusyTransactions},
+		{"bytes of uncommitted entries", l.proposer.queuedBytes, maxQueuedEntryBytes},
+		{"bytes of unwritten history and data", l.History.GetBacklogBytes() + l.Data.GetBacklogBytes(), maxStoreBacklog},
+		{"milliseconds since the oldest uncommitted entry", int(l.proposer.getCommitDelay().Milliseconds()), int(maxCommitDelay.Milliseconds())},
+	}
+	measured := load{
+		state:                l.State,
+		start:                l.findExceeded(1, queues...),
+		resumption:           l.findExceeded(resumptionFactor, queues...),
+		messageWithoutWaiter: l.findExceeded(1, gauge{"MiB of buffered messages", usage.MessageBytes >> 20, maxBufferedMessageMiB}),
+	}
+	if measured.start == nil {
+		measured.start = l.findExceeded(1,
+			gauge{"open transactions", usage.OpenTransactionCount + len(l.admission.starts), l.Settings.MaxOpenTransactions},
+			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes},
+			gauge{"bytes of messages that other groups have not acknowledged", usage.OutboxBytes, maxOutboxBytes})
+	}
+	return measured
+}
+
+func (l *Leader) findExceeded(factor int, gauges ...gauge) *reprisev1.Error {
+	for _, g := range gauges {
+		if g.value >= g.limit*factor {
+			return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
+				"group %d is overloaded: it has %d %s, and the limit is %d", l.Self.Group, g.value, g.name, g.limit*factor)
+		}
+	}
+	return nil
+}
+
+func (l load) check(w *write) *reprisev1.Error {
+	switch {
+	case w.start != nil:
+		return l.start
+	case w.message != nil && l.messageWithoutWaiter != nil && !l.state.HasWaiter(w.message.Content.Address):
+		return l.messageWithoutWaiter
+	default:
+		return l.resumption
+	}
+}

@@ -1,0 +1,174 @@
+package leader
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/pacer"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+const (
+	// entryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
+	entryTargetBytes = 512 << 10
+	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
+	commandOverheadBytes = 64
+	maxUnappliedEntries  = 8
+	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
+	entryBurstCount = 16
+	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
+	idleEntryInterval = time.Second
+	auditInterval     = 500 * time.Millisecond
+
+	timerBudget = 256
+	// The wake budget shrinks from the maximum as transactions pile up between their match and their
+	// verdict, so that a mass wake-up runs as fast as the group can settle it and no faster.
+	minWakeBudget = 32
+	maxWakeBudget = 512
+	wakeWindow    = 2048
+)
+
+// proposal is an entry and whoever waits for it.
+type proposal struct {
+	entry     enginepb.Entry
+	byteCount int
+	// These are parallel to the entry's fields of the same name.
+	starts, messages, cancellations []*write
+	// callbacks get true once the entry is applied, or false if the term ends first.
+	callbacks   []func(isApplied bool)
+	proposeTime time.Duration
+}
+
+// proposer batches commands into entries.
+type proposer struct {
+	*Leader
+	pacer *pacer.Pacer
+	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
+	open              *proposal
+	sealed, unapplied fifo.Queue[*proposal]
+	// queuedBytes covers all three.
+	queuedBytes                    int
+	lastProposeTime, lastAuditTime time.Duration
+}
+
+func (p *proposer) initialize(l *Leader) {
+	p.Leader = l
+	p.pacer = pacer.New(l.Loop, l.Settings.BatchInterval, entryBurstCount)
+	p.lastProposeTime, p.lastAuditTime = l.Loop.Now(), l.Loop.Now()
+	p.reserve(0)
+}
+
+// reserve returns the proposal to which the caller adds one command of about byteCount bytes.
+func (p *proposer) reserve(byteCount int) *proposal {
+	if p.open != nil && p.open.byteCount >= entryTargetBytes {
+		p.seal()
+	}
+	if p.open == nil {
+		p.open = &proposal{}
+	}
+	p.open.byteCount += byteCount + commandOverheadBytes
+	p.queuedBytes += byteCount + commandOverheadBytes
+	return p.open
+}
+
+func (p *proposer) seal() {
+	p.sealed.Push(p.open)
+	p.open = nil
+}
+
+func (p *proposer) tick(now time.Duration) {
+	if p.unapplied.Len() == 0 && now-p.lastProposeTime >= idleEntryInterval {
+		p.reserve(0)
+	}
+	p.requestBackgroundEntry()
+}
+
+// requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
+func (p *proposer) requestBackgroundEntry() {
+	if p.open == nil && p.sealed.Len()+p.unapplied.Len() == 0 && (p.State.HasWakeUps() || p.State.HasDueTimer(p.Clock.GetTime())) {
+		p.reserve(0)
+	}
+}
+
+func (p *proposer) flush() {
+	for p.unapplied.Len() < maxUnappliedEntries {
+		if p.sealed.Len() == 0 {
+			if p.open == nil || !p.pacer.TryAcquire() {
+				return
+			}
+			p.seal()
+		}
+		if !p.propose(p.sealed.Peek()) {
+			return
+		}
+		p.unapplied.Push(p.sealed.Pop())
+	}
+}
+
+// propose fails while leadership is being handed over. The next flush tries again.
+func (p *proposer) propose(next *proposal) bool {
+	now, entry := p.Loop.Now(), &next.entry
+	entry.FormatVersion, entry.Time = engine.FormatVersion, p.Clock.GetTime()
+	entry.TimerBudget = timerBudget
+	entry.WakeBudget = uint32(min(maxWakeBudget, max(minWakeBudget, wakeWindow-p.getBusyTransactionCount())))
+	entry.Audit = now-p.lastAuditTime >= auditInterval
+	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
+	entry.RandomSeed = entry.RandomSeed[:0]
+	for len(entry.RandomSeed) < 32 {
+		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.Loop.Random().Uint64())
+	}
+	if err := p.Log.Propose(wire.Encode(entry)); err != nil {
+		return false
+	}
+	if entry.Audit {
+		p.lastAuditTime = now
+	}
+	p.lastProposeTime, next.proposeTime = now, now
+	return true
+}
+
+// getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
+func (l *Leader) getBusyTransactionCount() int {
+	return l.steps.getBacklog() + l.verdicts.undecidedCount
+}
+
+// getCommitDelay returns for how long the oldest proposed entry has been unapplied.
+func (p *proposer) getCommitDelay() time.Duration {
+	if p.unapplied.Len() == 0 {
+		return 0
+	}
+	return p.Loop.Now() - p.unapplied.Peek().proposeTime
+}
+
+func (p *proposer) handleApplied() *proposal {
+	applied := p.unapplied.Pop()
+	p.queuedBytes -= applied.byteCount
+	for _, callback := range applied.callbacks {
+		callback(true)
+	}
+	p.requestBackgroundEntry()
+	return applied
+}
+
+func (p *proposer) close() {
+	if p.open != nil {
+		p.seal()
+	}
+	for _, queue := range []*fifo.Queue[*proposal]{&p.unapplied, &p.sealed} {
+		for queue.Len() > 0 {
+			for _, callback := range queue.Pop().callbacks {
+				callback(false)
+			}
+		}
+	}
+}
+
+// ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
+func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
+	next := l.proposer.reserve(change.SizeVT())
+	next.entry.DeploymentChanges = append(next.entry.DeploymentChanges, change)
+	next.callbacks = append(next.callbacks, done)
+}

@@ -1,0 +1,230 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// ReadSessionTimeout is the time in which both phases of a read must end. The coordinator then retries.
+	ReadSessionTimeout = 1500 * time.Millisecond
+	// maxSessionAddresses bounds the addresses of all open sessions.
+	maxSessionAddresses = 1 << 20
+)
+
+// readServer serves this group's part of snapshot reads, in two phases.
+//
+// Opening a session confirms leadership, waits for the transactions that are already prepared on its
+// addresses, since their commit may have been acknowledged, and only then samples the clock and the values.
+// The coordinator picks the highest clock T of all groups. Completing the session raises this group's clock
+// to T, so that every later prepare is above T, waits for the prepares at or below T, and returns the
+// sampled values plus the changes since with a timestamp at or below T.
+type readServer struct {
+	*Leader
+	sessions map[uint64]*readSession
+	// byAge may also hold closed sessions.
+	byAge fifo.Queue[*readSession]
+	// waiting lists the sessions that wait for an entry.
+	waiting []*readSession
+	// watchers lists, by address, the sampled sessions that collect its changes.
+	watchers     map[string][]readWatcher
+	addressCount int
+}
+
+type readPhase uint8
+
+const (
+	readConfirming readPhase = iota
+	readOpening
+	readSampled
+	readCompleting
+	readClosed
+)
+
+type readSession struct {
+	id          uint64
+	coordinator platform.NodeID
+	addresses   [][]byte
+	openTime    time.Duration
+	phase       readPhase
+	// timestamp bounds the prepares to wait for. In readSampled it is the sampled clock.
+	timestamp int64
+	// clearCount addresses are known to have no such prepare. blockingGroup is the home of one that does.
+	clearCount, blockingGroup int
+	values                    [][]byte
+	changes                   []sessionChange
+}
+
+type readWatcher struct {
+	session  *readSession
+	position int
+}
+
+type sessionChange struct {
+	position int
+	change   engine.Change
+}
+
+func (r *readServer) initialize(l *Leader) {
+	r.Leader, r.sessions, r.watchers = l, map[uint64]*readSession{}, map[string][]readWatcher{}
+}
+
+func (r *readServer) reply(to platform.NodeID, reply *peerpb.ReadReply) {
+	r.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
+}
+
+func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) {
+	session := r.sessions[request.Id]
+	switch isOpening := len(request.Addresses) > 0; {
+	case isOpening && session == nil && r.addressCount >= maxSessionAddresses:
+		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
+	case isOpening && session == nil:
+		r.open(&readSession{id: request.Id, coordinator: from, addresses: request.Addresses, openTime: r.Loop.Now(), blockingGroup: -1})
+	case isOpening:
+	case session == nil:
+		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
+	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
+	case session.phase == readSampled && request.Timestamp >= session.timestamp:
+		if request.Timestamp > r.State.GetClock() {
+			entry := &r.proposer.reserve(0).entry
+			entry.MinimumClock = max(entry.MinimumClock, request.Timestamp)
+		}
+		r.beginWait(session, readCompleting, request.Timestamp)
+	}
+}
+
+func (r *readServer) open(session *readSession) {
+	r.sessions[session.id] = session
+	r.byAge.Push(session)
+	r.addressCount += len(session.addresses)
+	r.Log.ReadIndex(func(err error) {
+		if session.phase == readClosed {
+			return
+		}
+		if err != nil {
+			r.fail(session, "the leader cannot reach a majority")
+			return
+		}
+		r.beginWait(session, readOpening, r.State.GetClock())
+	})
+}
+
+func (r *readServer) beginWait(session *readSession, phase readPhase, timestamp int64) {
+	session.phase, session.timestamp, session.clearCount = phase, timestamp, 0
+	if !r.tryAdvance(session) {
+		r.waiting = append(r.waiting, session)
+	}
+}
+
+// tryAdvance reports whether the session's wait has ended.
+func (r *readServer) tryAdvance(session *readSession) bool {
+	if session.phase == readClosed {
+		return true
+	}
+	if r.State.GetClock() < session.timestamp {
+		return false
+	}
+	for ; session.clearCount < len(session.addresses); session.clearCount++ {
+		if home, isBlocked := r.State.FindPrepared(session.addresses[session.clearCount], session.timestamp); isBlocked {
+			session.blockingGroup = home
+			return false
+		}
+	}
+	session.blockingGroup = -1
+	if session.phase == readOpening {
+		r.sample(session)
+	} else {
+		r.complete(session)
+	}
+	return true
+}
+
+func (r *readServer) sample(session *readSession) {
+	session.phase, session.timestamp = readSampled, r.State.GetClock()
+	session.values = make([][]byte, len(session.addresses))
+	byteCount := 0
+	for i, address := range session.addresses {
+		if byteCount <= limits.MaxRequestBytes {
+			session.values[i] = r.State.GetValue(address)
+			byteCount += len(session.values[i])
+		}
+		r.watchers[string(address)] = append(r.watchers[string(address)], readWatcher{session, i})
+	}
+	if err := r.Data.Err(); err != nil {
+		r.fail(session, err.Error())
+	} else if byteCount > limits.MaxRequestBytes {
+		r.closeSession(session, &peerpb.ReadReply{
+			Failure: fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes), IsFinal: true,
+		})
+	} else {
+		r.reply(session.coordinator, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
+	}
+}
+
+func (r *readServer) complete(session *readSession) {
+	for _, c := range session.changes {
+		if c.change.Timestamp <= session.timestamp {
+			session.values[c.position] = c.change.ApplyTo(session.values[c.position])
+		}
+	}
+	r.closeSession(session, &peerpb.ReadReply{Values: session.values})
+}
+
+func (r *readServer) handleApplied(result *engine.Result) {
+	if len(r.watchers) > 0 {
+		for _, change := range result.Changes {
+			for _, watcher := range r.watchers[string(change.Address)] {
+				session := watcher.session
+				change.Address, change.Value = session.addresses[watcher.position], slices.Clone(change.Value)
+				session.changes = append(session.changes, sessionChange{watcher.position, change})
+			}
+		}
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, r.tryAdvance)
+}
+
+func (r *readServer) tick(now time.Duration) {
+	for r.byAge.Len() > 0 && (r.byAge.Peek().phase == readClosed || now-r.byAge.Peek().openTime >= ReadSessionTimeout) {
+		if session := r.byAge.Pop(); session.blockingGroup >= 0 {
+			r.fail(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction", session.blockingGroup))
+		} else {
+			r.fail(session, "the read session has expired")
+		}
+	}
+}
+
+func (r *readServer) fail(session *readSession, failure string) {
+	r.closeSession(session, &peerpb.ReadReply{Failure: failure})
+}
+
+func (r *readServer) closeSession(session *readSession, reply *peerpb.ReadReply) {
+	if session.phase == readClosed {
+		return
+	}
+	reply.Id = session.id
+	r.reply(session.coordinator, reply)
+	for _, address := range session.addresses[:len(session.values)] {
+		remaining := slices.DeleteFunc(r.watchers[string(address)], func(watcher readWatcher) bool { return watcher.session == session })
+		if len(remaining) == 0 {
+			delete(r.watchers, string(address))
+		} else {
+			r.watchers[string(address)] = remaining
+		}
+	}
+	delete(r.sessions, session.id)
+	r.addressCount -= len(session.addresses)
+	*session = readSession{phase: readClosed}
+}
+
+func (r *readServer) close() {
+	for r.byAge.Len() > 0 {
+		r.fail(r.byAge.Pop(), "the leader has changed")
+	}
+}

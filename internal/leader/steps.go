@@ -1,0 +1,136 @@
+package leader
+
+import (
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Beyond these limits a runnable transaction waits as a number, without a copy of its record.
+const (
+	maxQueuedTasks     = 8192
+	maxQueuedTaskBytes = 32 << 20
+)
+
+// stepScheduler executes runnable transactions and proposes their steps.
+//
+// It also executes ahead: when a command that is not yet committed will probably add a known choice to a
+// record, the step on that record runs at once and follows the command into the log, which saves a log
+// round. A wrong prediction is harmless, because Apply voids a step whose record hash differs.
+type stepScheduler struct {
+	*Leader
+	// runs holds, by transaction, the latest step that is executing or proposed.
+	runs     map[uint64]*stepRun
+	deferred fifo.Queue[uint64]
+}
+
+type stepRun struct {
+	transaction uint64
+	deployment  uint32
+	recordHash  uint64
+	// isConfirmed is set once the choices of the record are applied or queued for the log.
+	isConfirmed bool
+	// step is nil until the execution has ended.
+	step *enginepb.Step
+}
+
+func (s *stepScheduler) initialize(l *Leader) { s.Leader, s.runs = l, map[uint64]*stepRun{} }
+
+func (s *stepScheduler) getBacklog() int { return len(s.runs) + s.deferred.Len() }
+
+func (s *stepScheduler) hasCapacity() bool {
+	taskCount, byteCount := s.Tasks.GetBacklog()
+	return taskCount < maxQueuedTasks && byteCount < maxQueuedTaskBytes
+}
+
+// schedule makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
+func (s *stepScheduler) schedule(t *engine.Transaction) {
+	if t == nil || !t.IsRunnable() {
+		return
+	}
+	if run := s.runs[t.Number]; run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
+		return
+	}
+	if s.hasCapacity() {
+		s.execute(t, t.Record, true)
+	} else {
+		s.deferred.Push(t.Number)
+	}
+}
+
+// predict runs a step on a record that t is expected to get, and returns nil if it does not.
+// An unconfirmed run must be passed to confirm or discard.
+func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
+	if !t.IsSuspended() || s.runs[t.Number] != nil || !s.hasCapacity() {
+		return nil
+	}
+	return s.execute(t, record, isConfirmed)
+}
+
+func (s *stepScheduler) execute(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
+	run := &stepRun{transaction: t.Number, deployment: t.Deployment, recordHash: t.HashRecord(record), isConfirmed: isConfirmed}
+	s.runs[t.Number] = run
+	s.Tasks.Add(t.Deployment, t.NewTask(record), func(result *programpb.TaskResult) {
+		run.step = newStep(result)
+		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
+		s.proposeIfReady(run)
+	})
+	return run
+}
+
+func newStep(result *programpb.TaskResult) *enginepb.Step {
+	switch {
+	case result.FailureCode != "":
+		return &enginepb.Step{Failure: &enginepb.Failure{Code: result.FailureCode, Message: result.FailureMessage}}
+	case result.Rejection != "":
+		return &enginepb.Step{Failure: &enginepb.Failure{
+			Code: abortcode.ReplayMismatch, Message: "the program rejects the input that it accepted at the start: " + result.Rejection,
+		}}
+	default:
+		return &enginepb.Step{Progress: result.Step}
+	}
+}
+
+// confirm reports that the command on which a prediction rests is queued for the log. run may be nil.
+func (s *stepScheduler) confirm(run *stepRun) {
+	if run != nil {
+		run.isConfirmed = true
+		s.proposeIfReady(run)
+	}
+}
+
+// discard reports that the command on which a prediction rests was dropped. run may be nil.
+func (s *stepScheduler) discard(run *stepRun) {
+	if run != nil && s.runs[run.transaction] == run {
+		delete(s.runs, run.transaction)
+		s.schedule(s.State.FindTransaction(run.transaction))
+	}
+}
+
+func (s *stepScheduler) proposeIfReady(run *stepRun) {
+	if run.isConfirmed && run.step != nil && s.runs[run.transaction] == run {
+		entry := &s.proposer.reserve(len(run.step.Progress)).entry
+		entry.Steps = append(entry.Steps, run.step)
+	}
+}
+
+func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+	for _, step := range entry.Steps {
+		if run := s.runs[step.Transaction]; run != nil && run.recordHash == step.RecordHash {
+			delete(s.runs, step.Transaction)
+			// The transaction is still runnable if the step was void.
+			s.schedule(s.State.FindTransaction(step.Transaction))
+		}
+	}
+	for _, t := range result.Runnable {
+		s.schedule(t)
+	}
+}
+
+func (s *stepScheduler) flush() {
+	for s.deferred.Len() > 0 && s.hasCapacity() {
+		s.schedule(s.State.FindTransaction(s.deferred.Pop()))
+	}
+}

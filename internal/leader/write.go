@@ -1,0 +1,164 @@
+package leader
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// messageDigest identifies a message by its address, sender and ID.
+type messageDigest = [16]byte
+
+// request is a client's batch of writes.
+type request struct {
+	number   uint64
+	writes   []write
+	response *reprisev1.SubmitResponse
+	// unfinishedCount counts the unfinished writes, plus one while they are being admitted.
+	unfinishedCount int
+	done            func(*reprisev1.SubmitResponse)
+}
+
+// write is a start, a message or a cancellation on its way into the log.
+type write struct {
+	// request and result are nil for a scheduled start.
+	request           *request
+	result            *reprisev1.WriteResult
+	scheduledSequence uint64
+
+	// Exactly one of start, message and cancelledID is set.
+	start       *enginepb.Start
+	message     *enginepb.Message
+	cancelledID string
+
+	// The remaining properties of a message.
+	name       string
+	validation programpb.TaskKind
+	digest     messageDigest
+	prediction *stepRun
+
+	// checkCount is the number of look-ups and tasks that the write still waits for.
+	checkCount int
+	// ownsID is set while admission lists the write under its ID.
+	ownsID, isDuplicate, isFinished bool
+	// refusal may be retried. rejection is final, unless the write turns out to be a duplicate.
+	refusal, rejection *reprisev1.Error
+	proposal           *proposal
+	// successors have the same ID and wait for this write's result.
+	successors []*write
+}
+
+func newRequest(submitted *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse)) *request {
+	count := len(submitted.Starts) + len(submitted.Sends) + len(submitted.Publications) + len(submitted.Cancellations)
+	r := &request{writes: make([]write, 0, count), unfinishedCount: count + 1, done: done}
+	for _, start := range submitted.Starts {
+		r.writes = append(r.writes, write{start: &enginepb.Start{
+			Id: start.Id, Program: start.Program, Input: start.Input.GetCbor(), Duration: start.DeadlineMs * 1000,
+		}})
+	}
+	for _, send := range submitted.Sends {
+		r.writes = append(r.writes, newMessageWrite(send, keyspace.Channel, programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE))
+	}
+	for _, publication := range submitted.Publications {
+		r.writes = append(r.writes, newMessageWrite(publication, keyspace.Topic, programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION))
+	}
+	for _, cancellation := range submitted.Cancellations {
+		r.writes = append(r.writes, write{cancelledID: cancellation.Id})
+	}
+
+	storage, results := make([]reprisev1.WriteResult, count), make([]*reprisev1.WriteResult, count)
+	for i := range r.writes {
+		w := &r.writes[i]
+		w.request, w.result, results[i] = r, &storage[i], &storage[i]
+		if w.message != nil {
+			w.message.Digest = w.digest[:]
+		}
+	}
+	takeResults := func(resultCount int) []*reprisev1.WriteResult {
+		taken := results[:resultCount:resultCount]
+		results = results[resultCount:]
+		return taken
+	}
+	r.response = &reprisev1.SubmitResponse{
+		Starts:        takeResults(len(submitted.Starts)),
+		Sends:         takeResults(len(submitted.Sends)),
+		Publications:  takeResults(len(submitted.Publications)),
+		Cancellations: takeResults(len(submitted.Cancellations)),
+	}
+	return r
+}
+
+func newMessageWrite(message *reprisev1.MessageRequest, kind keyspace.Kind, validation programpb.TaskKind) write {
+	content := &enginepb.MessageContent{
+		Address: keyspace.NewAddress(kind, message.Name, message.Key...),
+		Id:      message.Id,
+		Sender:  message.Sender,
+		Payload: message.Payload.GetCbor(),
+	}
+	if len(message.Attributes) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(message.Attributes)) {
+			content.Attributes = append(content.Attributes, &programpb.Attribute{Name: name, Value: message.Attributes[name]})
+		}
+	}
+	return write{
+		message:    &enginepb.Message{Content: content, Ttl: message.TtlMs * 1000, Consumers: message.Consumers},
+		name:       message.Name,
+		validation: validation,
+		digest:     hashMessageID(content),
+	}
+}
+
+// hashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.
+func hashMessageID(content *enginepb.MessageContent) messageDigest {
+	var storage [256]byte
+	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(content.Address))), content.Address...)
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(content.Sender))), content.Sender...)
+	hash := sha256.Sum256(append(buffer, content.Id...))
+	return messageDigest(hash[:])
+}
+
+func (w *write) getTransactionID() string {
+	if w.start != nil {
+		return w.start.Id
+	}
+	return w.cancelledID
+}
+
+func (w *write) getObjectKind() string {
+	if w.validation == programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION {
+		return "topic"
+	}
+	return "channel"
+}
+
+// getByteCount stays the same throughout the write's life.
+func (w *write) getByteCount() int {
+	if w.message != nil {
+		return w.message.SizeVT()
+	}
+	return len(w.getTransactionID()) + len(w.start.GetInput())
+}
+
+func (w *write) addSuccessor(successor *write) { w.successors = append(w.successors, successor) }
+
+func (w *write) reject(format string, arguments ...any) {
+	w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+func (w *write) setResult() {
+	w.isFinished = true
+	switch {
+	case w.isDuplicate:
+		w.result.Duplicate = true
+	case w.refusal != nil:
+		w.result.Error = w.refusal
+	default:
+		w.result.Error = w.rejection
+	}
+}

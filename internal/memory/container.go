@@ -1,0 +1,26 @@
+package memory
+
+import (
+	"bufio"
+	"errors"
+)
+
+// ErrMalformed is matched by errors for a dump that cannot be parsed.
+var ErrMalformed = errors.New("malformed dump")
+
+// Container is a Table or a Set. It is not safe for concurrent use.
+type Container interface {
+	GetHash() uint64
+	// Freeze returns a view of the present content, which later writes do not change.
+	Freeze() View
+	// Load fills an empty container from the output of View.Dump.
+	Load(reader *bufio.Reader) error
+}
+
+// View is the frozen content of a Container.
+type View interface {
+	// Dump writes the content. It may run on another goroutine, concurrently with writes to the container.
+	Dump(writer *bufio.Writer) error
+	// Release must be called on the container's goroutine after Dump has returned.
+	Release()
+}

@@ -1,0 +1,120 @@
+package memory
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+
+	"github.com/tidwall/btree"
+	"github.com/zeebo/xxh3"
+)
+
+const itemBytes = 24
+
+// Item is an element of a Set. Items are ordered by Key, then Rank, then Value.
+type Item struct {
+	Key, Rank, Value uint64
+}
+
+func isLess(a, b Item) bool {
+	if a.Key != b.Key {
+		return a.Key < b.Key
+	}
+	if a.Rank != b.Rank {
+		return a.Rank < b.Rank
+	}
+	return a.Value < b.Value
+}
+
+func (item Item) encode(buffer *[itemBytes]byte) []byte {
+	binary.LittleEndian.PutUint64(buffer[0:], item.Key)
+	binary.LittleEndian.PutUint64(buffer[8:], item.Rank)
+	binary.LittleEndian.PutUint64(buffer[16:], item.Value)
+	return buffer[:]
+}
+
+func (item Item) getHash() uint64 {
+	var buffer [itemBytes]byte
+	return xxh3.Hash(item.encode(&buffer))
+}
+
+// Set is an ordered set of items.
+type Set struct {
+	tree *btree.BTreeG[Item]
+	hash uint64
+}
+
+// NewSet returns an empty set.
+func NewSet() *Set { return &Set{tree: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})} }
+
+// Insert adds item if it is absent.
+func (s *Set) Insert(item Item) {
+	if _, existed := s.tree.Set(item); !existed {
+		s.hash += item.getHash()
+	}
+}
+
+// Delete removes item if it is present.
+func (s *Set) Delete(item Item) {
+	if _, existed := s.tree.Delete(item); existed {
+		s.hash -= item.getHash()
+	}
+}
+
+// Seek returns the first item that is not less than pivot.
+func (s *Set) Seek(pivot Item) (first Item, exists bool) {
+	s.tree.Ascend(pivot, func(item Item) bool {
+		first, exists = item, true
+		return false
+	})
+	return first, exists
+}
+
+// SeekKey returns the first item with the given key and a rank of at least minimumRank.
+func (s *Set) SeekKey(key, minimumRank uint64) (Item, bool) {
+	item, exists := s.Seek(Item{Key: key, Rank: minimumRank})
+	return item, exists && item.Key == key
+}
+
+// Scan calls visit for each item in order until it returns false. visit must not modify the set.
+func (s *Set) Scan(visit func(Item) bool) { s.tree.Scan(visit) }
+
+// GetCount returns the number of items.
+func (s *Set) GetCount() int { return s.tree.Len() }
+
+// GetHash returns a hash of the content that does not depend on the order of writes.
+func (s *Set) GetHash() uint64 { return s.hash }
+
+// Freeze implements Container.
+func (s *Set) Freeze() View { return setView{s.tree.Copy()} }
+
+// Load implements Container.
+func (s *Set) Load(reader *bufio.Reader) error {
+	count, err := binary.ReadUvarint(reader)
+	var buffer [itemBytes]byte
+	for ; err == nil && count > 0; count-- {
+		if _, err = io.ReadFull(reader, buffer[:]); err == nil {
+			s.tree.Load(Item{
+				Key:   binary.LittleEndian.Uint64(buffer[0:]),
+				Rank:  binary.LittleEndian.Uint64(buffer[8:]),
+				Value: binary.LittleEndian.Uint64(buffer[16:]),
+			})
+			s.hash += xxh3.Hash(buffer[:])
+		}
+	}
+	return err
+}
+
+type setView struct{ tree *btree.BTreeG[Item] }
+
+func (v setView) Dump(writer *bufio.Writer) error {
+	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.tree.Len())))
+	var buffer [itemBytes]byte
+	v.tree.Scan(func(item Item) bool {
+		_, err = writer.Write(item.encode(&buffer))
+		return err == nil
+	})
+	return err
+}
+
+func (setView) Release() {}

@@ -1,0 +1,172 @@
+// Package memory provides the containers of the replicated state. They hold no pointers per record,
+// so millions of records cost the garbage collector almost nothing; they maintain a hash of their
+// content; and they can be frozen cheaply for a snapshot while writes continue.
+package memory
+
+import "math/bits"
+
+const (
+	chunkBytes = 64 << 10
+	// sizeClassBytes is the granularity of slot sizes.
+	sizeClassBytes = 16
+	// maxSlotBytes is the largest record that shares a chunk with others.
+	maxSlotBytes = 4 << 10
+	slotBits     = 12
+)
+
+// handle locates a record: the chunk's index above slotBits, and the slot below.
+type handle uint32
+
+func (h handle) split() (chunkIndex, slot int) { return int(h >> slotBits), int(h & (1<<slotBits - 1)) }
+
+// chunk is an array of equal slots.
+type chunk struct {
+	bytes    []byte
+	slotSize int
+	// used marks the slots that cannot be allocated. live is the subset that holds a current record;
+	// the others have been retired and may still be read.
+	used, live []uint64
+	freeCount  int
+	// searchStart is at or below the first word of used that has a free slot.
+	searchStart int
+	// listed is set while the chunk is in its size class's list of chunks with free slots.
+	listed bool
+}
+
+func (c *chunk) getSlot(slot int) []byte { return c.bytes[slot*c.slotSize : (slot+1)*c.slotSize] }
+
+// slab allocates records that are immutable between allocation and reclamation.
+type slab struct {
+	chunks []chunk
+	// unusedChunks are indexes of chunks without memory.
+	unusedChunks []int
+	// openChunks lists chunks with free slots by size class. It may also name chunks that have since
+	// been released; allocate skips those.
+	openChunks [maxSlotBytes/sizeClassBytes + 1][]int
+	retired    []handle
+	byteCount  int
+}
+
+func (s *slab) get(h handle) []byte {
+	chunkIndex, slot := h.split()
+	return s.chunks[chunkIndex].getSlot(slot)
+}
+
+func (s *slab) allocate(size int) (handle, []byte) {
+	chunkIndex := s.findChunk(size)
+	c := &s.chunks[chunkIndex]
+	for c.used[c.searchStart] == ^uint64(0) {
+		c.searchStart++
+	}
+	word := c.searchStart
+	bit := bits.TrailingZeros64(^c.used[word])
+	c.used[word] |= 1 << bit
+	c.live[word] |= 1 << bit
+	c.freeCount--
+	slot := word*64 + bit
+	return handle(chunkIndex<<slotBits | slot), c.getSlot(slot)[:size]
+}
+
+// findChunk returns a chunk with a free slot of at least size bytes.
+func (s *slab) findChunk(size int) int {
+	if size > maxSlotBytes {
+		return s.addChunk(size, 1)
+	}
+	class := (size + sizeClassBytes - 1) / sizeClassBytes
+	slotSize := class * sizeClassBytes
+	open := &s.openChunks[class]
+	for len(*open) > 0 {
+		chunkIndex := (*open)[len(*open)-1]
+		if c := &s.chunks[chunkIndex]; c.slotSize == slotSize {
+			if c.freeCount > 0 {
+				return chunkIndex
+			}
+			c.listed = false
+		}
+		*open = (*open)[:len(*open)-1]
+	}
+	// The first chunks are small, so that a table with few records stays small.
+	chunkIndex := s.addChunk(slotSize, min(chunkBytes, max(slotSize*4, s.byteCount/4))/slotSize)
+	s.chunks[chunkIndex].listed = true
+	*open = append(*open, chunkIndex)
+	return chunkIndex
+}
+
+func (s *slab) addChunk(slotSize, slotCount int) int {
+	wordCount := (slotCount + 63) / 64
+	bitmaps := make([]uint64, 2*wordCount)
+	added := chunk{
+		bytes:     make([]byte, slotSize*slotCount),
+		slotSize:  slotSize,
+		used:      bitmaps[:wordCount],
+		live:      bitmaps[wordCount:],
+		freeCount: slotCount,
+	}
+	s.byteCount += len(added.bytes)
+	if count := len(s.unusedChunks); count > 0 {
+		chunkIndex := s.unusedChunks[count-1]
+		s.unusedChunks = s.unusedChunks[:count-1]
+		s.chunks[chunkIndex] = added
+		return chunkIndex
+	}
+	if len(s.chunks) == 1<<(32-slotBits) {
+		panic("memory: a table has exhausted its chunk handles")
+	}
+	s.chunks = append(s.chunks, added)
+	return len(s.chunks) - 1
+}
+
+// retire ends a record's life. Its bytes stay unchanged until the next reclaim.
+func (s *slab) retire(h handle) {
+	chunkIndex, slot := h.split()
+	s.chunks[chunkIndex].live[slot/64] &^= 1 << (slot % 64)
+	s.retired = append(s.retired, h)
+}
+
+// reclaim frees up to maxCount retired slots, and the chunks that become empty.
+func (s *slab) reclaim(maxCount int) {
+	remaining := max(0, len(s.retired)-maxCount)
+	for _, h := range s.retired[remaining:] {
+		chunkIndex, slot := h.split()
+		c := &s.chunks[chunkIndex]
+		c.used[slot/64] &^= 1 << (slot % 64)
+		c.searchStart = min(c.searchStart, slot/64)
+		c.freeCount++
+		if c.slotSize > maxSlotBytes {
+			s.releaseChunk(chunkIndex)
+			continue
+		}
+		open := &s.openChunks[c.slotSize/sizeClassBytes]
+		if !c.listed {
+			c.listed = true
+			*open = append(*open, chunkIndex)
+		}
+		// A few empty chunks are kept, because short-lived records would allocate them again at once.
+		if c.freeCount*c.slotSize == len(c.bytes) && len(*open) > 16 {
+			s.releaseChunk(chunkIndex)
+		}
+	}
+	s.retired = s.retired[:remaining]
+}
+
+func (s *slab) releaseChunk(chunkIndex int) {
+	s.byteCount -= len(s.chunks[chunkIndex].bytes)
+	s.chunks[chunkIndex] = chunk{}
+	s.unusedChunks = append(s.unusedChunks, chunkIndex)
+}
+
+// copyLiveChunks returns the chunks with private copies of their live bitmaps.
+func (s *slab) copyLiveChunks() []chunk {
+	wordCount := 0
+	for i := range s.chunks {
+		wordCount += len(s.chunks[i].live)
+	}
+	words := make([]uint64, 0, wordCount)
+	copies := make([]chunk, 0, len(s.chunks))
+	for i := range s.chunks {
+		c := &s.chunks[i]
+		words = append(words, c.live...)
+		copies = append(copies, chunk{bytes: c.bytes, slotSize: c.slotSize, live: words[len(words)-len(c.live):]})
+	}
+	return copies
+}

@@ -1,0 +1,251 @@
+package memory
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// The index is split into segments that grow separately, so that no growth stalls the caller.
+	segmentCount = 256
+	// maxReclaimCount bounds the work of one Reclaim after a long freeze.
+	maxReclaimCount = 1 << 15
+	// maxRecordBytes bounds the allocation that a damaged length can cause in Load.
+	maxRecordBytes = 64 << 20
+)
+
+// indexSeed differs between processes, so that clients cannot choose colliding keys. The order of the
+// index is never observable.
+var indexSeed = maphash.MakeSeed()
+
+// Table maps byte strings to byte strings. The zero value is an empty table.
+//
+// A record is the uvarint lengths of key and value, then both. It is never modified: Put writes a new
+// record and retires the old one. A value returned by Get is therefore valid until the next Reclaim,
+// and a frozen view needs only a copy of the liveness bitmaps.
+type Table struct {
+	records     slab
+	segments    [segmentCount]segment
+	count       int
+	liveBytes   int
+	hash        uint64
+	freezeCount int
+}
+
+// segment is an open-addressing hash table with linear probing. An entry is zero, or has a nonzero
+// key hash in its upper half and a handle in its lower half.
+type segment struct {
+	entries []uint64
+	count   int
+}
+
+func (s *segment) getHome(keyHash uint32) int {
+	return int(uint64(keyHash) * uint64(len(s.entries)) >> 32)
+}
+
+func (s *segment) getNext(position int) int {
+	if position++; position == len(s.entries) {
+		return 0
+	}
+	return position
+}
+
+func (s *segment) insert(entry uint64) {
+	position := s.getHome(uint32(entry >> 32))
+	for s.entries[position] != 0 {
+		position = s.getNext(position)
+	}
+	s.entries[position] = entry
+}
+
+func (s *segment) resize(size int) {
+	previous := s.entries
+	s.entries = make([]uint64, size)
+	for _, entry := range previous {
+		if entry != 0 {
+			s.insert(entry)
+		}
+	}
+}
+
+// remove clears a position and moves later entries of its probe run back over the gap.
+func (s *segment) remove(gap int) {
+	for position := s.getNext(gap); s.entries[position] != 0; position = s.getNext(position) {
+		home := s.getHome(uint32(s.entries[position] >> 32))
+		if (gap < position && (home <= gap || home > position)) || (gap > position && home <= gap && home > position) {
+			s.entries[gap] = s.entries[position]
+			gap = position
+		}
+	}
+	s.entries[gap] = 0
+	s.count--
+}
+
+// parseRecord splits the record at the start of slot.
+func parseRecord(slot []byte) (record, key, value []byte) {
+	keyLength, first := binary.Uvarint(slot)
+	valueLength, second := binary.Uvarint(slot[first:])
+	keyStart := first + second
+	valueStart := keyStart + int(keyLength)
+	end := valueStart + int(valueLength)
+	return slot[:end], slot[keyStart:valueStart], slot[valueStart:end:end]
+}
+
+// lookup is the result of probing the index for a key.
+type lookup struct {
+	segment  *segment
+	keyHash  uint32
+	position int
+	// record is nil if the key is absent.
+	record, value []byte
+}
+
+func (t *Table) find(key []byte) lookup {
+	fullHash := maphash.Bytes(indexSeed, key)
+	found := lookup{segment: &t.segments[fullHash%segmentCount], keyHash: uint32(fullHash>>32) | 1}
+	s := found.segment
+	if len(s.entries) == 0 {
+		return found
+	}
+	for position := s.getHome(found.keyHash); s.entries[position] != 0; position = s.getNext(position) {
+		if entry := s.entries[position]; uint32(entry>>32) == found.keyHash {
+			if record, storedKey, value := parseRecord(t.records.get(handle(entry))); bytes.Equal(storedKey, key) {
+				found.position, found.record, found.value = position, record, value
+				break
+			}
+		}
+	}
+	return found
+}
+
+// Get returns the value of key, which the caller must not modify.
+func (t *Table) Get(key []byte) (value []byte, exists bool) {
+	found := t.find(key)
+	return found.value, found.record != nil
+}
+
+// Put copies key and value into the table.
+func (t *Table) Put(key, value []byte) {
+	var buffer [2 * binary.MaxVarintLen32]byte
+	header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(value)))
+	h, record := t.records.allocate(len(header) + len(key) + len(value))
+	copy(record, header)
+	copy(record[len(header):], key)
+	copy(record[len(header)+len(key):], value)
+	t.hash += xxh3.Hash(record)
+	t.liveBytes += len(record)
+
+	found := t.find(key)
+	s, entry := found.segment, uint64(found.keyHash)<<32|uint64(h)
+	if found.record != nil {
+		t.retire(found)
+		s.entries[found.position] = entry
+		return
+	}
+	if s.count++; s.count*5 > len(s.entries)*4 {
+		s.resize(max(8, s.count*7/4))
+	}
+	s.insert(entry)
+	t.count++
+}
+
+// Delete removes key if it exists.
+func (t *Table) Delete(key []byte) {
+	found := t.find(key)
+	if found.record == nil {
+		return
+	}
+	t.retire(found)
+	s := found.segment
+	s.remove(found.position)
+	t.count--
+	if len(s.entries) > 256 && s.count*8 < len(s.entries) {
+		s.resize(len(s.entries) / 2)
+	}
+}
+
+// retire hashes the record as it is now, so damage in memory makes the table's hash differ for good.
+func (t *Table) retire(found lookup) {
+	t.hash -= xxh3.Hash(found.record)
+	t.liveBytes -= len(found.record)
+	t.records.retire(handle(found.segment.entries[found.position]))
+}
+
+// Reclaim invalidates the values that were replaced or deleted, unless a frozen view needs them.
+func (t *Table) Reclaim() {
+	if t.freezeCount == 0 {
+		t.records.reclaim(maxReclaimCount)
+	}
+}
+
+// GetCount returns the number of keys.
+func (t *Table) GetCount() int { return t.count }
+
+// GetByteCount returns the memory allocated for records.
+func (t *Table) GetByteCount() int { return t.records.byteCount }
+
+// GetLiveByteCount returns the size of the current records.
+func (t *Table) GetLiveByteCount() int { return t.liveBytes }
+
+// GetHash returns a hash of the content that does not depend on the order of writes.
+func (t *Table) GetHash() uint64 { return t.hash }
+
+// Freeze implements Container.
+func (t *Table) Freeze() View {
+	t.freezeCount++
+	return &tableView{table: t, chunks: t.records.copyLiveChunks(), count: t.count}
+}
+
+// Load implements Container.
+func (t *Table) Load(reader *bufio.Reader) error {
+	count, err := binary.ReadUvarint(reader)
+	var buffer []byte
+	for ; err == nil && count > 0; count-- {
+		var keyLength, valueLength uint64
+		if keyLength, err = binary.ReadUvarint(reader); err != nil {
+			break
+		}
+		if valueLength, err = binary.ReadUvarint(reader); err != nil {
+			break
+		}
+		if keyLength > maxRecordBytes || valueLength > maxRecordBytes {
+			return fmt.Errorf("%w: a record has a key of %d bytes and a value of %d bytes", ErrMalformed, keyLength, valueLength)
+		}
+		if size := int(keyLength + valueLength); size > cap(buffer) {
+			buffer = make([]byte, size)
+		}
+		if _, err = io.ReadFull(reader, buffer[:keyLength+valueLength]); err == nil {
+			t.Put(buffer[:keyLength], buffer[keyLength:keyLength+valueLength])
+		}
+	}
+	return err
+}
+
+type tableView struct {
+	table  *Table
+	chunks []chunk
+	count  int
+}
+
+func (v *tableView) Dump(writer *bufio.Writer) error {
+	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.count)))
+	for i := range v.chunks {
+		c := &v.chunks[i]
+		for wordIndex, word := range c.live {
+			for ; word != 0 && err == nil; word &= word - 1 {
+				record, _, _ := parseRecord(c.getSlot(wordIndex*64 + bits.TrailingZeros64(word)))
+				_, err = writer.Write(record)
+			}
+		}
+	}
+	return err
+}
+
+func (v *tableView) Release() { v.table.freezeCount-- }

@@ -1,0 +1,39 @@
+// Package pacer spaces out batches. Each batch has a fixed cost, so under sustained load batches should
+// be rare and large, while on an idle system they should leave at once.
+package pacer
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Pacer is a token bucket on a loop.
+type Pacer struct {
+	loop     platform.Loop
+	interval time.Duration
+	burst    time.Duration
+	// fullTime is when the bucket will be full again.
+	fullTime   time.Duration
+	timerIsSet bool
+}
+
+// New returns a pacer that allows one batch per interval, and up to burstCount more at once.
+func New(loop platform.Loop, interval time.Duration, burstCount int) *Pacer {
+	return &Pacer{loop: loop, interval: interval, burst: interval * time.Duration(burstCount), fullTime: loop.Now()}
+}
+
+// TryAcquire reports whether a batch may leave now. If not, it wakes the loop when one may.
+func (p *Pacer) TryAcquire() bool {
+	now := p.loop.Now()
+	delay := p.fullTime - p.burst - now
+	if delay <= 0 {
+		p.fullTime = max(p.fullTime, now) + p.interval
+		return true
+	}
+	if !p.timerIsSet {
+		p.timerIsSet = true
+		p.loop.After(delay, func() { p.timerIsSet = false })
+	}
+	return false
+}

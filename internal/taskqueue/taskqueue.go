@@ -1,0 +1,167 @@
+// Package taskqueue collects tasks for user code into batches, one series per deployment.
+package taskqueue
+
+import (
+	"errors"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/pacer"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+const (
+	maxBatchTasks = 512
+	maxBatchBytes = 2 << 20
+	// maxRunningBatches applies to each deployment.
+	maxRunningBatches = 16
+	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
+	overlapDelay = 10 * time.Millisecond
+	retryDelay   = 100 * time.Millisecond
+	// batchTasksField is the field number of TaskBatch.tasks.
+	batchTasksField = 1
+)
+
+var errNotStored = errors.New("the executable is not yet stored on this node")
+
+// Config holds the dependencies of a Queue.
+type Config struct {
+	Loop     platform.Loop
+	Executor platform.Executor
+	// FindExecutable returns the path of a deployment's executable if it is stored.
+	FindExecutable func(deployment uint32) (string, bool)
+	// Interval is the time between partial batches under sustained load. Zero sends them at once.
+	Interval time.Duration
+}
+
+// Queue runs tasks. A batch that cannot run is retried until the queue is closed.
+type Queue struct {
+	config Config
+	// lanes is indexed by deployment number.
+	lanes                []*lane
+	taskCount, byteCount int
+	failure              error
+	failingSince         time.Duration
+	closed               bool
+}
+
+type batch struct {
+	encoded   []byte
+	callbacks []func(*programpb.TaskResult)
+}
+
+type lane struct {
+	deployment uint32
+	open       batch
+	sealed     fifo.Queue[batch]
+	pacer      *pacer.Pacer
+	// runningCount includes batches that wait for a retry.
+	runningCount  int
+	lastStartTime time.Duration
+	timerIsSet    bool
+}
+
+// New returns an empty queue.
+func New(config Config) *Queue { return &Queue{config: config} }
+
+// Add queues a copy of task. done runs on the loop, unless the queue is closed first.
+func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
+	for len(q.lanes) <= int(deployment) {
+		q.lanes = append(q.lanes, &lane{deployment: uint32(len(q.lanes)), pacer: pacer.New(q.config.Loop, q.config.Interval, 8)})
+	}
+	l := q.lanes[deployment]
+	previousSize := len(l.open.encoded)
+	l.open.encoded = wire.AppendField(l.open.encoded, batchTasksField, task)
+	l.open.callbacks = append(l.open.callbacks, done)
+	q.taskCount++
+	q.byteCount += len(l.open.encoded) - previousSize
+	if len(l.open.callbacks) == maxBatchTasks || len(l.open.encoded) >= maxBatchBytes {
+		l.seal()
+	}
+}
+
+// seal sizes the next batch like this one.
+func (l *lane) seal() {
+	l.sealed.Push(l.open)
+	l.open = batch{
+		encoded:   make([]byte, 0, min(len(l.open.encoded)*5/4, 256<<10)),
+		callbacks: make([]func(*programpb.TaskResult), 0, len(l.open.callbacks)*5/4),
+	}
+}
+
+// Flush starts the batches that are due.
+func (q *Queue) Flush() {
+	if q.taskCount == 0 {
+		return
+	}
+	for _, l := range q.lanes {
+		if len(l.open.callbacks) > 0 && l.sealed.Len() == 0 && q.isPartialBatchDue(l) {
+			l.seal()
+		}
+		for l.sealed.Len() > 0 && l.runningCount < maxRunningBatches {
+			l.runningCount++
+			l.lastStartTime = q.config.Loop.Now()
+			q.run(l, l.sealed.Pop())
+		}
+	}
+}
+
+func (q *Queue) isPartialBatchDue(l *lane) bool {
+	if l.runningCount == 0 {
+		return l.pacer.TryAcquire()
+	}
+	delay := l.lastStartTime + overlapDelay - q.config.Loop.Now()
+	if delay > 0 && !l.timerIsSet {
+		l.timerIsSet = true
+		q.config.Loop.After(delay, func() { l.timerIsSet = false })
+	}
+	return delay <= 0
+}
+
+func (q *Queue) run(l *lane, b batch) {
+	if q.closed {
+		return
+	}
+	path, isStored := q.config.FindExecutable(l.deployment)
+	if !isStored {
+		q.retry(l, b, errNotStored)
+		return
+	}
+	q.config.Executor.Execute(path, b.encoded, func(results []*programpb.TaskResult, err error) {
+		if err != nil {
+			q.retry(l, b, err)
+			return
+		}
+		l.runningCount--
+		q.taskCount -= len(b.callbacks)
+		q.byteCount -= len(b.encoded)
+		q.failure = nil
+		for i := 0; i < len(results) && !q.closed; i++ {
+			b.callbacks[i](results[i])
+		}
+	})
+}
+
+func (q *Queue) retry(l *lane, b batch, cause error) {
+	if q.failure == nil {
+		q.failingSince = q.config.Loop.Now()
+	}
+	q.failure = cause
+	q.config.Loop.After(retryDelay, func() { q.run(l, b) })
+}
+
+// GetBacklog returns the number and the size of the unfinished tasks.
+func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
+
+// GetFailure returns the last error if no batch has succeeded for longer than tolerance since one failed.
+func (q *Queue) GetFailure(tolerance time.Duration) error {
+	if q.failure != nil && q.config.Loop.Now()-q.failingSince > tolerance {
+		return q.failure
+	}
+	return nil
+}
+
+// Close drops every unfinished task.
+func (q *Queue) Close() { q.closed = true }
