@@ -18,10 +18,10 @@ const (
 	fullBatchSize = 1024
 	maxBatchSize  = min(4*fullBatchSize, limits.MaxBatchItems)
 	maxBatchBytes = min(2<<20, limits.MaxRequestBytes)
-	// While a batch is in flight, further ones are spread evenly over the latency of a Submit.
-	batchesPerRoundTrip = 4
-	minBatchInterval    = time.Millisecond
-	maxBatchInterval    = 5 * time.Millisecond
+	// While a batch is in flight, further ones are limited by a token bucket that gains one token per
+	// batchInterval and holds burstBatchCount. So light traffic is not delayed, and heavy traffic is batched.
+	batchInterval   = 5 * time.Millisecond
+	burstBatchCount = 3
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
 )
@@ -42,9 +42,8 @@ type batcher struct {
 	mutex           sync.Mutex
 	starts, others  writeQueue
 	batchesInFlight []*batch
-	lastSendTime    time.Time
-	// averageLatency is a moving average over successful Submit calls.
-	averageLatency time.Duration
+	// tokenTime is the time from which the token bucket has a token.
+	tokenTime time.Time
 }
 
 func startBatcher(client *Client, group int, settings config) *batcher {
@@ -193,11 +192,10 @@ func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
 	if len(b.batchesInFlight) >= maxBatchesInFlight {
 		return time.Time{}, false
 	}
-	intervalEnd := b.lastSendTime.Add(min(max(b.averageLatency/batchesPerRoundTrip, minBatchInterval), maxBatchInterval))
 	for _, queue := range b.getQueues() {
 		dueTime := queue.resumeTime
-		if len(b.batchesInFlight) > 0 && len(queue.writes) < fullBatchSize && intervalEnd.After(dueTime) {
-			dueTime = intervalEnd
+		if len(b.batchesInFlight) > 0 && len(queue.writes) < fullBatchSize && b.tokenTime.After(dueTime) {
+			dueTime = b.tokenTime
 		}
 		if len(queue.writes) > 0 && (!canSend || dueTime.Before(sendTime)) {
 			sendTime, canSend = dueTime, true
@@ -225,7 +223,9 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pe
 		expired = b.expireLocked(expired, write)
 	}
 	if len(next.writes) > 0 {
-		b.batchesInFlight, b.lastSendTime = append(b.batchesInFlight, next), now
+		// A batch that needed no token takes one if it can, but the bucket never goes below empty.
+		credit := min(max(now.Sub(b.tokenTime), 0), (burstBatchCount-1)*batchInterval)
+		b.batchesInFlight, b.tokenTime = append(b.batchesInFlight, next), now.Add(batchInterval-credit)
 		b.client.goroutines.Go(func() { b.submitBatch(next) })
 	}
 	return expired
@@ -278,9 +278,6 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 				queue.resumeTime = now.Add(queue.backoff.RecordFailure(retryErr))
 			}
 		}
-	}
-	if results[0].GetError() == nil {
-		b.averageLatency += (now.Sub(startTime) - b.averageLatency) / 8
 	}
 	if len(b.starts.writes)+len(b.others.writes) > 0 {
 		b.wakeScheduler()

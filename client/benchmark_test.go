@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +32,12 @@ const (
 	groupCountVariable = "REPRISE_BENCHMARK_GROUP_COUNT"
 	// commitInterval is the period of the backend's log entries. A write commits with the entry after next.
 	commitInterval = 2 * time.Millisecond
+	ballastBytes   = 64 << 20
 )
+
+// ballast gives each process a live heap of 64 MiB. With an empty one, the garbage collector runs far
+// more often than in a node.
+var ballast []byte
 
 func TestMain(m *testing.M) {
 	if groupCount, err := strconv.Atoi(os.Getenv(groupCountVariable)); err == nil {
@@ -79,6 +85,7 @@ func (benchmarkBackend) GetNodeStatus(context.Context) (*reprisev1.NodeStatus, e
 // runBenchmarkServers serves one node per group. It prints an address, and when its input ends, the
 // number of Submit calls and its CPU time.
 func runBenchmarkServers(groupCount int) {
+	ballast = make([]byte, ballastBytes)
 	var cluster topology.Topology
 	var listeners []net.Listener
 	for range groupCount {
@@ -119,7 +126,9 @@ type contract struct {
 // BenchmarkContract offers contracts (a start, a message and an outcome) at a fixed rate per second.
 // Rate 0 is unlimited. The latencies are those of the start's acknowledgment.
 func BenchmarkContract(b *testing.B) {
-	for _, test := range []struct{ groupCount, rate int }{{1, 100}, {1, 30_000}, {4, 100_000}, {4, 0}} {
+	ballast = make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
+	for _, test := range []struct{ groupCount, rate int }{{1, 100}, {1, 30_000}, {4, 100_000}, {48, 30_000}, {4, 0}} {
 		b.Run(fmt.Sprintf("groups=%d/rate=%d", test.groupCount, test.rate), func(b *testing.B) {
 			servers := exec.Command(os.Args[0])
 			servers.Env, servers.Stderr = append(os.Environ(), fmt.Sprint(groupCountVariable, "=", test.groupCount)), os.Stderr
