@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 // workspace is the reusable memory of a Runtime. Its buffers belong to the task in progress.
@@ -84,7 +84,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 		w.step, step.Completion = w.step[:0], e.encodeCompletion()
 		step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
 	}
-	w.step = protocol.AppendMessage(w.step, step)
+	w.step = wire.Append(w.step, step)
 	result.Step = w.step
 }
 
@@ -99,6 +99,6 @@ func (e *Execution) encodeCompletion() []byte {
 	if e.state == stateAborted {
 		w.completion = programpb.Completion{ErrorCode: e.errorCode, ErrorMessage: e.errorMessage}
 	}
-	w.scratch = protocol.AppendMessage(w.scratch[:0], &w.completion)
+	w.scratch = wire.Append(w.scratch[:0], &w.completion)
 	return w.scratch
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/wire"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
@@ -167,8 +168,8 @@ func (w *worker) flushResultsLocked() {
 	w.results = protocol.BeginFrame(w.results, protocol.KindResults)
 }
 
-func (w *worker) writeMessage(kind protocol.Kind, message protocol.Message) {
-	w.writeFrame(protocol.AppendMessage(protocol.BeginFrame(nil, kind), message))
+func (w *worker) writeMessage(kind protocol.Kind, message wire.Message) {
+	w.writeFrame(wire.Append(protocol.BeginFrame(nil, kind), message))
 }
 
 // writeFrame ends the process if the node no longer reads.

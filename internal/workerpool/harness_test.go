@@ -16,7 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/execution/executiontest"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 const (
@@ -232,5 +232,5 @@ func (h *harness) writeFile(path string, data []byte) {
 }
 
 func encodeBatch(tasks ...*programpb.Task) []byte {
-	return protocol.AppendMessage(nil, &programpb.TaskBatch{Tasks: tasks})
+	return wire.Encode(&programpb.TaskBatch{Tasks: tasks})
 }

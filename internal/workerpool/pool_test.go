@@ -27,7 +27,8 @@ func TestDescribeLeavesWarmWorker(t *testing.T) {
 			t.Fatalf("manifest is {%v}, error is %v", manifest, err)
 		}
 	}
-	if workerCount := h.getSharedWorkerCount(); workerCount != 1 || h.getWorkerID() != h.getWorkerID() {
+	workerCount, firstID := h.getSharedWorkerCount(), h.getWorkerID()
+	if workerCount != 1 || h.getWorkerID() != firstID {
 		t.Fatalf("%d workers are running, expected one that is reused", workerCount)
 	}
 }

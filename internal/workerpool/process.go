@@ -99,6 +99,8 @@ func trySpawnProcess(ctx context.Context, path string, settings protocol.Setting
 		return nil, err
 	}
 
+	_ = child.rawRequests.Control(enlargePipe) // It fails only if the context has closed the pipe.
+
 	child.output = &outputMonitor{logger: logger.With("executable", path)}
 	command := exec.CommandContext(child.ctx, absolutePath, protocol.Argument, string(encodedSettings))
 	command.Env, command.Dir, command.SysProcAttr = workerEnvironment, "/", getProcessAttributes()

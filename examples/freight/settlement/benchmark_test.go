@@ -10,7 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/wire"
 	"github.com/gendry-freight/reprise/internal/workerpool"
 )
 
@@ -70,7 +70,7 @@ func BenchmarkThroughPool(b *testing.B) {
 }
 
 func measureExchanges(b *testing.B, path string, contractCount int, interval time.Duration) {
-	batch := protocol.AppendMessage(nil, &programpb.TaskBatch{Tasks: listTasks(b, contractCount)})
+	batch := wire.Encode(&programpb.TaskBatch{Tasks: listTasks(b, contractCount)})
 	callbacks := make(chan func(), 1)
 	pool := workerpool.New(workerpool.Config{Post: func(callback func()) { callbacks <- callback }})
 	nodeStart, workerStart := getCPUTime(syscall.RUSAGE_SELF), getCPUTime(syscall.RUSAGE_CHILDREN)

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/wire"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
@@ -100,7 +101,7 @@ func (x *Transaction) RunStep() {
 
 // executeFromReusedBuffer overwrites the task's memory after the call, as a worker does.
 func executeFromReusedBuffer(t testing.TB, runtime *execution.Runtime, task *programpb.Task) *programpb.TaskResult {
-	buffer, borrowed := protocol.AppendMessage(nil, task), &programpb.Task{}
+	buffer, borrowed := wire.Encode(task), &programpb.Task{}
 	if err := borrowed.UnmarshalVTUnsafe(buffer); err != nil {
 		t.Fatal(err)
 	}

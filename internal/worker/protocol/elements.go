@@ -2,43 +2,29 @@ package protocol
 
 import (
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gendry-freight/reprise/internal/wire"
 )
 
-// elementTag is the tag of field 1 with a length prefix. Record, TaskBatch, ResultBatch and Step all
-// keep their list of messages in that field, so their elements can be read and written one at a time.
-const elementTag = 1<<3 | byte(protowire.BytesType)
+// Record, TaskBatch, ResultBatch and Step all keep their list of messages in elementField, so their
+// elements can be read and written one at a time.
+const (
+	elementField = 1
+	elementTag   = elementField<<3 | byte(protowire.BytesType)
+)
 
 var errMalformedList = errors.New("the encoded list is malformed")
 
-// Message is a generated protobuf message.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-// AppendMessage appends the encoding of message to buffer.
-func AppendMessage(buffer []byte, message Message) []byte {
-	return appendSized(buffer, message, message.SizeVT())
-}
-
 // AppendElement appends message to an encoded list.
-func AppendElement(list []byte, message Message) []byte {
-	size := message.SizeVT()
-	return appendSized(AppendElementHeader(list, size), message, size)
+func AppendElement(list []byte, message wire.Message) []byte {
+	return wire.AppendField(list, elementField, message)
 }
 
 // AppendElementHeader appends what precedes an element of size bytes in an encoded list.
 func AppendElementHeader(list []byte, size int) []byte {
 	return protowire.AppendVarint(append(list, elementTag), uint64(size))
-}
-
-func appendSized(buffer []byte, message Message, size int) []byte {
-	buffer = slices.Grow(buffer, size)[:len(buffer)+size]
-	_, _ = message.MarshalToSizedBufferVT(buffer) // Generated encoders of these messages cannot fail.
-	return buffer
 }
 
 // CutElement returns the first element of a non-empty encoded list, and the rest of the list.
