@@ -1,0 +1,64 @@
+# The cost of a worker exchange
+
+All figures come from a shared 32-core AMD EPYC virtual machine with expensive wake-ups: a Go process
+that only sleeps for 1 ms in a loop uses 98 µs of CPU per iteration. The benchmark is
+`go test -bench ThroughPool ./examples/freight/settlement`. It reports CPU time per contract (nine
+tasks). Ranges cover three or four alternating runs.
+
+## Problem
+
+The first version used 82-98 µs of worker CPU per contract at 126 tasks per batch, twice the time of
+the same tasks in process. `perf stat` counted 23 context switches per exchange over both processes.
+
+## Waiting for the next batch
+
+With `GOMAXPROCS=1`, a blocking read makes the runtime hand its P to another thread and park its monitor
+thread. The return undoes both, and the monitor then polls at its shortest interval. The worker now
+waits in a raw `ppoll` for up to 20 ms, which keeps the P, and only then falls back to an ordinary read.
+A raw `read` alone would not do: the kernel restarts it after each preemption signal, so an idle worker
+would be signalled forever.
+
+| Worker CPU per contract, 1 ms between batches | 9 tasks | 126 tasks | 504 tasks |
+|---|---|---|---|
+| Ordinary read | 402-445 µs | 85-93 µs | 69-75 µs |
+| Raw `ppoll` (chosen, Linux only) | 181-227 µs | 56-68 µs | 45-53 µs |
+
+## Garbage collection: a wrong guess
+
+`gctrace` showed mark phases of 12-16 ms and a heap goal between 16 and 30 MB, which suggested write
+barriers and page faults as the next cost. Collecting explicitly between batches removes both, but the
+gain was within the noise, so it was dropped.
+
+| Variant, 126 tasks | Worker CPU per contract |
+|---|---|
+| `GOGC=100` | 62-66 µs |
+| `GOGC=400` (chosen) | 65-66 µs |
+| `GOGC=800` | 61-67 µs |
+| `runtime.GC` between batches, each 8 MiB | 57-64 µs |
+| The same, each 3 MiB | 55-63 µs |
+
+`GOGC=400` stays on weak evidence: in process it measured 37-47 µs against 52 µs with `GOGC=100`
+(two runs each, not alternated).
+
+## The node's side
+
+`Execute` writes to the pipe directly without blocking, and starts a goroutine only for what does not
+fit. A batch of 504 tasks did not fit into the default 64 KiB. Enlarging the request pipe to 256 KiB cut
+the node's CPU from 13.7-15.1 to 9.1-11.8 µs per contract. Most of the rest is the kernel's wake-up path.
+
+Limits cost no system call per task. A watchdog goroutine samples the worker every 10 ms while batches
+arrive, and the node checks its timeouts every 100 ms.
+
+## Result
+
+With `-cpu 4`; the second row includes the benchmark's own sleep:
+
+| Node + worker per contract | 9 tasks | 126 tasks | 504 tasks |
+|---|---|---|---|
+| Back to back | 131-139 + 71-96 µs | 18 + 46-52 µs | 11-12 + 43-46 µs |
+| 1 ms between batches | 328-361 + 160-202 µs | 32-33 + 47-54 µs | 13-14 + 42-45 µs |
+
+At full batches a contract costs about 55 µs, twice the starting design's 26 µs. The worker's part equals
+the cost in process (see step-function.md). An exchange adds a fixed 0.2-0.4 ms here, so batches below
+about 100 tasks are dominated by it. Shared memory would not help, because the cost is waking the other
+process and not copying.
