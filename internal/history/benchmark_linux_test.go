@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -81,7 +82,7 @@ func getContractID(number int) string {
 }
 
 // fillContractBlock adds contracts whose audit has about 450 bytes, of which about 150 are random.
-func fillContractBlock(block *historypb.Block, firstNumber, count int, random *rand.ChaCha8) (ids []string, digests [][16]byte) {
+func fillContractBlock(block *historypb.Block, firstNumber, count int, messageTTL time.Duration, random *rand.ChaCha8) (ids []string, digests [][16]byte) {
 	ids, digests = make([]string, count), make([][16]byte, count)
 	for index := range count {
 		ids[index] = getContractID(firstNumber + index)
@@ -98,7 +99,7 @@ func fillContractBlock(block *historypb.Block, firstNumber, count int, random *r
 			result, binary.LittleEndian.Uint16(noise[0:]), noise[2], noise[100:112])
 		encodedAudit, _ := audit.MarshalVT()
 		block.Outcomes = append(block.Outcomes, &historypb.Outcome{Id: ids[index], Timestamp: block.Time + int64(index), Result: result})
-		block.Messages = append(block.Messages, &historypb.MessageReceipt{Digest: digests[index][:], ExpiryTime: block.Time + DefaultRetention.Microseconds()})
+		block.Messages = append(block.Messages, &historypb.MessageReceipt{Digest: digests[index][:], ExpiryTime: block.Time + messageTTL.Microseconds()})
 		block.Audits = append(block.Audits, encodedAudit)
 	}
 	return ids, digests
@@ -121,7 +122,7 @@ func BenchmarkContract(b *testing.B) {
 		{name: "follower-300", contractsPerBlock: 300},
 		{name: "leader-10", contractsPerBlock: 10, isLeader: true},
 		{name: "leader-100", contractsPerBlock: 100, isLeader: true},
-		{name: "retention-100", contractsPerBlock: 100, retention: 10 * time.Second},
+		{name: "retention-100", contractsPerBlock: 100, retention: 40 * time.Second},
 	} {
 		b.Run(test.name, func(b *testing.B) { runContractBenchmark(b, test) })
 	}
@@ -149,7 +150,7 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	var pendingLookupCount int
 	for number, sequence := 0, uint64(1); number < b.N && !b.Failed(); number, sequence = number+test.contractsPerBlock, sequence+1 {
 		block := &historypb.Block{Sequence: sequence, Time: 1.8e15 + 20*int64(number), PreviousHash: previousHash}
-		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, random)
+		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, cmp.Or(test.retention, DefaultRetention), random)
 		previousHash = HashBlock(block)
 		encoded, _ := block.MarshalVT()
 		isOverloaded := false

@@ -71,7 +71,8 @@ type parsedBlock struct {
 
 // blockVisitor receives the items of a block. Their memory is reused and aliases the encoded block.
 type blockVisitor struct {
-	visitOutcome func(outcome *historypb.Outcome, encoded []byte)
+	// If visitOutcome returns false, the visit ends, and the block's summary and audits are not set.
+	visitOutcome func(outcome *historypb.Outcome, encoded []byte) bool
 	visitReceipt func(receipt *historypb.MessageReceipt)
 }
 
@@ -79,11 +80,12 @@ type blockVisitor struct {
 // entries unless that is nil.
 func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (parsedBlock, error) {
 	var outcomesHash uint64
-	visitor := blockVisitor{visitOutcome: func(outcome *historypb.Outcome, _ []byte) {
+	visitor := blockVisitor{visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
 		outcomesHash = hashOutcome(outcomesHash, outcome)
 		if entries != nil {
 			*entries = append(*entries, hashindex.NewEntry(hashTransactionID(outcome.Id), sequence, math.MaxInt64))
 		}
+		return true
 	}}
 	if entries != nil {
 		visitor.visitReceipt = func(receipt *historypb.MessageReceipt) {
@@ -116,8 +118,9 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 		case number == outcomeField && wireType == protowire.BytesType:
 			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitOutcome != nil {
 				outcome = historypb.Outcome{}
-				err = outcome.UnmarshalVTUnsafe(content)
-				visitor.visitOutcome(&outcome, content)
+				if err = outcome.UnmarshalVTUnsafe(content); err == nil && !visitor.visitOutcome(&outcome, content) {
+					return block, checkSequence(block.sequence, sequence)
+				}
 			}
 		case number == receiptField && wireType == protowire.BytesType:
 			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitReceipt != nil {
@@ -145,12 +148,15 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 	if err != nil {
 		return block, newDecodeError(sequence, err)
 	}
-	if block.sequence != sequence || sequence == 0 || sequence > hashindex.MaxSequence {
-		return block, fmt.Errorf("%w: history block has sequence %d, expected %d in [1, %d]",
-			platform.ErrCorrupt, block.sequence, sequence, uint64(hashindex.MaxSequence))
-	}
 	block.summary, block.audits = encoded[:len(encoded)-len(remaining)], remaining
-	return block, nil
+	return block, checkSequence(block.sequence, sequence)
+}
+
+func checkSequence(actual, expected uint64) error {
+	if actual != expected || actual == 0 || actual > hashindex.MaxSequence {
+		return fmt.Errorf("%w: history block has sequence %d, expected %d in [1, %d]", platform.ErrCorrupt, actual, expected, uint64(hashindex.MaxSequence))
+	}
+	return nil
 }
 
 // decodeBlock returns a block that aliases encoded.

@@ -8,7 +8,7 @@ import (
 
 const (
 	tickInterval = time.Second
-	// maintenanceCommitDelay bounds the time until a merge frees disk space and retention's progress is durable.
+	// maintenanceCommitDelay bounds the time until a merge or retention frees disk space.
 	maintenanceCommitDelay = time.Minute
 	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
 	maxMergeEntriesPerStep = 128 << 10
@@ -124,7 +124,7 @@ func (s *Store) startRetention() {
 			m.cursors.RetentionSequence, m.retention = step.sequence, step.retentionState
 			s.tail.dropWritten(step.sequence)
 			if hasWorked {
-				s.scheduleCommit(maintenanceCommitDelay)
+				s.scheduleCommit(min(maintenanceCommitDelay, s.config.Retention))
 				s.config.Loop.After(retentionStepDelay, s.startRetention)
 			}
 		}

@@ -22,10 +22,10 @@ type retentionState struct {
 	expiryStartKey []byte
 }
 
-// retentionStep rewrites each block when it reaches the retention period: outcomes become tombstones, and
-// audits and expired receipts are deleted. If receipts remain, an expiry key causes a second rewrite after
-// the last of them has expired. A receipt exists only in its block, so a later one with the same digest is
-// unaffected. The index drops its entries for expired receipts when it merges them.
+// retentionStep copies each block to the tombstones database when it reaches the retention period, without
+// results, audits and expired receipts. The next commit drops the original. If receipts remain, an expiry key
+// causes a second rewrite after the last of them has expired. A receipt exists only in its block, so a later one
+// with the same digest is unaffected. The index drops its entries for expired receipts when it merges them.
 type retentionStep struct {
 	storage   *storage
 	now       int64
@@ -53,12 +53,12 @@ func (r *retentionStep) expireData() (hasWorked bool, err error) {
 		return false, err
 	}
 	r.dueTime = r.now
-	return true, r.storage.database.Write(r.mutations)
+	return true, r.storage.tombstones.Write(r.mutations)
 }
 
 func (r *retentionStep) expireReceipts() error {
 	var blockError error
-	err := r.storage.database.Scan(r.expiryStartKey, []byte{expiryPrefix + 1}, func(key, _ []byte) bool {
+	err := r.storage.tombstones.Scan(r.expiryStartKey, []byte{expiryPrefix + 1}, func(key, _ []byte) bool {
 		expiryTime, sequence := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
 		if expiryTime > r.now || r.readBytes >= retentionBytesPerStep {
 			r.dueTime = expiryTime
@@ -92,7 +92,6 @@ func (r *retentionStep) expireBlocks() error {
 		if err := r.rewriteBlock(block); err != nil {
 			return err
 		}
-		r.mutations = append(r.mutations, kv.Mutation{Key: newBlockKey(block.Sequence, auditPart)})
 	}
 	r.dueTime = r.now // The time of the next block is unknown.
 	return nil
@@ -118,6 +117,6 @@ func (r *retentionStep) rewriteBlock(block *historypb.Block) error {
 		r.mutations = append(r.mutations, kv.Mutation{Key: newExpiryKey(last.ExpiryTime, block.Sequence), Value: []byte{0}})
 	}
 	summary, err := block.MarshalVT()
-	r.mutations = append(r.mutations, kv.Mutation{Key: newBlockKey(block.Sequence, summaryPart), Value: summary})
+	r.mutations = append(r.mutations, kv.Mutation{Key: newBlockKey(block.Sequence), Value: summary})
 	return err
 }

@@ -29,7 +29,7 @@ func (r *replica) advanceBlockTime(hourCount int64) {
 	r.time += hourCount * hour
 	r.addBlock(1)
 	r.applyBlocks()
-	r.world.RunFor(3 * tickInterval)
+	r.world.RunFor(maintenanceCommitDelay + 3*tickInterval)
 }
 
 func TestRetentionFollowsBlockTime(t *testing.T) {
@@ -53,10 +53,8 @@ func TestRetentionFollowsBlockTime(t *testing.T) {
 		r.restartAt(g.getLastSequence())
 		r.advanceBlockTime(60)
 		r.checkContents(g.getExpiredBlocks())
-		g.checkError(r.store.storage.database.Scan(nil, newBlockKey(603, auditPart), func(key, _ []byte) bool {
-			if key[0] != blockPrefix || key[len(key)-1] != summaryPart {
-				g.Errorf("key %x remains", key)
-			}
+		g.checkError(r.store.storage.tombstones.Scan(nil, newBlockKey(1), func(key, _ []byte) bool {
+			g.Errorf("expiry key %x remains", key)
 			return true
 		}))
 

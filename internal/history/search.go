@@ -48,12 +48,13 @@ func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte,
 	exists := make([]bool, len(r.hashes))
 	err = r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
 		_, err := visitBlock(sequence, summary, blockVisitor{
-			visitOutcome: func(outcome *historypb.Outcome, _ []byte) {
+			visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
 				for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
 					if match.QueryIndex < len(ids) && ids[match.QueryIndex] == outcome.Id {
 						exists[match.QueryIndex] = true
 					}
 				}
+				return true
 			},
 			visitReceipt: func(receipt *historypb.MessageReceipt) {
 				for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
@@ -83,13 +84,14 @@ func (r *searcher) findOutcomes(blocks view, ids []string, includeAudit bool, re
 	return r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
 		locations = locations[:0]
 		outcomeIndex := 0
-		_, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) {
+		_, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) bool {
 			for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
 				if ids[match.QueryIndex] == outcome.Id {
 					locations = append(locations, location{match.QueryIndex, outcomeIndex, encoded})
 				}
 			}
 			outcomeIndex++
+			return len(locations) < len(keys.matches)
 		}})
 		var audits [][]byte
 		if err == nil && includeAudit {

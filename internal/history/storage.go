@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -15,26 +16,26 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// formatVersion covers the manifest, the database's keys and the index's files.
+// formatVersion covers the manifest, the databases' keys and the index's files.
 const formatVersion = 1
 
-// The keys of the database. Integers are big-endian.
+// The keys of the three databases. Integers are big-endian.
 //
-//	expiryPrefix | time (8) | sequence (8)    all receipts that remain in this block have expired at time
-//	blockPrefix | sequence (8) | summaryPart  the block without its audits
-//	blockPrefix | sequence (8) | auditPart    its audits
+//	summaries:  blockPrefix | sequence (8)              a block without its audits
+//	audits:     blockPrefix | sequence (8)              its audits
+//	tombstones: blockPrefix | sequence (8)              what remains of a block after the retention period
+//	tombstones: expiryPrefix | time (8) | sequence (8)  the receipts that remain in that block expire by time
 //
-// New blocks have the highest keys and nothing else is written with them, so flushed tables do not overlap.
+// Blocks enter each database in key order and leave the first two as a prefix, so that flushed tables do not
+// overlap and need no compaction.
 const (
 	expiryPrefix = 1
 	blockPrefix  = 2
-	summaryPart  = 0
-	auditPart    = 1
 )
 
-// manifest is the only record of what the store has after a restart. It is written after the database and
-// the index have been made durable, so every block in Ranges is stored and indexed. Blocks that the database
-// has beyond it are unreachable until they are written again.
+// manifest is the only record of what the store has after a restart. It is written after the databases and
+// the index have been made durable, so every block in Ranges is stored and indexed. Blocks that the databases
+// have beyond it are unreachable until they are written again.
 type manifest struct {
 	Ranges rangeSet            `json:"ranges"`
 	Runs   []hashindex.RunInfo `json:"runs"`
@@ -45,7 +46,7 @@ type manifest struct {
 
 // cursors is the progress of maintenance. Repeating a step is harmless.
 type cursors struct {
-	// RetentionSequence is the last block that was reduced to tombstones.
+	// RetentionSequence is the last block that was copied to the tombstones.
 	RetentionSequence uint64 `json:"retention_sequence"`
 	// ScrubSequence is the last block that the current scrub has verified.
 	ScrubSequence uint64 `json:"scrub_sequence"`
@@ -56,13 +57,17 @@ type cursors struct {
 type storage struct {
 	fileSystem   platform.FileSystem
 	manifestPath string
-	database     kv.Database
+	summaries    kv.Database
+	audits       kv.Database
+	tombstones   kv.Database
 	index        *hashindex.Index
 
 	maxUnflushedEntryCount int
 	ranges                 rangeSet
 	latestTime             int64
-	entryBuffer            []hashindex.Entry
+	// droppedSequence is the last block that is known to be absent from summaries and audits.
+	droppedSequence uint64
+	entryBuffer     []hashindex.Entry
 }
 
 // encodedBlock is an encoded historypb.Block. It is immutable.
@@ -71,8 +76,8 @@ type encodedBlock struct {
 	encoded  []byte
 }
 
-func newBlockKey(sequence uint64, part byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 10), blockPrefix), sequence), part)
+func newBlockKey(sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), blockPrefix), sequence)
 }
 
 func openStorage(config Config) (*storage, cursors, error) {
@@ -86,19 +91,32 @@ func openStorage(config Config) (*storage, cursors, error) {
 		return nil, cursors{}, err
 	}
 	s.ranges, s.latestTime = stored.Ranges, stored.LatestTime
-	if s.database, err = config.Engine.Open(filepath.Join(config.Directory, "blocks"), kv.ProfileSequential); err != nil {
-		return nil, cursors{}, err
+	if err := s.openFiles(config, stored.Runs); err != nil {
+		return nil, cursors{}, errors.Join(err, s.closeFiles())
 	}
-	if s.index, err = hashindex.Open(config.FileSystem, filepath.Join(config.Directory, "index"), stored.Runs); err != nil {
-		return nil, cursors{}, errors.Join(err, s.database.Close())
+	return s, stored.cursors, nil
+}
+
+func (s *storage) openFiles(config Config, runs []hashindex.RunInfo) (err error) {
+	if s.summaries, err = config.Engine.Open(filepath.Join(config.Directory, "summaries"), kv.ProfileSequential); err != nil {
+		return err
+	}
+	if s.audits, err = config.Engine.Open(filepath.Join(config.Directory, "audits"), kv.ProfileSequential); err != nil {
+		return err
+	}
+	if s.tombstones, err = config.Engine.Open(filepath.Join(config.Directory, "tombstones"), kv.ProfileSequential); err != nil {
+		return err
+	}
+	if s.index, err = hashindex.Open(config.FileSystem, filepath.Join(config.Directory, "index"), runs); err != nil {
+		return err
 	}
 	// This detects a database that is missing or older than the manifest.
 	for _, r := range s.ranges {
 		if err := s.verifyHash(r.Last, r.LastHash); err != nil {
-			return nil, cursors{}, errors.Join(err, s.closeFiles())
+			return err
 		}
 	}
-	return s, stored.cursors, nil
+	return nil
 }
 
 func (s *storage) readManifest() (stored manifest, err error) {
@@ -128,7 +146,7 @@ func (s *storage) readManifest() (stored manifest, err error) {
 func (s *storage) writeBlocks(blocks []encodedBlock) error {
 	ranges, latestTime := slices.Clone(s.ranges), s.latestTime
 	s.entryBuffer = s.entryBuffer[:0]
-	mutations := make([]kv.Mutation, 0, 2*len(blocks))
+	summaries, audits := make([]kv.Mutation, 0, len(blocks)), make([]kv.Mutation, 0, len(blocks))
 	for _, unparsed := range blocks {
 		if ranges.containsBlock(unparsed.sequence) {
 			continue
@@ -141,16 +159,17 @@ func (s *storage) writeBlocks(blocks []encodedBlock) error {
 			return err
 		}
 		latestTime = max(latestTime, block.time)
-		mutations = append(mutations, kv.Mutation{Key: newBlockKey(block.sequence, summaryPart), Value: block.summary})
+		key := newBlockKey(block.sequence)
+		summaries = append(summaries, kv.Mutation{Key: key, Value: block.summary})
 		if len(block.audits) > 0 {
-			mutations = append(mutations, kv.Mutation{Key: newBlockKey(block.sequence, auditPart), Value: block.audits})
+			audits = append(audits, kv.Mutation{Key: key, Value: block.audits})
 		}
 	}
-	if len(mutations) == 0 {
+	if len(summaries) == 0 {
 		return nil
 	}
-	// A query reads the block of every match, so the database comes first.
-	if err := s.database.Write(mutations); err != nil {
+	// A query reads the block of every match, so the databases come first.
+	if err := cmp.Or(s.audits.Write(audits), s.summaries.Write(summaries)); err != nil {
 		return err
 	}
 	s.index.Add(s.entryBuffer)
@@ -160,30 +179,43 @@ func (s *storage) writeBlocks(blocks []encodedBlock) error {
 
 func (s *storage) isIndexFull() bool { return s.index.GetUnflushedCount() >= s.maxUnflushedEntryCount }
 
-// commitManifest makes every written block durable. The writes behind progress must have completed.
+// commitManifest makes every written block durable, and then drops the blocks whose tombstones are durable.
+// The writes behind progress must have completed.
 func (s *storage) commitManifest(progress cursors) error {
-	if err := s.database.Flush(); err != nil {
+	if err := cmp.Or(s.summaries.Flush(), s.audits.Flush(), s.tombstones.Flush()); err != nil {
 		return err
 	}
-	return s.index.Commit(func(runs []hashindex.RunInfo) error {
+	err := s.index.Commit(func(runs []hashindex.RunInfo) error {
 		payload, err := json.Marshal(manifest{Ranges: s.ranges, Runs: runs, LatestTime: s.latestTime, cursors: progress})
 		if err != nil {
 			return err
 		}
 		return disk.WriteChecksummedFile(s.fileSystem, s.manifestPath, formatVersion, payload)
 	})
+	if err != nil || progress.RetentionSequence <= s.droppedSequence {
+		return err
+	}
+	start, end := newBlockKey(0), newBlockKey(progress.RetentionSequence+1)
+	if err := cmp.Or(s.audits.DropRange(start, end), s.summaries.DropRange(start, end)); err != nil {
+		return err
+	}
+	s.droppedSequence = progress.RetentionSequence
+	return nil
 }
 
 // readBlock returns the encoding of a block that has been written.
 func (s *storage) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
-	summary, err := s.database.Get(newBlockKey(sequence, summaryPart))
-	if err == nil && summary == nil {
-		err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
+	summary, err := s.summaries.Get(newBlockKey(sequence))
+	if err == nil && summary == nil { // The tombstones are written before the summary is dropped.
+		if summary, err = s.tombstones.Get(newBlockKey(sequence)); err == nil && summary == nil {
+			err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
+		}
+		return summary, err
 	}
 	if err != nil || !includeAudit {
 		return summary, err
 	}
-	audits, err := s.database.Get(newBlockKey(sequence, auditPart))
+	audits, err := s.audits.Get(newBlockKey(sequence))
 	return append(summary, audits...), err
 }
 
@@ -203,4 +235,15 @@ func (s *storage) verifyHash(sequence, expectedHash uint64) error {
 	return err
 }
 
-func (s *storage) closeFiles() error { return errors.Join(s.index.Close(), s.database.Close()) }
+// closeFiles closes whatever openFiles has opened.
+func (s *storage) closeFiles() (err error) {
+	if s.index != nil {
+		err = s.index.Close()
+	}
+	for _, database := range []kv.Database{s.summaries, s.audits, s.tombstones} {
+		if database != nil {
+			err = errors.Join(err, database.Close())
+		}
+	}
+	return err
+}

@@ -5,7 +5,7 @@
 // store may be ahead of the state machine. After a snapshot is installed it has a gap, which it backfills
 // from its peers; until then it refuses look-ups. Restart and catch-up thus do not depend on its size.
 //
-// Blocks are in a kv.Database under their sequence, and package hashindex maps IDs and digests to sequences.
+// Blocks are in databases under their sequence, and package hashindex maps IDs and digests to sequences.
 package history
 
 import (
@@ -41,6 +41,7 @@ type Config struct {
 	Engine     kv.Engine
 	Directory  string
 	// Retention is how long results and audits are kept, judged by the time of the latest block.
+	// They disappear up to about a minute later.
 	Retention time.Duration
 	// ScrubInterval is the delay between the end of a scrub and the start of the next.
 	ScrubInterval time.Duration

@@ -227,7 +227,7 @@ func (r *replica) checkCorruptionIsReported() {
 
 func TestCorruptionIsReported(t *testing.T) {
 	overwriteSummary := func(r *replica, sequence uint64, summary []byte) {
-		r.checkError(r.store.storage.database.Write([]kv.Mutation{{Key: newBlockKey(sequence, summaryPart), Value: summary}}))
+		r.checkError(r.store.storage.summaries.Write([]kv.Mutation{{Key: newBlockKey(sequence), Value: summary}}))
 	}
 	for name, damageReplica := range map[string]func(*replica){
 		"appended block does not link": func(r *replica) {
@@ -264,7 +264,7 @@ func TestCorruptionIsReported(t *testing.T) {
 }
 
 func TestOpenRefusesDamagedDirectory(t *testing.T) {
-	for _, path := range []string{"blocks", "index", "manifest"} {
+	for _, path := range []string{"summaries", "index", "manifest"} {
 		g := newGroup(t, 1)
 		g.addBlocks(10)
 		r := g.startSyncedReplica(0)
@@ -286,7 +286,7 @@ func (failedDatabase) Write([]kv.Mutation) error { return fmt.Errorf("%w: inject
 func TestFailedDatabaseRestartsReplica(t *testing.T) {
 	g := newGroup(t, 1)
 	r := g.startReplica(0, 0)
-	r.store.storage.database = failedDatabase{r.store.storage.database}
+	r.store.storage.summaries = failedDatabase{r.store.storage.summaries}
 	g.addBlocks(1)
 	r.applyBlocks()
 	g.waitUntil("the replica restarts", func() bool { return r.machine.GetStartCount() == 2 })

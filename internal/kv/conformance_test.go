@@ -140,6 +140,23 @@ func TestFlushedWritesSurviveReopening(t *testing.T) {
 	})
 }
 
+func TestDropRangeIsDurable(t *testing.T) {
+	runWithEachEngine(t, func(f *fixture) {
+		model := map[string]string{}
+		for _, bounds := range [][2]string{{"a", "b"}, {"key-050", "key-100"}, {"key", "key-020"}, {"a", "z"}} {
+			database := f.openDatabase("database")
+			f.checkContents(database, model)
+			f.writeBatches(database, model, 20)
+			f.checkError(database.Flush())
+			f.checkError(database.Write([]kv.Mutation{{Key: []byte(bounds[0]), Value: []byte("unflushed")}}))
+			f.checkError(database.DropRange([]byte(bounds[0]), []byte(bounds[1])))
+			maps.DeleteFunc(model, func(key, _ string) bool { return key >= bounds[0] && key < bounds[1] })
+			f.checkContents(database, model)
+			f.checkError(database.Close())
+		}
+	})
+}
+
 func TestScanHasBoundsOrderAndSnapshot(t *testing.T) {
 	runWithEachEngine(t, func(f *fixture) {
 		database := f.openDatabase("database")

@@ -60,6 +60,9 @@ type Database interface {
 	// Write applies batch atomically and in order, and retains none of its memory. After an error the
 	// batch may or may not have been applied.
 	Write(batch []Mutation) error
+	// DropRange durably deletes the keys in [start, end) without reading or rewriting their values.
+	// It may flush the database.
+	DropRange(start, end []byte) error
 	// Scan calls visit for the keys in [start, end) of a consistent snapshot, in ascending order, until
 	// visit returns false. A nil bound is unbounded. The arguments of visit are valid only during the call.
 	Scan(start, end []byte, visit func(key, value []byte) bool) error

@@ -142,7 +142,9 @@ func (x *Index) flushTable() error {
 	if err != nil {
 		return err
 	}
-	x.table.visitSorted(writer.addEntry)
+	for _, entry := range x.table.getSortedEntries() {
+		writer.addEntry(entry)
+	}
 	if err := writer.finishRun(); err != nil {
 		writer.run.discardFiles(x.fileSystem)
 		return err

@@ -78,10 +78,13 @@ func (r *run) getChecksumSeed(bucketIndex uint64) uint64 { return r.Number<<40 ^
 type readBuffers struct {
 	buckets []byte
 	entries []byte
+	// prefetchSum keeps the compiler from removing the loads of prefetchBuckets.
+	prefetchSum byte
 }
 
 // find appends the run's matches for hashes.
 func (r *run) find(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
+	r.prefetchBuckets(hashes, buffers)
 	for queryIndex, hash := range hashes {
 		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)
 		if err != nil {
@@ -100,6 +103,23 @@ func (r *run) find(hashes []uint64, matches []Match, buffers *readBuffers) ([]Ma
 		}
 	}
 	return matches, nil
+}
+
+// prefetchBuckets loads both cache lines of each cached bucket. No load depends on another, so the processor
+// overlaps their cache misses.
+func (r *run) prefetchBuckets(hashes []uint64, buffers *readBuffers) {
+	if r.pages == nil {
+		return
+	}
+	var sum byte
+	for _, hash := range hashes {
+		bucketIndex := scaleHash(hash, r.BucketCount)
+		if page := r.pages[bucketIndex/bucketsPerPage]; page != nil {
+			offset := bucketIndex % bucketsPerPage * bucketBytes
+			sum += page[offset] + page[offset+bucketBytes/2]
+		}
+	}
+	buffers.prefetchSum = sum
 }
 
 func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byte, err error) {

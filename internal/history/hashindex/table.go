@@ -12,6 +12,7 @@ const (
 	maxExpiryDay       = 1<<expiryDayBits - 1
 	microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 	minChainCount      = 256
+	radixBits          = 10
 
 	// MaxSequence is the largest sequence that an Entry can hold.
 	MaxSequence = 1<<(64-expiryDayBits) - 1
@@ -46,7 +47,6 @@ type Match struct {
 }
 
 // Table is an in-memory index: a chained hash table without pointers. The zero value is empty.
-// A hash's most significant bits select its chain, so the chains are in hash order.
 type Table struct {
 	entries []Entry
 	// heads, per chain, and links, per entry, contain an index into entries plus 1, or 0 at the end of a chain.
@@ -96,19 +96,41 @@ func (t *Table) Clear() {
 	clear(t.heads)
 }
 
-// visitSorted calls visit for each entry in hash order.
-func (t *Table) visitSorted(visit func(Entry)) {
-	var chain []Entry
-	for _, link := range t.heads {
-		for chain = chain[:0]; link != 0; link = t.links[link-1] {
-			chain = append(chain, t.entries[link-1])
+// getSortedEntries returns a copy of the entries in hash order.
+func (t *Table) getSortedEntries() []Entry {
+	sorted := make([]Entry, len(t.entries))
+	var scratch []Entry
+	partitionEntries(t.entries, sorted, 64-radixBits, func(partition []Entry) {
+		scratch = append(scratch[:0], partition...)
+		partitionEntries(scratch, partition, 64-2*radixBits, func(entries []Entry) {
+			slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.hash, b.hash) })
+		})
+	})
+	return sorted
+}
+
+// partitionEntries is one pass of a radix sort: it copies source to target in the order of the digit at
+// shift, and calls sortPartition for each group of several entries with the same digit.
+func partitionEntries(source, target []Entry, shift int, sortPartition func([]Entry)) {
+	var offsets [1 << radixBits]int
+	for _, entry := range source {
+		offsets[entry.hash>>shift%(1<<radixBits)]++
+	}
+	start := 0
+	for digit, count := range offsets {
+		offsets[digit], start = start, start+count
+	}
+	for _, entry := range source {
+		offset := &offsets[entry.hash>>shift%(1<<radixBits)]
+		target[*offset] = entry
+		*offset++
+	}
+	start = 0
+	for _, end := range offsets {
+		if end-start > 1 {
+			sortPartition(target[start:end])
 		}
-		if len(chain) > 1 {
-			slices.SortFunc(chain, func(a, b Entry) int { return cmp.Compare(a.hash, b.hash) })
-		}
-		for _, entry := range chain {
-			visit(entry)
-		}
+		start = end
 	}
 }
 

@@ -2,6 +2,7 @@ package memorykv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -114,6 +115,15 @@ func (d *database) Write(batch []kv.Mutation) error {
 		return d.flushLocked()
 	}
 	return nil
+}
+
+func (d *database) DropRange(start, end []byte) error {
+	var deletions []kv.Mutation
+	err := d.Scan(start, end, func(key, _ []byte) bool {
+		deletions = append(deletions, kv.Mutation{Key: bytes.Clone(key)})
+		return true
+	})
+	return cmp.Or(err, d.Write(deletions), d.Flush())
 }
 
 func (d *database) Scan(start, end []byte, visit func(key, value []byte) bool) error {

@@ -2,6 +2,7 @@ package pebblekv
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"sync"
 
@@ -53,6 +54,14 @@ func (d *database) Write(mutations []kv.Mutation) error {
 		}
 	}
 	return d.monitor.checkResult(batch.Commit(pebble.NoSync))
+}
+
+func (d *database) DropRange(start, end []byte) error {
+	// Excise would itself flush an overlapping memtable, but could not report a failure to do so.
+	if err := d.Flush(); err != nil {
+		return err
+	}
+	return d.monitor.checkResult(d.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
 }
 
 func (d *database) Scan(start, end []byte, visit func(key, value []byte) bool) error {

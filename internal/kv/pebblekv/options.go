@@ -20,7 +20,7 @@ func newOptions(profile kv.Profile) *pebble.Options {
 		// Failing compactions must not stall writes, because a stalled write cannot return an error.
 		L0StopWritesThreshold: 1000,
 		MaxManifestFileSize:   4 << 20,
-		MaxOpenFiles:          256,
+		MaxOpenFiles:          512,
 		// Starting writeback early is left to the Sync that ends each table.
 		BytesPerSync: 16 << 20,
 	}
@@ -31,7 +31,7 @@ func newOptions(profile kv.Profile) *pebble.Options {
 		options.CacheSize = 40 << 20
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	case kv.ProfileSequential:
-		options.CacheSize = 28 << 20
+		options.CacheSize = 24 << 20
 		// One table per flush, which overlaps no other and is moved to its final level without a rewrite.
 		options.TargetFileSizes[0] = 16 << 20
 		options.L0CompactionThreshold = 2
