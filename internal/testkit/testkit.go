@@ -2,10 +2,16 @@
 package testkit
 
 import (
+	"bufio"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/gendry-freight/reprise/internal/childprocess"
 )
 
 // Timeout limits a wait for something that normally takes milliseconds.
@@ -38,6 +44,26 @@ func RequireNoError(t testing.TB, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// StartHelperProcess runs the test executable again with additional KEY=VALUE environment entries,
+// which its TestMain must act on. It returns the process and the first line that it prints. The
+// process is killed at the end of the test.
+func StartHelperProcess(t testing.TB, environment ...string) (*os.Process, string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), os.Args[0])
+	command.Env, command.Stderr = append(os.Environ(), environment...), os.Stderr
+	output, err := command.StdoutPipe()
+	RequireNoError(t, err)
+	started, exited := make(chan *os.Process, 1), make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = childprocess.Run(command, func() { started <- command.Process }) // A failure ends output.
+	}()
+	t.Cleanup(func() { <-exited })
+	line, err := bufio.NewReader(output).ReadString('\n')
+	RequireNoError(t, err)
+	return <-started, strings.TrimSpace(line)
 }
 
 // GetCPUTime returns the user plus system time of this process.

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -12,12 +15,39 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
+// echoVariable holds the topology, in JSON, of a process that echoes for slot 0 of groups 1 and above.
+const echoVariable = "REPRISE_BENCHMARK_ECHO"
+
+// TestMain runs the echoing peers if echoVariable is set. They are a separate process so that they
+// share neither threads nor CPU time with the sender.
+func TestMain(m *testing.M) {
+	if os.Getenv(echoVariable) == "" {
+		os.Exit(m.Run())
+	}
+	var cluster topology.Topology
+	if err := json.Unmarshal([]byte(os.Getenv(echoVariable)), &cluster); err != nil {
+		panic(err)
+	}
+	for group := 1; group < len(cluster.Groups); group++ {
+		transport, loop := startLoopNode(&cluster, platform.NodeID{Group: group}, func(transport *Transport, from platform.NodeID, payload []byte) {
+			transport.Send(from, platform.ChannelReplica, payload)
+		})
+		go loop.Run(context.Background(), transport.Flush)
+	}
+	fmt.Println("listening")
+	select {}
+}
+
 // startLoopNode wires a transport to an event loop as a node does.
-func startLoopNode(b *testing.B, cluster *topology.Topology, id platform.NodeID, receive func(*Transport, platform.NodeID, []byte)) (*Transport, *eventloop.Loop) {
+func startLoopNode(cluster *topology.Topology, id platform.NodeID, receive func(*Transport, platform.NodeID, []byte)) (*Transport, *eventloop.Loop) {
+	listener, err := net.Listen("tcp", cluster.GetNode(id).Peer)
+	if err != nil {
+		panic(err)
+	}
 	loop := eventloop.New()
 	var transport *Transport
 	transport = New(Config{
-		Self: id, Topology: cluster, Listener: listen(b, cluster, id),
+		Self: id, Topology: cluster, Listener: listener,
 		Deliver: func(from platform.NodeID, _ platform.Channel, payload []byte, release func()) {
 			loop.Post(func() {
 				receive(transport, from, payload)
@@ -25,22 +55,18 @@ func startLoopNode(b *testing.B, cluster *topology.Topology, id platform.NodeID,
 			})
 		},
 	})
-	b.Cleanup(func() { transport.Close() })
 	return transport, loop
 }
 
-// BenchmarkFanOut sends one small message to each peer every millisecond, and each peer replies.
-// It reports CPU per message over both ends, the round's duration, and the sender's time in Flush.
+// BenchmarkFanOut sends one small message to each peer, waits for all replies and then for a
+// millisecond. It reports the sender's CPU time and time in Flush per round, and the round's duration.
 func BenchmarkFanOut(b *testing.B) {
 	for _, peerCount := range []int{1, 4, 47} {
 		b.Run(fmt.Sprintf("peers=%d", peerCount), func(b *testing.B) {
 			cluster := newTopology(b, peerCount+1)
-			for group := 1; group <= peerCount; group++ {
-				transport, loop := startLoopNode(b, cluster, platform.NodeID{Group: group}, func(transport *Transport, from platform.NodeID, payload []byte) {
-					transport.Send(from, platform.ChannelReplica, payload)
-				})
-				go loop.Run(b.Context(), transport.Flush)
-			}
+			encodedCluster, err := json.Marshal(cluster)
+			testkit.RequireNoError(b, err)
+			testkit.StartHelperProcess(b, echoVariable+"="+string(encodedCluster))
 			var (
 				sender         *Transport
 				loop           *eventloop.Loop
@@ -57,7 +83,7 @@ func BenchmarkFanOut(b *testing.B) {
 					sender.Send(platform.NodeID{Group: group}, platform.ChannelReplica, payload)
 				}
 			}
-			sender, loop = startLoopNode(b, cluster, firstID, func(*Transport, platform.NodeID, []byte) {
+			sender, loop = startLoopNode(cluster, firstID, func(*Transport, platform.NodeID, []byte) {
 				if replyCount++; replyCount%peerCount != 0 {
 					return
 				}
@@ -68,13 +94,14 @@ func BenchmarkFanOut(b *testing.B) {
 				}
 				loop.After(time.Millisecond, startRound)
 			})
+			defer sender.Close()
 			loop.Post(startRound)
 			testkit.RequireNoError(b, loop.Run(context.Background(), func() {
 				startTime := time.Now()
 				sender.Flush()
 				flushTime += time.Since(startTime)
 			}))
-			testkit.ReportCPUTime(b, startCPUTime, 2*peerCount*b.N)
+			testkit.ReportCPUTime(b, startCPUTime, b.N)
 			testkit.ReportPercentiles(b, roundDurations)
 			b.ReportMetric(flushTime.Seconds()*1e6/float64(b.N), "flush-µs/round")
 		})

@@ -44,15 +44,15 @@ func getAccountedBytes(messages ...message) (byteCount int) {
 	return byteCount
 }
 
-// flush writes small batches itself, which saves waking a goroutine (journal/peer-transport.md).
-func (l *link) flush() {
+// flush writes or queues the unflushed messages.
+func (l *link) flush(mayWriteDirectly bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return
 	}
 	current := l.getConnectionLocked()
-	if current != nil && current.raw != nil && !l.isWriting && getAccountedBytes(l.unflushed...) <= maxDirectWriteBytes {
+	if mayWriteDirectly && !l.isWriting && current != nil && current.raw != nil && getAccountedBytes(l.unflushed...) <= maxDirectWriteBytes {
 		l.writeDirectlyLocked(current)
 		return
 	}

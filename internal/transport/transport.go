@@ -26,7 +26,9 @@ const (
 	receiveWindowBytes = 16 << 20
 	// messageOverheadBytes is added to each payload's size, so that both limits also bound the count.
 	messageOverheadBytes = 128
-	// maxDirectWriteBytes is the most that Flush checksums, copies and writes to one link by itself.
+	// Flush writes by itself if it has at most maxDirectWriteCount links, and then to those with at most
+	// maxDirectWriteBytes. That saves CPU, but occupies the loop (journal/peer-transport.md).
+	maxDirectWriteCount = 8
 	maxDirectWriteBytes = 64 << 10
 	bufferBytes         = 32 << 10
 	// maxConcurrentHandshakes limits accepted connections that have not identified themselves.
@@ -121,8 +123,9 @@ func (t *Transport) Send(to platform.NodeID, channel platform.Channel, payload [
 
 // Flush passes the messages since the last call to the network, with one write per peer. It never blocks.
 func (t *Transport) Flush() {
+	mayWriteDirectly := len(t.unflushedLinks) <= maxDirectWriteCount
 	for _, link := range t.unflushedLinks {
-		link.flush()
+		link.flush(mayWriteDirectly)
 	}
 	t.discardUnflushed()
 }

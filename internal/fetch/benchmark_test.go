@@ -1,0 +1,117 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/gendry-freight/reprise/internal/eventloop"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/signing"
+	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	feedVariable = "REPRISE_BENCHMARK_FEED"
+	feedLatency  = 5 * time.Millisecond
+	// keyCount is the number of distinct idempotency keys, whose replies the feed signs in advance.
+	keyCount = 4096
+)
+
+var (
+	quoteRequest = []byte(`{"contract":"c-1234567","lane":"CNSHA-NLRTM"}`)
+	quoteReply   = []byte(`{"price":150}`)
+)
+
+// TestMain runs the feed if feedVariable is set. It is a separate process so that its CPU time is not
+// counted as the client's.
+func TestMain(m *testing.M) {
+	if os.Getenv(feedVariable) == "" {
+		os.Exit(m.Run())
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	signatures := map[string]string{}
+	for index := range keyCount {
+		signatures[strconv.Itoa(index)] = signReply(strconv.Itoa(index), quoteRequest, quoteReply)
+	}
+	fmt.Println("http://" + listener.Addr().String())
+	panic(fasthttp.Serve(listener, func(request *fasthttp.RequestCtx) {
+		time.Sleep(feedLatency)
+		request.Response.Header.Set(signing.SignatureHeader, signatures[string(request.Request.Header.Peek(signing.IdempotencyKeyHeader))])
+		request.SetBody(quoteReply)
+	}))
+}
+
+// BenchmarkFetch issues b.N requests at a fixed rate from an event loop, in bursts one millisecond
+// apart. Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
+func BenchmarkFetch(b *testing.B) {
+	_, url := testkit.StartHelperProcess(b, feedVariable+"=1", "GOMAXPROCS=8")
+	for _, rate := range []int{30_000, 100_000} {
+		for _, keys := range [][]string{nil, publicKeys} {
+			b.Run(fmt.Sprintf("rate=%d/signed=%t", rate, keys != nil), func(b *testing.B) {
+				loop := eventloop.New()
+				settings := topology.Endpoint{URL: url, PublicKeys: keys, MaxConcurrency: 8192}
+				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), rate/1000)
+			})
+		}
+	}
+}
+
+func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burstSize int) {
+	// The first 500 ms after the feed's first reply open the connections and are not measured.
+	warmUpCount := 500 * burstSize
+	var (
+		sentCount, inFlightCount int
+		startTime, startCPUTime  time.Duration
+		latencies                []time.Duration
+		sendDue                  func()
+	)
+	send := func(index int, done func()) {
+		request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: strconv.Itoa(index % keyCount), Body: quoteRequest}
+		fetcher.Fetch(request, func(result platform.FetchResult) {
+			if result.Status != platform.FetchReplied {
+				loop.Restart(fmt.Errorf("status %d: %s", result.Status, result.Detail))
+			}
+			done()
+		})
+	}
+	endpoint, _ := fetcher.GetEndpoint(endpointName)
+	sendDue = func() {
+		for ; sentCount < warmUpCount+b.N && inFlightCount < endpoint.MaxConcurrency; sentCount++ {
+			index, scheduledTime := sentCount, startTime+time.Duration(sentCount/burstSize)*time.Millisecond
+			if scheduledTime > loop.Now() {
+				break
+			}
+			if index == warmUpCount {
+				startCPUTime = testkit.GetCPUTime()
+			}
+			inFlightCount++
+			send(index, func() {
+				if inFlightCount--; index >= warmUpCount {
+					latencies = append(latencies, loop.Now()-scheduledTime)
+				}
+				if len(latencies) == b.N {
+					loop.Restart(nil)
+				}
+			})
+		}
+		loop.After(time.Millisecond-(loop.Now()-startTime)%time.Millisecond, sendDue)
+	}
+	send(0, func() {
+		startTime = loop.Now()
+		sendDue()
+	})
+	testkit.RequireNoError(b, loop.Run(context.Background(), nil))
+	testkit.ReportCPUTime(b, startCPUTime, b.N)
+	testkit.ReportPercentiles(b, latencies)
+}
