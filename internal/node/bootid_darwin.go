@@ -1,0 +1,5 @@
+package node
+
+import "syscall"
+
+func readBootID() (string, error) { return syscall.Sysctl("kern.bootsessionuuid") }

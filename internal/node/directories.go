@@ -1,0 +1,89 @@
+package node
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/disk"
+)
+
+// Initialize formats an empty data directory as an original member of its group.
+func Initialize(config Config) error {
+	unlock, err := lockDataDirectory(&config)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
+}
+
+// Vouch records the operator's statement that a stopped node's disk has lost nothing.
+func Vouch(config Config) error {
+	unlock, err := lockDataDirectory(&config)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	located, err := locateMarker(config)
+	if err != nil {
+		return err
+	}
+	return consensus.Vouch(consensus.Config{
+		ClusterID: config.Topology.ClusterID, Self: config.Self, FileSystem: disk.OS{}, Directory: config.DataDirectory,
+		MarkerFileSystem: disk.OS{}, MarkerPath: located.path, BootID: located.bootID,
+	})
+}
+
+// lockDataDirectory makes config.DataDirectory absolute, creates it, and keeps other processes out of it.
+func lockDataDirectory(config *Config) (unlock func(), err error) {
+	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+		return nil, err
+	}
+	if err := disk.MakeDirectoriesDurably(disk.OS{}, config.DataDirectory); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("the data directory %s is in use by another process: %w", config.DataDirectory, err), directory.Close())
+	}
+	return func() { _ = directory.Close() }, nil
+}
+
+type marker struct {
+	path, bootID string
+}
+
+// locateMarker names the marker after the node's identity rather than its directory, so that a restored
+// copy at another path is still compared with it.
+func locateMarker(config Config) (marker, error) {
+	directory := config.RuntimeDirectory
+	if directory == "" {
+		parent := "/dev/shm"
+		if _, err := os.Stat(parent); err != nil {
+			parent = os.TempDir()
+		}
+		directory = filepath.Join(parent, fmt.Sprintf("reprise-%d", os.Getuid()))
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return marker{}, err
+	}
+	information, err := os.Lstat(directory)
+	if err != nil {
+		return marker{}, err
+	}
+	if owner := information.Sys().(*syscall.Stat_t).Uid; config.RuntimeDirectory == "" && int(owner) != os.Getuid() {
+		return marker{}, fmt.Errorf("the runtime directory %s belongs to user %d; pass another with --runtime-dir", directory, owner)
+	}
+	clusterHash := sha256.Sum256([]byte(config.Topology.ClusterID))
+	bootID, err := readBootID()
+	name := fmt.Sprintf("%x-%d-%d.marker", clusterHash[:8], config.Self.Group, config.Self.Slot)
+	return marker{filepath.Join(directory, name), bootID}, err
+}

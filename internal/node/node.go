@@ -1,0 +1,194 @@
+// Package node runs one replica as a process, with real sockets, files, workers and clocks.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/eventloop"
+	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/topology"
+	"github.com/gendry-freight/reprise/internal/transport"
+	"github.com/gendry-freight/reprise/internal/workerpool"
+)
+
+const (
+	// restartDelay separates two replica instances, so that a lasting failure does not spin.
+	restartDelay = 500 * time.Millisecond
+	// handoverTimeout bounds the wait for a successor when a leader is told to stop.
+	handoverTimeout = time.Second
+)
+
+// Config describes one node.
+type Config struct {
+	Topology      *topology.Topology
+	Self          platform.NodeID
+	DataDirectory string
+	// RuntimeDirectory holds the marker by which a restarted process knows that its disk is current. It
+	// must be in no backup. The default is a directory under /dev/shm, or the temporary directory.
+	RuntimeDirectory string
+	// EnableFaultInjection serves POST /debug/partition, and EnableProfiling serves /debug/pprof/.
+	EnableFaultInjection, EnableProfiling bool
+	// AllowInsecureNetwork allows addresses other than loopback, although nothing is authenticated.
+	AllowInsecureNetwork bool
+	Logger               *slog.Logger
+}
+
+// node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
+type node struct {
+	config    Config
+	marker    marker
+	transport *transport.Transport
+	// instance is nil between two instances, and lastFailure is then the reason.
+	instance    atomic.Pointer[instance]
+	lastFailure atomic.Pointer[string]
+}
+
+type instance struct {
+	loop    *eventloop.Loop
+	replica *replica.Replica
+}
+
+// Run serves until ctx ends, or the data directory turns out to be unusable for this node.
+func Run(ctx context.Context, config Config) error {
+	unlock, err := lockDataDirectory(&config)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	n := &node{config: config}
+	if n.marker, err = locateMarker(config); err != nil {
+		return err
+	}
+	addresses := config.Topology.GetNode(config.Self)
+	peerListener, err := listen(addresses.Peer, config.AllowInsecureNetwork)
+	if err != nil {
+		return err
+	}
+	n.transport = transport.New(transport.Config{
+		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliver,
+	})
+	clientListener, err := listen(addresses.Client, config.AllowInsecureNetwork)
+	if err != nil {
+		return errors.Join(err, n.transport.Close())
+	}
+	api := server.New(server.Config{Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger})
+	config.Logger.Info("node is listening", "node", config.Self, "client", addresses.Client, "peer", addresses.Peer)
+
+	// The node keeps running for a moment after ctx has ended, to hand over leadership.
+	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		n.handOverLeadership(runContext)
+		stop()
+	})()
+	group, groupContext := errgroup.WithContext(runContext)
+	group.Go(func() error { return n.runInstances(groupContext) })
+	group.Go(func() error {
+		return server.ServeHandler(groupContext, clientListener, n.addDebugRoutes(api.Handler()), config.Logger)
+	})
+	group.Go(func() error {
+		tuneGarbageCollector(groupContext)
+		return nil
+	})
+	return errors.Join(group.Wait(), n.transport.Close())
+}
+
+func listen(address string, allowInsecureNetwork bool) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !resolved.IP.IsLoopback() && !allowInsecureNetwork {
+		return nil, fmt.Errorf("the address %s is not a loopback address, and anyone who reaches it could deploy code; "+
+			"pass --allow-insecure-network on a trusted network", address)
+	}
+	return net.ListenTCP("tcp", resolved)
+}
+
+func (n *node) deliver(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
+	current := n.instance.Load()
+	if current == nil {
+		release()
+		return
+	}
+	current.loop.Post(func() {
+		current.replica.Receive(from, channel, payload)
+		release()
+	})
+}
+
+func (n *node) runInstances(ctx context.Context) error {
+	for {
+		err := n.runInstance(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, platform.ErrUnsupportedFormat) {
+			return err
+		}
+		n.lastFailure.Store(new(err.Error()))
+		n.config.Logger.Error("restarting the replica", "cause", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(restartDelay):
+		}
+	}
+}
+
+func (n *node) runInstance(ctx context.Context) error {
+	config, loop := n.config, eventloop.New()
+	fetcher, err := fetch.New(fetch.Config{Endpoints: config.Topology.Endpoints, Post: loop.Post, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	defer fetcher.Close()
+	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger})
+	defer workers.Close()
+
+	n.transport.Reset()
+	opened, err := replica.Open(replica.Config{
+		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
+		Loop: loop, Network: n.transport, Executor: workers, Fetcher: fetcher, Logger: config.Logger,
+		FileSystem: disk.OS{}, Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger),
+		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+	})
+	if err != nil {
+		return err
+	}
+	n.instance.Store(&instance{loop, opened})
+	err = loop.Run(ctx, func() {
+		if opened.Flush(); !loop.IsStopped() {
+			n.transport.Flush()
+		}
+	})
+	n.instance.Store(nil)
+	return errors.Join(err, opened.Close())
+}
+
+func (n *node) handOverLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if current := n.instance.Load(); current != nil {
+		current.loop.Post(current.replica.StepDown)
+	}
+	for {
+		if status, err := (backend{n}).GetNodeStatus(ctx); err != nil || status.Role != "leader" {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}

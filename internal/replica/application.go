@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// application implements consensus.Application, without adding those methods to Replica's own.
+type application struct{ *Replica }
+
+func (a application) Apply(index, _ uint64, data []byte) {
+	if a.stopped {
+		return
+	}
+	a.appliedIndex = index
+	if len(data) == 0 {
+		return
+	}
+	entry := &enginepb.Entry{}
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		a.stop(fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err))
+		return
+	}
+	if entry.FormatVersion != engine.FormatVersion {
+		a.stop(fmt.Errorf("%w: log entry %d has format version %d; this release applies %d",
+			platform.ErrUnsupportedFormat, index, entry.FormatVersion, engine.FormatVersion))
+		return
+	}
+	result := a.state.Apply(entry)
+	if err := a.data.Err(); err != nil {
+		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
+		return
+	}
+	a.hasUnflushedEntries = true
+	a.clock.ObserveEntry(entry.Time)
+
+	var stateHash uint64
+	if entry.Audit || len(result.Replays) > 0 {
+		stateHash = a.state.GetHash()
+	}
+	if entry.Audit {
+		a.monitor.recordStateHash(index, stateHash)
+	}
+	if result.EncodedBlock != nil {
+		a.history.Append(result.Block.Sequence, result.EncodedBlock)
+		a.watchers.notify(result.Block.Outcomes)
+	}
+	if result.DeploymentsChanged {
+		a.monitor.requireExecutables()
+	}
+	if len(result.Replays) > 0 && (a.leader == nil || !leader.HasExecuted(entry)) {
+		a.replayer.replay(index, stateHash, result.Replays)
+	}
+	if a.leader != nil {
+		a.leader.HandleApplied(index, entry, result, stateHash)
+	}
+}
+
+func (a application) ChangeRole() { a.updateLeadership() }
+
+func (a application) CanLead() bool { return a.findLeadershipObstacle() == "" }
+
+// CanVote lets a rebuilt replica vote before its history is complete, as long as three others have all of it.
+func (a application) CanVote() bool {
+	return a.state != nil && a.hasActiveExecutables() &&
+		(a.history.IsComplete() || a.monitor.countPeers(hasCompleteHistory) >= platform.Majority)
+}

@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/executables"
+	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/taskqueue"
+)
+
+const (
+	// clockAgreementWait is how long a new leader waits for a majority of clocks that agree, before it
+	// settles for a majority that does not.
+	clockAgreementWait = 2 * time.Second
+	// executorTolerance is how long workers may fail before the replica gives up leadership, and
+	// executorPenalty how long it then avoids it.
+	executorTolerance = 2 * time.Second
+	executorPenalty   = 10 * time.Second
+)
+
+type leadershipState struct {
+	// electedTerm is the last term that this replica won, at electedTime.
+	electedTerm uint64
+	electedTime time.Duration
+	// tasks is the Leader's queue.
+	tasks *taskqueue.Queue
+}
+
+// updateLeadership keeps one Leader for the whole of a won term, also through a failed handover: a second
+// one would not know the entries that the first has in flight.
+func (r *Replica) updateLeadership() {
+	if r.consensus == nil || r.stopped {
+		return
+	}
+	status := r.consensus.GetStatus()
+	r.peers.SetOwnLeader(status.Term, status.LeaderSlot)
+	if status.Role != consensus.RoleLeader || status.Term != r.leaderTerm {
+		r.stopLeading()
+	}
+	if status.Role != consensus.RoleLeader || status.Term == r.leaderTerm {
+		return
+	}
+	now := r.config.Loop.Now()
+	if r.leadership.electedTerm != status.Term {
+		r.leadership.electedTerm, r.leadership.electedTime = status.Term, now
+	}
+	isSampled, agrees := r.clock.GetQuality()
+	isClockReady := agrees || (isSampled && now-r.leadership.electedTime >= clockAgreementWait)
+	if status.Serving && isClockReady && r.history.IsComplete() && !r.monitor.isDiverged {
+		r.startLeading(status.Term)
+	}
+}
+
+func (r *Replica) startLeading(term uint64) {
+	settings := r.getLeaderSettings()
+	r.leadership.tasks = r.newTaskQueue(settings.BatchInterval / 2)
+	r.leaderTerm = term
+	r.leader = leader.New(leader.Config{
+		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
+		Loop: r.config.Loop, Log: r.consensus, State: r.state, Data: r.data, History: r.history, Clock: r.clock,
+		Peers: r.peers, Tasks: r.leadership.tasks, Fetcher: r.config.Fetcher, Logger: r.config.Logger,
+	})
+	r.hasUnflushedEntries = true
+	r.config.Logger.Info("serving as leader", "term", term)
+}
+
+func (r *Replica) stopLeading() {
+	if stopping := r.leader; stopping != nil {
+		r.leader, r.leadership.tasks = nil, nil
+		stopping.Close()
+		r.watchers.notifyAll()
+	}
+}
+
+func (r *Replica) newTaskQueue(interval time.Duration) *taskqueue.Queue {
+	return taskqueue.New(taskqueue.Config{
+		Loop: r.config.Loop, Executor: r.config.Executor, Interval: interval,
+		FindExecutable: func(deployment uint32) (string, bool) {
+			return r.executables.Find(executables.Digest(r.state.GetDeployment(deployment).Digest))
+		},
+	})
+}
+
+// checkExecutor raises an alarm if workers keep failing, and looks for damage to the executables.
+func (r *Replica) checkExecutor() {
+	for _, tasks := range []*taskqueue.Queue{r.replayer.tasks, r.leadership.tasks} {
+		if tasks == nil {
+			continue
+		}
+		if err := tasks.GetFailure(executorTolerance); err != nil && r.getAlarm(alarmExecutor) == "" {
+			r.raiseAlarm(alarmExecutor, executorPenalty, fmt.Sprintf("programs cannot run: %v", err))
+			r.executables.Recheck()
+		}
+	}
+}
+
+// findLeadershipObstacle returns why this replica should not lead, or "".
+func (r *Replica) findLeadershipObstacle() string {
+	switch {
+	case r.state == nil:
+		return "its state is not loaded"
+	case r.monitor.isDiverged:
+		return "its state differs from the majority's"
+	case !r.history.IsComplete():
+		return "its history is incomplete"
+	case r.isExcluded():
+		return "it is excluded from attesting"
+	case !r.hasActiveExecutables():
+		return "it lacks an executable"
+	default:
+		return r.getAlarm(alarmExecutor)
+	}
+}
+
+func (r *Replica) isExcluded() bool {
+	exclusion := r.state.GetExclusion()
+	return exclusion != nil && int(exclusion.Slot) == r.config.Self.Slot
+}
+
+// StepDown hands leadership to another replica, if this one has it.
+func (r *Replica) StepDown() { r.consensus.StepDown() }
+
+// CheckServing returns a NOT_LEADER error unless this replica leads its group and accepts requests.
+func (r *Replica) CheckServing() *reprisev1.Error {
+	status := r.consensus.GetStatus()
+	if r.leader != nil && status.Serving && r.history.IsComplete() {
+		return nil
+	}
+	err := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "node %v does not lead its group", r.config.Self)
+	if status.LeaderSlot != platform.NoSlot && status.LeaderSlot != r.config.Self.Slot {
+		err.LeaderSlot = new(uint32(status.LeaderSlot))
+	}
+	return err
+}

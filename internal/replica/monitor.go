@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	statusInterval = 200 * time.Millisecond
+	// statusLifetime is the age at which a peer counts as gone.
+	statusLifetime = 2 * time.Second
+	// reportedHashCount state hashes travel in each status, and retainedHashCount are kept of each replica.
+	reportedHashCount = 4
+	retainedHashCount = 64
+)
+
+// groupMonitor exchanges statuses with the other replicas of the group. From them it learns their clocks,
+// their executables, and whether its own state differs from the majority's.
+type groupMonitor struct {
+	*Replica
+	members [platform.GroupSize]member
+	// isDiverged is final: the replica no longer serves, and waits for its turn to be rebuilt.
+	isDiverged bool
+}
+
+type member struct {
+	status      *peerpb.Status
+	receiveTime time.Duration
+	// stateHashes is in order of index.
+	stateHashes []*peerpb.StateHash
+}
+
+func (m *member) addStateHash(hash *peerpb.StateHash) {
+	if count := len(m.stateHashes); count == 0 || m.stateHashes[count-1].Index < hash.Index {
+		m.stateHashes = append(m.stateHashes[max(0, count+1-retainedHashCount):], hash)
+	}
+}
+
+func (g *groupMonitor) initialize(r *Replica) {
+	g.Replica = r
+	r.config.Loop.After(0, g.tick)
+}
+
+func (g *groupMonitor) tick() {
+	g.requireExecutables()
+	g.checkExecutor()
+	g.checkStateHashes()
+	if g.stopped {
+		return
+	}
+	g.updateLeadership()
+	for slot := range platform.GroupSize {
+		if slot != g.config.Self.Slot {
+			g.sendStatus(slot)
+		}
+	}
+	g.config.Loop.After(statusInterval, g.tick)
+}
+
+func (g *groupMonitor) sendStatus(slot int) {
+	ownHashes := g.members[g.config.Self.Slot].stateHashes
+	status := &peerpb.Status{
+		StateHashes:       ownHashes[max(0, len(ownHashes)-reportedHashCount):],
+		StoredDeployments: g.listStoredDeployments(),
+		HistoryComplete:   g.state != nil && g.history.IsComplete(),
+		Diverged:          g.isDiverged,
+		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
+	}
+	g.clock.FillStatus(slot, status)
+	g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})
+}
+
+func (g *groupMonitor) receiveStatus(slot int, status *peerpb.Status) {
+	m := &g.members[slot]
+	m.status, m.receiveTime = status, g.config.Loop.Now()
+	if len(status.StateHashes) == 0 {
+		// The peer has restarted, and may have been rebuilt.
+		m.stateHashes = nil
+	}
+	for _, hash := range status.StateHashes {
+		m.addStateHash(hash)
+	}
+	g.clock.ReceiveStatus(slot, status)
+	if g.leader == nil {
+		g.updateLeadership()
+	}
+}
+
+// getStatus returns the recent status of a peer, or nil.
+func (g *groupMonitor) getStatus(slot int) *peerpb.Status {
+	if m := &g.members[slot]; g.config.Loop.Now()-m.receiveTime <= statusLifetime {
+		return m.status
+	}
+	return nil
+}
+
+// countPeers returns the number of other replicas whose recent status satisfies condition.
+func (g *groupMonitor) countPeers(condition func(*peerpb.Status) bool) (count int) {
+	for slot := range g.members {
+		if status := g.getStatus(slot); status != nil && condition(status) {
+			count++
+		}
+	}
+	return count
+}
+
+func hasCompleteHistory(status *peerpb.Status) bool {
+	return status.HistoryComplete && !status.Diverged
+}
+
+func (g *groupMonitor) recordStateHash(index, hash uint64) {
+	g.members[g.config.Self.Slot].addStateHash(&peerpb.StateHash{Index: index, Hash: hash})
+}
+
+// findMajorityHash returns the hash that a majority of the group has reported for an index.
+func (g *groupMonitor) findMajorityHash(index uint64) (uint64, bool) {
+	var hashes []uint64
+	for _, m := range g.members {
+		if position, exists := slices.BinarySearchFunc(m.stateHashes, index, func(hash *peerpb.StateHash, index uint64) int {
+			return int(int64(hash.Index - index))
+		}); exists {
+			hashes = append(hashes, m.stateHashes[position].Hash)
+		}
+	}
+	slices.Sort(hashes)
+	for i := platform.Majority - 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-platform.Majority+1] {
+			return hashes[i], true
+		}
+	}
+	return 0, false
+}
+
+func (g *groupMonitor) checkStateHashes() {
+	for _, own := range slices.Backward(g.members[g.config.Self.Slot].stateHashes) {
+		majorityHash, isKnown := g.findMajorityHash(own.Index)
+		if !isKnown {
+			continue
+		}
+		if majorityHash != own.Hash && !g.isDiverged {
+			g.isDiverged = true
+			g.raiseAlarm(alarmDiverged, permanent,
+				fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x", own.Index, own.Hash, majorityHash))
+			g.stopLeading()
+			g.consensus.StepDown()
+		}
+		break
+	}
+	if g.isDiverged && g.mayRebuild() {
+		g.stop(fmt.Errorf("%w: %s", platform.ErrCorrupt, g.getAlarm(alarmDiverged)))
+	}
+}
+
+// mayRebuild lets one replica at a time give up its vote, and only while a majority of sound voters is up.
+func (g *groupMonitor) mayRebuild() bool {
+	for slot := range g.members {
+		if status := g.getStatus(slot); status != nil && (!status.Voter || (status.Diverged && slot < g.config.Self.Slot)) {
+			return false
+		}
+	}
+	return g.countPeers(hasCompleteHistory) >= platform.Majority
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/taskqueue"
+)
+
+// A replica that is further behind than these limits skips replays: the verdicts will not wait for it, and
+// catching up must not wait for user code. If its attestation is needed after all, the leader asks again.
+const (
+	maxReplayEntryLag = 64
+	maxReplayTasks    = 32_768
+	maxReplayBytes    = 64 << 20
+
+	dissentAlarmDuration = 10 * time.Minute
+)
+
+// replayer executes finished transactions again from their committed records, and attests the result to the
+// leader. Apply never waits for it.
+type replayer struct {
+	*Replica
+	tasks *taskqueue.Queue
+}
+
+// entryReplay is the replay of the transactions that finished in one entry.
+type entryReplay struct {
+	attestation     peerpb.Attestation
+	unfinishedCount int
+}
+
+func (p *replayer) initialize(r *Replica) { p.Replica, p.tasks = r, r.newTaskQueue(0) }
+
+func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transaction) {
+	taskCount, byteCount := p.tasks.GetBacklog()
+	if p.consensus.GetStatus().CommitIndex > index+maxReplayEntryLag || taskCount >= maxReplayTasks || byteCount >= maxReplayBytes {
+		return
+	}
+	replay := &entryReplay{unfinishedCount: len(transactions)}
+	replay.attestation.Index, replay.attestation.StateHash = index, stateHash
+	replay.attestation.Hashes = make([]byte, len(transactions)*sha256.Size)
+	for position, t := range transactions {
+		executionHash, loggedHash, id := p.state.HashExecutionOf(t), xxh3.Hash(t.Ending.Completion), strings.Clone(t.Id)
+		p.tasks.Add(t.Deployment, t.NewTask(t.Record), func(result *programpb.TaskResult) {
+			var step programpb.Step
+			if step.UnmarshalVTUnsafe(result.Step) != nil {
+				step.Reset()
+			}
+			// A step that was near a resource limit on the leader may exceed it here. That is no evidence
+			// of another path, so the replica abstains.
+			if result.FailureCode != abortcode.CPULimit && result.FailureCode != abortcode.MemoryLimit {
+				hash := engine.HashTransaction(executionHash, step.Completion)
+				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
+				if xxh3.Hash(step.Completion) != loggedHash {
+					p.dissent(replay, position, id, describeDissent(result, &step))
+				}
+			}
+			if replay.unfinishedCount--; replay.unfinishedCount == 0 {
+				p.peers.SendToLeader(p.config.Self.Group, &peerpb.Frame{Attestations: []*peerpb.Attestation{&replay.attestation}})
+			}
+		})
+	}
+}
+
+func (p *replayer) dissent(replay *entryReplay, position int, id, description string) {
+	replay.attestation.Dissents = append(replay.attestation.Dissents, &peerpb.Dissent{Position: uint32(position), Description: description})
+	p.raiseAlarm(alarmDissent, dissentAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
+}
+
+func describeDissent(result *programpb.TaskResult, step *programpb.Step) string {
+	var completion programpb.Completion
+	switch err := completion.UnmarshalVT(step.Completion); {
+	case result.FailureCode != "":
+		return fmt.Sprintf("the program failed with %s: %s", result.FailureCode, result.FailureMessage)
+	case result.Rejection != "":
+		return "the program rejected its input: " + result.Rejection
+	case err != nil || len(step.Completion) == 0:
+		return "the program needs a choice beyond the end of the record"
+	case completion.ErrorCode == abortcode.ReplayMismatch:
+		return completion.ErrorMessage
+	case completion.ErrorCode != "":
+		return fmt.Sprintf("every choice matches, but the program aborts with %s: %s", completion.ErrorCode, completion.ErrorMessage)
+	default:
+		return "every choice matches, but the program commits with other effects or another result"
+	}
+}

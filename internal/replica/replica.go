@@ -1,0 +1,217 @@
+// Package replica assembles one member of a group: consensus, the state machine, the stores, replay and,
+// while it leads, the leader's work. It runs on a platform.Loop and does I/O only through package
+// platform, so a node and the simulator run the same code.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/datastore"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/executables"
+	"github.com/gendry-freight/reprise/internal/groupclock"
+	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/kv"
+	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/peers"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+	"github.com/gendry-freight/reprise/internal/transfer"
+)
+
+// The defaults of topology.Settings.
+const (
+	DefaultAttestationWait     = 30 * time.Millisecond
+	DefaultBatchInterval       = 3 * time.Millisecond
+	DefaultMaxOpenTransactions = 10_000_000
+)
+
+// Config is the environment of a replica.
+type Config struct {
+	ClusterID  string
+	Self       platform.NodeID
+	GroupCount int
+	Settings   topology.Settings
+
+	Loop     platform.Loop
+	Network  platform.Network
+	Executor platform.Executor
+	Fetcher  platform.Fetcher
+	Logger   *slog.Logger
+
+	FileSystem platform.FileSystem
+	Directory  string
+	Engine     kv.Engine
+	// SegmentBytes is the size of a log segment. Zero selects the default.
+	SegmentBytes int64
+	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.
+	MarkerFileSystem   platform.FileSystem
+	MarkerPath, BootID string
+}
+
+// Replica is confined to its loop, except for Close. Every done callback runs on the loop, unless the
+// loop stops first.
+type Replica struct {
+	config Config
+	// stopped is set once the loop has been told to restart.
+	stopped bool
+
+	consensus   *consensus.Node
+	transfer    *transfer.Service
+	history     *history.Store
+	executables *executables.Store
+	peers       *peers.Directory
+	clock       *groupclock.Clock
+
+	// state and data are nil until the first snapshot is loaded.
+	state *engine.State
+	data  *datastore.Store
+	// openData lists the data stores that Close must shut down.
+	openData     *dataRegistry
+	appliedIndex uint64
+	// hasUnflushedEntries is set when entries were applied after the components were last flushed.
+	hasUnflushedEntries bool
+
+	// leader is nil unless this replica leads in leaderTerm.
+	leader     *leader.Leader
+	leaderTerm uint64
+	leadership leadershipState
+
+	monitor  groupMonitor
+	replayer replayer
+	reads    readCoordinator
+	watchers watcherSet
+	alarms   alarmSet
+}
+
+// Open starts a replica from its directory. It is called on the loop.
+func Open(config Config) (*Replica, error) {
+	r := &Replica{config: config, clock: groupclock.New(config.Loop), openData: &dataRegistry{}}
+	r.transfer = transfer.New(transfer.Config{Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Directory: config.Directory})
+	r.executables = executables.New(executables.Config{
+		Loop: config.Loop, FileSystem: config.FileSystem, Directory: config.Directory,
+		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
+	})
+	r.peers = peers.New(config.Self, config.GroupCount, config.Network, func(payload []byte) {
+		config.Loop.After(0, func() { r.receiveFrame(config.Self, payload) })
+	})
+	r.replayer.initialize(r)
+	r.reads.initialize(r)
+
+	var err error
+	r.consensus, err = consensus.Open(consensus.Config{
+		ClusterID: config.ClusterID, Self: config.Self, Loop: config.Loop, Network: config.Network,
+		FileSystem: config.FileSystem, Directory: config.Directory,
+		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
+		Transfer: r.transfer, Application: application{r}, Logger: config.Logger,
+		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.history, err = history.Open(history.Config{
+		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Engine: config.Engine,
+		Directory: filepath.Join(config.Directory, "history"), Retention: time.Duration(config.Settings.Retention),
+		Logger: config.Logger, OnCorruption: r.stop,
+	})
+	if err != nil {
+		if errors.Is(err, platform.ErrCorrupt) {
+			err = errors.Join(err, consensus.Condemn(config.FileSystem, config.Directory, err))
+		}
+		return nil, errors.Join(err, r.consensus.Close())
+	}
+	r.monitor.initialize(r)
+	return r, nil
+}
+
+func (r *Replica) getLeaderSettings() leader.Settings {
+	settings := r.config.Settings
+	return leader.Settings{
+		AttestationWait:     cmp.Or(time.Duration(settings.AttestationWait), DefaultAttestationWait),
+		BatchInterval:       cmp.Or(time.Duration(settings.BatchInterval), DefaultBatchInterval),
+		MaxOpenTransactions: cmp.Or(settings.MaxOpenTransactions, DefaultMaxOpenTransactions),
+	}
+}
+
+// stop replaces the replica by a new one: from its peers if its data is corrupt, and from its disk otherwise.
+func (r *Replica) stop(cause error) {
+	if r.stopped {
+		return
+	}
+	r.stopped = true
+	if errors.Is(cause, platform.ErrCorrupt) {
+		r.consensus.Rebuild(cause)
+	} else {
+		r.config.Loop.Restart(cause)
+	}
+}
+
+// Receive handles a message from another node.
+func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
+	switch {
+	case channel == platform.ChannelReplica:
+		r.receiveFrame(from, payload)
+	case from.Group != r.config.Self.Group:
+	case channel == platform.ChannelConsensus:
+		r.consensus.Receive(from, payload)
+	case channel == platform.ChannelTransfer:
+		r.transfer.Receive(from, payload)
+	case channel == platform.ChannelHistory:
+		r.history.Receive(from, payload)
+	}
+}
+
+func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
+	frame := &peerpb.Frame{}
+	if err := frame.UnmarshalVTUnsafe(payload); err != nil {
+		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
+		return
+	}
+	leaderChanged := r.peers.LearnLeader(from, frame)
+	if frame.Status != nil && from.Group == r.config.Self.Group {
+		r.monitor.receiveStatus(from.Slot, frame.Status)
+	}
+	for _, reply := range frame.ReadReplies {
+		r.reads.receive(from.Group, reply)
+	}
+	// An empty frame tells the sender who leads this group.
+	if frame.Probe || (r.leader == nil && len(frame.Chunks) > 0) {
+		r.peers.Send(from, &peerpb.Frame{})
+	}
+	if r.leader != nil {
+		r.leader.Receive(from, frame, leaderChanged)
+		return
+	}
+	for _, request := range frame.ReadRequests {
+		r.peers.Send(from, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{{Id: request.Id, Failure: noLeaderFailure}}})
+	}
+}
+
+// Flush must be called after each batch of loop events.
+func (r *Replica) Flush() {
+	r.consensus.Flush()
+	if r.stopped {
+		return
+	}
+	r.hasUnflushedEntries = false
+	r.replayer.tasks.Flush()
+	if r.leader != nil {
+		r.leader.Flush()
+		r.consensus.Flush()
+	}
+	r.peers.Flush()
+	if r.hasUnflushedEntries {
+		r.config.Loop.After(0, func() {})
+	}
+}
+
+// Close releases the replica's files after its loop and its jobs have stopped.
+func (r *Replica) Close() error {
+	return errors.Join(r.consensus.Close(), r.history.Close(), r.openData.shutDown())
+}

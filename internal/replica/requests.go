@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// outcomeBatchBytes is the amount of history behind one batch of the outcome stream.
+const outcomeBatchBytes = 2 << 20
+
+// Submit performs validated writes whose home or owner is this group.
+func (r *Replica) Submit(request *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+	if err := r.CheckServing(); err != nil {
+		done(nil, err)
+		return
+	}
+	r.leader.Submit(request, func(response *reprisev1.SubmitResponse) { done(response, nil) })
+}
+
+func (r *Replica) newUnavailableError(cause error) *reprisev1.Error {
+	if err := r.CheckServing(); err != nil {
+		return err
+	}
+	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "group %d is unavailable: %v", r.config.Self.Group, cause)
+}
+
+// Lookup returns the state of transactions whose home is this group, as of some moment after the call.
+func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
+	if err := r.CheckServing(); err != nil {
+		done(nil, err)
+		return
+	}
+	r.consensus.ReadIndex(func(err error) {
+		if err != nil {
+			done(nil, r.newUnavailableError(err))
+			return
+		}
+		transactions := make([]*reprisev1.Transaction, len(request.Ids))
+		var closedIDs []string
+		var closed []*reprisev1.Transaction
+		for i, id := range request.Ids {
+			transactions[i] = &reprisev1.Transaction{Id: id, Group: uint32(r.config.Self.Group)}
+			if _, isOpen := r.state.FindTransactionNumber(id); isOpen {
+				transactions[i].Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN
+			} else {
+				closedIDs, closed = append(closedIDs, id), append(closed, transactions[i])
+			}
+		}
+		r.history.FindOutcomes(closedIDs, request.IncludeAudit, func(entries []history.Entry, err error) {
+			if err != nil {
+				done(nil, r.newUnavailableError(err))
+				return
+			}
+			for i, entry := range entries {
+				if entry.Outcome != nil {
+					fillTransaction(closed[i], entry.Outcome, entry.Audit)
+				}
+			}
+			done(&reprisev1.LookupResponse{Transactions: transactions}, nil)
+		})
+	})
+}
+
+// GetOutcomeCursor returns the cursor behind the latest outcome. CheckServing must have succeeded.
+func (r *Replica) GetOutcomeCursor() uint64 {
+	sequence, _ := r.state.GetHistoryPosition()
+	return sequence
+}
+
+// ReadOutcomes returns the next blocks of the history behind cursor, or none. ConvertBlocks turns them into
+// a batch, on any goroutine.
+func (r *Replica) ReadOutcomes(cursor uint64, includeAudit bool, done func([]*historypb.Block, *reprisev1.Error)) {
+	if err := r.CheckServing(); err != nil {
+		done(nil, err)
+		return
+	}
+	r.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
+		if err != nil {
+			done(nil, r.newUnavailableError(err))
+			return
+		}
+		done(blocks, nil)
+	})
+}
+
+// GetStatus returns the state of this replica.
+func (r *Replica) GetStatus() *reprisev1.NodeStatus {
+	status := r.consensus.GetStatus()
+	result := &reprisev1.NodeStatus{
+		Group: uint32(r.config.Self.Group), Slot: uint32(r.config.Self.Slot),
+		Role: status.Role.String(), Reason: status.Reason, Serving: r.CheckServing() == nil,
+		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, SnapshotIndex: status.SnapshotIndex,
+		Alarms: r.listAlarms(),
+	}
+	if status.LeaderSlot != platform.NoSlot {
+		result.LeaderSlot = new(uint32(status.LeaderSlot))
+	}
+	if obstacle := r.findLeadershipObstacle(); obstacle != "" && result.Reason == "" {
+		result.Reason = "the node avoids leadership: " + obstacle
+	}
+	if r.state != nil {
+		result.StateHash = fmt.Sprintf("%016x", r.state.GetHash())
+		result.OpenTransactionCount = uint64(r.state.GetUsage().OpenTransactionCount)
+		result.HistoryComplete = r.history.IsComplete()
+	}
+	return result
+}

@@ -1,0 +1,131 @@
+// Package endtoend tests the commands and the API against clusters of real node processes.
+package endtoend
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+)
+
+// binaryDirectory holds reprise, freight and the test program.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "reprise-binaries-"); err != nil {
+		panic(err)
+	}
+	status := 1
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../../cmd/...", "./testdata/program").CombinedOutput(); err != nil {
+		fmt.Printf("go build: %v\n%s", err, output)
+	} else {
+		status = m.Run()
+	}
+	_ = os.RemoveAll(binaryDirectory)
+	os.Exit(status)
+}
+
+type harness struct {
+	*testing.T
+	ctx     context.Context
+	cluster *localcluster.Cluster
+	client  *client.Client
+}
+
+// payment mirrors the input of the test program.
+type payment struct {
+	From, To          string
+	Amount            int64
+	FaultyNode, Fault string
+}
+
+func startCluster(t *testing.T, config localcluster.Config) *harness {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	h := &harness{T: t, ctx: ctx}
+	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
+	var err error
+	h.cluster, err = localcluster.Start(ctx, config)
+	h.requireNoError(err)
+	t.Cleanup(func() {
+		for _, exit := range h.cluster.GetUnexpectedExits() {
+			t.Error(exit)
+		}
+		h.cluster.Stop()
+	})
+	h.client, err = client.New(ctx, h.cluster.GetClientAddresses())
+	h.requireNoError(err)
+	t.Cleanup(func() { _ = h.client.Close() })
+	executable, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
+	h.requireNoError(err)
+	_, err = h.client.Deploy(ctx, executable)
+	h.requireNoError(err)
+	return h
+}
+
+func (h *harness) requireNoError(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *harness) start(id, program string, input any) {
+	h.Helper()
+	_, err := h.client.Start(h.ctx, client.StartRequest{ID: id, Program: program, Input: input})
+	h.requireNoError(err)
+}
+
+// requireOutcome waits for a transaction. An empty expectedCode stands for a commit.
+func (h *harness) requireOutcome(id, expectedCode string) client.Transaction {
+	h.Helper()
+	transaction, err := h.client.Wait(h.ctx, id)
+	h.requireNoError(err)
+	if transaction.ErrorCode != expectedCode {
+		h.Fatalf("%s: %s with code %q (%s), expected code %q", id, transaction.Status, transaction.ErrorCode, transaction.ErrorMessage, expectedCode)
+	}
+	return transaction
+}
+
+func (h *harness) deposit(account string, amount int64) {
+	h.Helper()
+	h.start("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount})
+	h.requireOutcome("deposit-"+account, "")
+}
+
+func (h *harness) requireBalances(accounts []string, expected ...int64) {
+	h.Helper()
+	var keys []client.ReadKey
+	for _, account := range accounts {
+		keys = append(keys, client.ReadKey{Counter: settlement.AccountsCounter, Key: account})
+	}
+	snapshot, err := h.client.Read(h.ctx, keys...)
+	h.requireNoError(err)
+	var balances []int64
+	for _, value := range snapshot.Values {
+		balances = append(balances, value.Amount)
+	}
+	if !slices.Equal(balances, expected) {
+		h.Fatalf("balances of %q are %v, expected %v", accounts, balances, expected)
+	}
+}
+
+func (h *harness) waitUntil(description string, condition func() bool) {
+	h.Helper()
+	for !condition() {
+		if h.ctx.Err() != nil {
+			h.Fatalf("timeout while waiting until %s", description)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

@@ -1,0 +1,81 @@
+package endtoend
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// post calls a method as curl would, on a different node each time, and checks the status and the body.
+func (h *harness) post(method, body string, expectedStatus int, expectedTexts ...string) {
+	h.Helper()
+	addresses := h.cluster.GetClientAddresses()
+	url := fmt.Sprintf("http://%s/reprise.v1.RepriseService/%s", addresses[len(body)%len(addresses)], method)
+	response, err := http.Post(url, "application/json", strings.NewReader(body))
+	h.requireNoError(err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	h.requireNoError(err)
+	for _, text := range expectedTexts {
+		if response.StatusCode != expectedStatus || !strings.Contains(string(answer), text) {
+			h.Errorf("%s %.200s: status %d with %s, expected %d with %q", method, body, response.StatusCode, answer, expectedStatus, text)
+		}
+	}
+}
+
+func TestContractWithJSONAndBadInput(t *testing.T) {
+	var requestCount atomic.Int32
+	feed := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		_, _ = io.WriteString(writer, `{"price":150}`)
+	}))
+	defer feed.Close()
+	h := startCluster(t, localcluster.Config{GroupCount: 3, Endpoints: map[string]topology.Endpoint{"fuel-price": {URL: feed.URL}}})
+	const ok, bad = http.StatusOK, http.StatusBadRequest
+	newContract := func(id, escrow string) string {
+		return `{"id":"` + id + `","program":"settle","input":{"shipper":"alice","carrier":"bob","lane":"A-B","base":1000,"fuel_litres":2,"escrow":` + escrow + `}}`
+	}
+	newProof := func(id, sender, payload string) string {
+		return `{"id":"` + id + `","name":"proofs","key":"c-1","sender":"` + sender + `","payload":` + payload + `}`
+	}
+
+	h.post("Start", `{"id":"d","program":"deposit","input":{"account":"alice","amount":9007199254740993}}`, ok, "{")
+	h.post("Wait", `{"id":"d"}`, ok, "COMMITTED")
+
+	h.post("Start", `{"id":"c-1",`, bad, "invalid_argument")
+	h.post("Start", `{"id":"c-1","program":"absent"}`, bad, "program", "absent")
+	h.post("Start", newContract("c-1", "-1"), bad, "escrow", "-1")
+	h.post("Start", newContract("c-1", "9223372036854775808"), bad, "escrow", "int64")
+	h.post("Start", newContract(strings.Repeat("x", 257), "5000"), bad, "id", "256")
+	h.post("Send", newProof("p", "bob", `"`+strings.Repeat("x", 70_000)+`"`), bad, "payload", "65536")
+	h.post("Send", `{"id":"p","name":"absent","key":"c-1"}`, bad, "name", "absent")
+	h.post("Cancel", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
+	h.post("Wait", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
+
+	h.post("Start", newContract("c-1", "5000"), ok, "{")
+	h.post("Start", newContract("c-1", "1"), ok, `"duplicate":true`)
+	h.post("Send", newProof("p", "bob", `[1,2]`), bad, "payload")
+	h.post("Send", newProof("p", "mallory", `{}`), ok, "{")
+	h.post("Wait", `{"id":"c-1","timeout_ms":200}`, ok, "OPEN")
+	h.requireBalances(accounts, 9007199254740993, 0)
+
+	h.post("Send", newProof("p", "bob", `{}`), ok, "{")
+	h.post("Wait", `{"id":"c-1"}`, ok, "COMMITTED", `"payout":1300`)
+	h.post("Send", newProof("p", "bob", `{}`), ok, `"duplicate":true`)
+	h.post("Start", newContract("c-1", "5000"), ok, `"duplicate":true`)
+	h.post("Read", `{"keys":[{"counter":"accounts","key":"alice"},{"counter":"accounts","key":"bob"}]}`, ok, "9007199254739693", "1300")
+
+	h.post("Start", `{"id":"too-much","program":"deposit","input":{"account":"alice","amount":9223372036854775807}}`, ok, "{")
+	h.post("Wait", `{"id":"too-much"}`, ok, "overflow", "alice")
+	h.requireBalances(accounts, 9007199254739693, 1300)
+	if requestCount.Load() != 1 {
+		t.Errorf("the feed got %d requests, expected 1", requestCount.Load())
+	}
+}
