@@ -1,0 +1,181 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/transfer"
+)
+
+// testState is the replicated state of the test application: a hash chain over all entries.
+type testState struct{ Index, Digest uint64 }
+
+// testProcess is a simulated process that runs a Node and is its Application. It reports what it
+// observes to the cluster's checks.
+type testProcess struct {
+	cluster    *testCluster
+	slot       int
+	loop       platform.Loop
+	fileSystem platform.FileSystem
+	node       *Node
+	transfer   *transfer.Service
+
+	state    testState
+	isLoaded bool
+	// hasSnapshotWork is true from WriteSnapshot or LoadSnapshot until the operation has ended.
+	hasSnapshotWork bool
+	// installCount includes the initial snapshot.
+	installCount int
+	// reportedStatus is the status at the last ChangeRole.
+	reportedStatus Status
+	// proposalCount counts the accepted proposals of proposalTerm.
+	proposalTerm, proposalCount uint64
+}
+
+func (p *testProcess) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
+	if channel == platform.ChannelTransfer {
+		p.transfer.Receive(from, payload)
+	} else {
+		p.node.Receive(from, payload)
+	}
+}
+
+func (p *testProcess) Flush() {
+	p.node.Flush()
+	status, reported := p.node.GetStatus(), p.reportedStatus
+	if status.Role != reported.Role || status.Term != reported.Term || status.LeaderSlot != reported.LeaderSlot || status.Serving != reported.Serving {
+		p.cluster.fail("slot %d has status %+v after Flush, but ChangeRole last saw %+v", p.slot, status, reported)
+	}
+}
+
+func (p *testProcess) Apply(index, term uint64, data []byte) {
+	if !p.isLoaded || index != p.state.Index+1 {
+		p.cluster.fail("slot %d applies index %d after %d, isLoaded %v", p.slot, index, p.state.Index, p.isLoaded)
+	}
+	if p.reportedStatus.Role == RoleLeader && term > p.reportedStatus.Term {
+		p.cluster.fail("slot %d applies an entry of term %d as leader of term %d", p.slot, term, p.reportedStatus.Term)
+	}
+	p.state = testState{Index: index, Digest: xxh3.HashSeed(data, p.state.Digest^term)}
+	p.cluster.checkApplied(p.slot, p.state, term, data)
+}
+
+func (p *testProcess) ChangeRole() {
+	p.reportedStatus = p.node.GetStatus()
+	if p.reportedStatus.Role == RoleLeader {
+		p.cluster.checkLeader(p, p.reportedStatus.Term)
+	}
+}
+
+func (p *testProcess) CanLead() bool { return !p.cluster.cannotLead[p.slot] }
+
+func (p *testProcess) CanVote() bool { return !p.cluster.cannotVote[p.slot] }
+
+// propose proposes an entry that names its term and its number in that term.
+func (p *testProcess) propose(paddingBytes int) error {
+	if term := p.node.GetStatus().Term; term != p.proposalTerm {
+		p.proposalTerm, p.proposalCount = term, 0
+	}
+	data := make([]byte, 24+paddingBytes)
+	binary.LittleEndian.PutUint64(data, p.proposalTerm)
+	binary.LittleEndian.PutUint64(data[8:], p.proposalCount+1)
+	binary.LittleEndian.PutUint64(data[16:], p.loop.Random().Uint64())
+	err := p.node.Propose(data)
+	if err == nil {
+		p.proposalCount++
+	}
+	return err
+}
+
+// read checks that a successful ReadIndex covers everything that any node had applied before it.
+func (p *testProcess) read(done func(error)) {
+	expectedIndex := p.cluster.getCommittedIndex()
+	p.node.ReadIndex(func(err error) {
+		if err == nil && p.state.Index < expectedIndex {
+			p.cluster.fail("slot %d reads at index %d, but index %d was applied before the read", p.slot, p.state.Index, expectedIndex)
+		}
+		done(err)
+	})
+}
+
+func (p *testProcess) beginSnapshotWork() {
+	if p.hasSnapshotWork {
+		p.cluster.fail("slot %d has two snapshot operations in progress", p.slot)
+	}
+	p.hasSnapshotWork = true
+}
+
+const (
+	stateFileName = "state"
+	tableFileName = "tables/000001.sst"
+)
+
+func (p *testProcess) WriteSnapshot(directory string, done func(error)) {
+	p.beginSnapshotWork()
+	state, _ := binary.Append(nil, binary.LittleEndian, p.state)
+	p.loop.Submit(platform.QueueSnapshot, func() func() {
+		err := errors.Join(
+			writeUnsyncedFile(p.fileSystem, path.Join(directory, stateFileName), state),
+			p.fileSystem.MakeDirectories(path.Join(directory, path.Dir(tableFileName))),
+		)
+		if err == nil {
+			err = disk.WriteFileAtomically(p.fileSystem, path.Join(directory, tableFileName), p.cluster.getTable())
+		}
+		return func() {
+			p.hasSnapshotWork = false
+			done(err)
+		}
+	})
+}
+
+func writeUnsyncedFile(fileSystem platform.FileSystem, filePath string, data []byte) error {
+	file, err := fileSystem.Create(filePath)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.Close())
+}
+
+func (p *testProcess) LoadSnapshot(directory string, done func(install, discard func(), err error)) {
+	p.beginSnapshotWork()
+	p.loop.Submit(platform.QueueSnapshot, func() func() {
+		state, err := p.readSnapshot(directory)
+		discard := func() { p.hasSnapshotWork = false }
+		install := func() {
+			if state.Index < p.state.Index {
+				p.cluster.fail("slot %d installs index %d after applying %d", p.slot, state.Index, p.state.Index)
+			}
+			p.cluster.checkState(p.slot, state)
+			p.state, p.isLoaded, p.hasSnapshotWork = state, true, false
+			p.installCount++
+		}
+		return func() {
+			p.loop.After(p.cluster.loadDelays[p.slot], func() {
+				p.hasSnapshotWork = err == nil
+				done(install, discard, err)
+			})
+		}
+	})
+}
+
+func (p *testProcess) readSnapshot(directory string) (state testState, err error) {
+	if directory == "" {
+		return state, nil
+	}
+	data, stateErr := disk.ReadFile(p.fileSystem, path.Join(directory, stateFileName))
+	table, tableErr := disk.ReadFile(p.fileSystem, path.Join(directory, tableFileName))
+	if err := errors.Join(stateErr, tableErr); err != nil {
+		return state, err
+	}
+	if _, err := binary.Decode(data, binary.LittleEndian, &state); err != nil || !bytes.Equal(table, p.cluster.getTable()) {
+		return state, fmt.Errorf("%w: the snapshot in %s has unexpected contents", platform.ErrCorrupt, directory)
+	}
+	return state, nil
+}

@@ -1,0 +1,149 @@
+// Package consensus replicates a log among the five nodes of a group. It drives go.etcd.io/raft/v3 on
+// a platform.Loop, and adds what that library leaves to its caller: storage, timing, snapshots,
+// membership changes, and recovery from a disk that is empty, corrupt or old.
+//
+// recovery.go has the safety argument for old disks, and docs/recovery.md the operator's view.
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/transfer"
+)
+
+const (
+	// MaxEntryBytes limits the data of one proposal.
+	MaxEntryBytes = 8 << 20
+	// MaxUnappliedBytes limits the proposals that a leader has accepted and not yet applied.
+	MaxUnappliedBytes = 64 << 20
+	// MaxPendingReads limits the calls of ReadIndex that have not finished.
+	MaxPendingReads = 1 << 18
+)
+
+// Defaults for the optional fields of Config.
+const (
+	DefaultSnapshotLogBytes  = 64 << 20
+	DefaultHeartbeatInterval = 100 * time.Millisecond
+	DefaultElectionTimeout   = 900 * time.Millisecond
+	DefaultDiskStallTimeout  = 2 * time.Second
+	DefaultReadTimeout       = 3 * time.Second
+)
+
+// Errors of Propose and ReadIndex. After any of them, the proposal is not in the log.
+var (
+	// ErrNotLeader means that this node is not the leader, or is transferring its leadership.
+	ErrNotLeader = errors.New("this node is not the leader")
+	// ErrBusy means that MaxUnappliedBytes or MaxPendingReads is reached.
+	ErrBusy = errors.New("too many requests are in progress")
+	// ErrReadTimeout means that a read index was not confirmed and applied within Config.ReadTimeout.
+	ErrReadTimeout = errors.New("the read index was not confirmed and applied in time")
+)
+
+// Application is the replicated state machine. Its methods are called on the loop, and may call any
+// method of the Node except Receive, Flush and Close.
+type Application interface {
+	// Apply receives every committed entry in order. Data is nil for Raft's own entries. It is never
+	// modified or reused, but it may share its allocation with other entries.
+	Apply(index, term uint64, data []byte)
+	// WriteSnapshot is called between entries, and Apply continues while it is in progress. It calls
+	// done on the loop once it has written the state as of the last applied entry into directory, which
+	// exists and is empty. The Node syncs the files. See snapshot.IsImmutablePath for hard links.
+	WriteSnapshot(directory string, done func(error))
+	// LoadSnapshot loads and verifies a snapshot in the background and calls done on the loop. Unless
+	// there is an error or the process ends, the Node later calls either install, which replaces the
+	// state, or discard, which frees what was loaded. Until then it starts no other LoadSnapshot or
+	// WriteSnapshot, but Apply may continue. The application never modifies directory, which is deleted
+	// when a later snapshot exists. An empty directory name means the empty initial state.
+	LoadSnapshot(directory string, done func(install, discard func(), err error))
+	// ChangeRole is called after Role, Term, LeaderSlot or Serving of the Status has changed, and before
+	// any further entry is applied.
+	ChangeRole()
+	// CanLead returns false to make the node campaign only as a last resort, and transfer its leadership
+	// to a peer that can lead.
+	CanLead() bool
+	// CanVote returns false to keep a learner from requesting promotion.
+	CanVote() bool
+}
+
+// Config holds the parameters of Open.
+type Config struct {
+	ClusterID  string
+	Self       platform.NodeID
+	Loop       platform.Loop
+	Network    platform.Network
+	FileSystem platform.FileSystem
+	// Directory is the node's data directory. The subdirectories "consensus" and "damaged" belong to
+	// this package, and "data", "history" and "executables" to the application.
+	Directory string
+	// MarkerPath names a file on MarkerFileSystem that outlives the process and is in no backup.
+	MarkerFileSystem platform.FileSystem
+	MarkerPath       string
+	// BootID changes whenever the machine boots.
+	BootID string
+	// Transfer serves Directory.
+	Transfer    *transfer.Service
+	Application Application
+
+	// The remaining fields are optional.
+
+	Logger *slog.Logger
+	// SnapshotLogBytes is the least log volume between two snapshots.
+	SnapshotLogBytes int64
+	// SegmentBytes is wal.Config.SegmentBytes.
+	SegmentBytes int64
+	// HeartbeatInterval is two ticks. All timeouts are counted in ticks, so they stretch when the
+	// process is paused or starved of CPU.
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the least time without a leader's messages after which a follower campaigns.
+	// It adds up to a third at random.
+	ElectionTimeout time.Duration
+	// DiskStallTimeout is the duration of one log write after which the node leaves Raft.
+	DiskStallTimeout time.Duration
+	ReadTimeout      time.Duration
+}
+
+// heartbeatTicks is Config.HeartbeatInterval in ticks.
+const heartbeatTicks = 2
+
+func (c *Config) applyDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
+	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, DefaultDiskStallTimeout)
+	c.ReadTimeout = cmp.Or(c.ReadTimeout, DefaultReadTimeout)
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.MarkerFileSystem == nil || c.MarkerPath == "" || c.BootID == "":
+		return fmt.Errorf("MarkerFileSystem, MarkerPath %q and BootID %q must all be set", c.MarkerPath, c.BootID)
+	case c.SnapshotLogBytes < 0:
+		return fmt.Errorf("SnapshotLogBytes is %d, expected a positive number", c.SnapshotLogBytes)
+	case c.HeartbeatInterval < time.Millisecond:
+		return fmt.Errorf("HeartbeatInterval is %v, expected at least 1ms", c.HeartbeatInterval)
+	case min(c.ElectionTimeout, c.DiskStallTimeout, c.ReadTimeout) < 4*c.HeartbeatInterval:
+		return fmt.Errorf("ElectionTimeout %v, DiskStallTimeout %v and ReadTimeout %v must be at least 4 times HeartbeatInterval %v",
+			c.ElectionTimeout, c.DiskStallTimeout, c.ReadTimeout, c.HeartbeatInterval)
+	}
+	return validateNode(c.ClusterID, c.Self)
+}
+
+func validateNode(clusterID string, self platform.NodeID) error {
+	if clusterID == "" {
+		return errors.New("the cluster ID is empty")
+	}
+	if self.Group < 0 || self.Slot < 0 || self.Slot >= platform.GroupSize {
+		return fmt.Errorf("node %s is invalid: expected a group from 0 and a slot from 0 to %d", self, platform.GroupSize-1)
+	}
+	return nil
+}
+
+func (c *Config) getTickInterval() time.Duration { return c.HeartbeatInterval / heartbeatTicks }
+
+func (c *Config) countTicks(duration time.Duration) int { return int(duration / c.getTickInterval()) }

@@ -1,0 +1,180 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// lastResortTimeouts is the number of election timeouts that a node which cannot lead adds to its own.
+	lastResortTimeouts = 3
+	// abstentionTimeouts is the number of election timeouts for which a node cannot lead after StepDown.
+	abstentionTimeouts = 5
+	// maxBacklogBytes is the committed and unapplied log with which a node still campaigns or asks for
+	// promotion. A leader serves nothing until it has applied its backlog.
+	maxBacklogBytes = 16 << 20
+	// maxBackoffDoublings limits the growth of a candidate's timeout.
+	maxBackoffDoublings = 3
+)
+
+// electionState replaces raft's election timer, whose jitter cannot be seeded.
+type electionState struct {
+	elapsedTicks, timeoutTicks int
+	// leaderlessTicks is the time since the last message from a leader.
+	leaderlessTicks int
+	// failureCount is the number of terms in which this node was candidate since it last knew a leader.
+	failureCount int
+	// isExpedited means that the first election was brought forward, or that a leader has been known.
+	isExpedited bool
+	// candidateNonce is that of the vote request that raft has handled last.
+	candidateNonce uint64
+
+	// canLead and requestsPromotion are sent with each Raft message.
+	canLead, requestsPromotion bool
+	// abstainUntilTick is the end of the period that StepDown begins.
+	abstainUntilTick int
+	isTransferring   bool
+	nextTransferTick int
+	// recentCommits holds the commit index at the last two heartbeats, the older one first.
+	recentCommits [2]uint64
+}
+
+func (n *Node) restartElectionTimer() {
+	e, random := &n.election, n.config.Loop.Random()
+	e.elapsedTicks = 0
+	third := n.electionTicks / 3
+	switch n.softState.RaftState {
+	case raft.StatePreCandidate:
+		// A pre-vote disturbs nobody, and often fails only because a peer's lease has a tick left.
+		e.timeoutTicks = heartbeatTicks + random.IntN(third)
+	case raft.StateCandidate:
+		// The growing timeout resolves split votes quickly, and still outlasts the voters' slow disks.
+		ticks := third << min(e.failureCount, maxBackoffDoublings)
+		e.timeoutTicks = ticks + random.IntN(ticks)
+		e.failureCount++
+	default:
+		e.timeoutTicks = n.electionTicks + 1 + random.IntN(third)
+	}
+	if n.softState.Lead != raft.None {
+		e.leaderlessTicks, e.failureCount, e.isExpedited = 0, 0, true
+	}
+}
+
+func (n *Node) recordLeaderContact(term uint64) {
+	if term >= n.hardState.term {
+		n.election.elapsedTicks, n.election.leaderlessTicks = 0, 0
+	}
+}
+
+// expediteFirstElection shortens the timeout of a group that has just started. It is called once no peer
+// is still verifying its disk: such a peer would have to rejoin under a new ID if it found a leader.
+func (n *Node) expediteFirstElection() {
+	if e := &n.election; !e.isExpedited && n.raft != nil && e.canLead {
+		e.isExpedited = true
+		// The order differs by group, to spread the leaders of groups that share machines.
+		rank := (n.config.Self.Slot + platform.GroupSize - n.config.Self.Group%platform.GroupSize) % platform.GroupSize
+		e.timeoutTicks = min(e.timeoutTicks, e.elapsedTicks+1+rank*heartbeatTicks)
+	}
+}
+
+// canCampaign reports whether the node may start an election at all.
+func (n *Node) canCampaign() bool {
+	return n.raft != nil && n.diskState == diskCurrent && n.writer.fault == "" && !n.hasBacklog()
+}
+
+func (n *Node) hasBacklog() bool {
+	return n.log.GetBytesAfter(n.applied.index)-n.log.GetBytesAfter(n.hardState.commit) > maxBacklogBytes
+}
+
+// updateReadiness decides what the node's messages say about it.
+func (n *Node) updateReadiness() {
+	e := &n.election
+	isReady := n.canCampaign() && n.snapshots.incoming == nil && n.damageReason == ""
+	e.canLead = isReady && n.tickCount >= e.abstainUntilTick && n.config.Application.CanLead()
+	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] && n.config.Application.CanVote()
+	if n.tickCount%heartbeatTicks == 0 {
+		e.recentCommits = [2]uint64{e.recentCommits[1], n.hardState.commit}
+	}
+}
+
+func (n *Node) tickElection() {
+	if n.raft == nil {
+		return
+	}
+	// Only a leader may get Tick, and the last Ready may predate a change of role.
+	if n.raft.BasicStatus().RaftState == raft.StateLeader {
+		n.tickLeader()
+		return
+	}
+	//lint:ignore SA1019 It advances the leader's lease without raft's unseeded election timeout.
+	n.raft.TickQuiesced()
+	e := &n.election
+	e.leaderlessTicks++
+	if n.softState.RaftState != raft.StateFollower && !n.writer.isIdle() {
+		return // The vote requests wait for the disk.
+	}
+	if e.elapsedTicks++; e.elapsedTicks < e.timeoutTicks {
+		return
+	}
+	isLastResort := e.leaderlessTicks >= (1+lastResortTimeouts)*n.electionTicks
+	mayCampaign := n.canCampaign() && n.membership.isVoter(n.identity.RaftId) && (e.canLead || isLastResort)
+	n.callRaft(func(r *raft.RawNode) {
+		_ = r.ForgetLeader()
+		if mayCampaign {
+			_ = r.Campaign()
+		}
+	})
+	e.elapsedTicks = 0
+}
+
+func (n *Node) tickLeader() {
+	e := &n.election
+	n.callRaft(func(r *raft.RawNode) {
+		r.Tick()
+		e.isTransferring = r.BasicStatus().LeadTransferee != raft.None
+	})
+	// A backlog alone is no reason to transfer, because the followers have to apply the same entries.
+	if !e.canLead && n.tickCount >= e.nextTransferTick && !n.hasBacklog() {
+		n.transferLeadership(false)
+	}
+}
+
+// StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
+// for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
+func (n *Node) StepDown() {
+	n.election.abstainUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
+	n.election.canLead = false
+	n.transferLeadership(true)
+	n.scheduleWake()
+}
+
+// transferLeadership picks the current voter with the longest log among those that can lead. If there
+// is none and isMandatory is true, it picks among the other active voters.
+func (n *Node) transferLeadership(isMandatory bool) {
+	if n.election.isTransferring {
+		return
+	}
+	var best struct {
+		raftID, match uint64
+		canLead       bool
+	}
+	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
+		slot := getSlot(raftID)
+		canLead := n.peers[slot].canLead && progress.Match >= n.election.recentCommits[0]
+		if raftID != n.membership.voterIDs[slot] || !n.isActive(raftID) || progress.State == tracker.StateSnapshot || !canLead && !isMandatory {
+			return
+		}
+		if best.raftID == raft.None || canLead && !best.canLead || canLead == best.canLead && progress.Match > best.match {
+			best.raftID, best.match, best.canLead = raftID, progress.Match, canLead
+		}
+	})
+	if best.raftID == raft.None {
+		return
+	}
+	n.logger.Info("transferring leadership", "to_slot", getSlot(best.raftID))
+	// Raft refuses proposals until a failed transfer times out, so leave time for them between attempts.
+	n.election.isTransferring, n.election.nextTransferTick = true, n.tickCount+3*n.electionTicks
+	n.callRaft(func(r *raft.RawNode) { r.TransferLeader(best.raftID) })
+}

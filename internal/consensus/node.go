@@ -1,0 +1,409 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/wal"
+)
+
+const (
+	// maxAppendBytes is the size beyond which a message gets no further entries.
+	maxAppendBytes = 1 << 20
+	// The entries that a follower has not acknowledged are limited to these two numbers. That also
+	// bounds a follower's unwritten entries, and the old entries that a leader reads in one step.
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 1024
+	// retryDelay is the pause after a failure of background work.
+	retryDelay = time.Second
+)
+
+// Node is one replica's part of the consensus protocol. Except for Close, its methods may be called
+// only on the loop.
+type Node struct {
+	config        Config
+	logger        *slog.Logger
+	groupDigest   uint64
+	electionTicks int
+	// tickCount is the clock of all timeouts.
+	tickCount int
+
+	identity  *consensuspb.Identity
+	diskState consensuspb.DiskState
+	log       *wal.Log
+
+	// raft is nil while the node takes no part in Raft: until its snapshot is loaded and its disk is
+	// verified, while its disk fails, and after halt. Stopping and starting it is equivalent to a
+	// restart of the process that loses no write.
+	raft *raft.RawNode
+	// raftNonce is random for each instance of raft.
+	raftNonce uint64
+	// softState and hardState are those of the last Ready. The hard state may be ahead of the disk.
+	softState raft.SoftState
+	hardState hardState
+
+	// isLoaded means that the application has installed its first snapshot.
+	isLoaded bool
+	applied  position
+	// membership is the configuration as of applied.
+	membership membership
+
+	writer    logWriter
+	recovery  recoveryState
+	election  electionState
+	reads     readQueue
+	snapshots snapshotState
+	outbox    outbox
+	peers     [platform.GroupSize]peerState
+	// changeTerm is the term in which this node proposed a membership change that it has not applied.
+	changeTerm uint64
+
+	notifiedState roleState
+	isFlushing    bool
+	// isWakeScheduled means that an empty callback will cause another Flush.
+	isWakeScheduled bool
+	// damageReason is not empty if stored data is corrupt that the running process does not need.
+	damageReason string
+	// haltReason is not empty once the node only waits for Loop.Restart.
+	haltReason string
+	// hasRemovedDamagedCopy means that this process has deleted the data that was set aside, if any.
+	hasRemovedDamagedCopy bool
+}
+
+// Open opens the replica in config.Directory. It must be called on the loop. If the directory is
+// empty, corrupt or condemned, Open first sets aside all data in it, so the application opens its own
+// stores afterwards. The first call of the Application comes from a later callback.
+//
+// If the error matches platform.ErrUnsupportedFormat, the data is unchanged and a retry is useless.
+func Open(config Config) (*Node, error) {
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("consensus configuration: %w", err)
+	}
+	state, err := openOrResetDirectory(&config)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", config.Directory, err)
+	}
+	n := &Node{
+		config:        config,
+		logger:        config.Logger,
+		groupDigest:   xxh3.Hash(fmt.Appendf(nil, "%q %d", config.ClusterID, config.Self.Group)),
+		electionTicks: config.countTicks(config.ElectionTimeout),
+		identity:      state.identity,
+		diskState:     state.diskState,
+		log:           state.log,
+		hardState:     state.hardState,
+		membership:    state.membership,
+		writer:        logWriter{marker: state.marker, durableState: decodeHardState(state.log.GetHardState()), durableLast: getLastPosition(state.log)},
+		recovery:      recoveryState{isVouched: state.diskState == diskCurrent && state.marker.stored.Kind == markerVouched},
+		snapshots:     snapshotState{store: state.store, lastName: state.latestSnapshot.GetName()},
+	}
+	n.notifiedState = n.getRoleState()
+	n.setLatestSnapshot(state.latestSnapshot)
+	for _, name := range state.obsoleteSnapshots {
+		n.removeSnapshot(name)
+	}
+	n.restartProbes()
+	n.logger.Info("opened replica", "raft_id", formatID(n.identity.RaftId), "disk_state", n.diskState.String(), "term", n.hardState.term,
+		"snapshot_index", state.latestSnapshot.GetIndex(), "commit_index", n.hardState.commit, "last_index", n.writer.durableLast.index)
+
+	config.Loop.After(0, n.loadInitialSnapshot)
+	// The random phase keeps nodes that start together from timing out together.
+	config.Loop.After(time.Duration(config.Loop.Random().Int64N(int64(config.getTickInterval()))), n.handleTick)
+	return n, nil
+}
+
+func formatID(raftID uint64) string { return fmt.Sprintf("%x", raftID) }
+
+// Close releases the node's files. It is called after the loop and its jobs have stopped, and does not
+// call the Application.
+func (n *Node) Close() error { return errors.Join(n.log.Close(), n.writer.marker.close()) }
+
+// Propose appends data, which it copies, to the log. A nil error does not promise a commit, but the
+// proposals that are accepted in one term are applied in order and without gaps: if one is lost, all
+// later ones of that term are lost.
+func (n *Node) Propose(data []byte) error {
+	if len(data) == 0 || len(data) > MaxEntryBytes {
+		return fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
+	}
+	err := ErrNotLeader
+	if n.isLeader() && n.writer.fault == "" {
+		n.callRaft(func(r *raft.RawNode) {
+			if r.Propose(data) == nil {
+				err = nil
+			} else if status := r.BasicStatus(); status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
+				err = ErrBusy
+			}
+		})
+	}
+	return err
+}
+
+// Flush sends messages, starts log writes and applies committed entries. The loop calls it after each
+// batch of events; calling it again after Propose or ReadIndex starts those at once. If more entries
+// are committed than one call applies, it schedules an event so that the loop calls it again.
+func (n *Node) Flush() {
+	if n.isFlushing {
+		n.scheduleWake()
+		return
+	}
+	n.isFlushing = true
+	n.startRaftIfPossible()
+	for budget := newApplyBudget(); ; {
+		n.requestReadIndex()
+		hasReady := n.raft != nil && n.raft.HasReady()
+		if !hasReady && !n.canReplayLog() {
+			break
+		}
+		if budget.isExhausted() {
+			n.scheduleWake()
+			break
+		}
+		if hasReady {
+			n.handleReady(&budget)
+		} else {
+			n.replayLog(&budget)
+		}
+	}
+	n.notifyRoleChange()
+	n.isFlushing = false
+}
+
+func (n *Node) scheduleWake() {
+	if !n.isWakeScheduled {
+		n.isWakeScheduled = true
+		n.config.Loop.After(0, func() { n.isWakeScheduled = false })
+	}
+}
+
+func (n *Node) handleReady(budget *applyBudget) {
+	var ready raft.Ready
+	if !n.callRaft(func(r *raft.RawNode) { ready = r.Ready() }) {
+		return
+	}
+	n.updateRaftState(&ready)
+	var applyMessage *raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			n.enqueueAppend(message)
+		case raftpb.MsgStorageApply:
+			applyMessage = message
+		case raftpb.MsgVote:
+			// The library would send this before the term is durable. The candidate could then win,
+			// replicate an entry, crash, and win the same term again with a different entry.
+			n.writer.next.responses = append(n.writer.next.responses, message)
+		default:
+			n.outbox.add(message)
+		}
+	}
+	n.startWrite()
+	n.sendOutbox()
+	n.notifyRoleChange()
+	n.confirmReads(ready.ReadStates)
+	if applyMessage != nil && n.raft != nil {
+		n.applyEntries(applyMessage.GetEntries(), budget)
+		for _, response := range applyMessage.GetResponses() {
+			n.stepRaft(response)
+		}
+	}
+	n.finishReads()
+}
+
+func (n *Node) updateRaftState(ready *raft.Ready) {
+	previousHardState, previousSoftState := n.hardState, n.softState
+	if !raft.IsEmptyHardState(ready.HardState) {
+		n.hardState = decodeHardState(ready.HardState)
+	}
+	if ready.SoftState != nil {
+		n.softState = *ready.SoftState
+	}
+	if n.hardState.term != previousHardState.term || n.hardState.vote != previousHardState.vote || n.softState != previousSoftState {
+		n.restartElectionTimer()
+	}
+	if n.hardState.term != previousHardState.term || n.softState.Lead != previousSoftState.Lead {
+		n.handleLeaderChange()
+	}
+}
+
+// handleLeaderChange drops the state that belongs to one leader's term.
+func (n *Node) handleLeaderChange() {
+	n.election.isTransferring = false
+	n.snapshots.outgoing = nil
+	n.changeTerm = 0
+	n.restartProbes()
+	if incoming := n.snapshots.incoming; incoming != nil && (n.raft == nil || incoming.term != n.hardState.term) {
+		incoming.cancel()
+	}
+}
+
+// startRaftIfPossible creates the Raft instance from the disk, which is why no write may be pending.
+func (n *Node) startRaftIfPossible() {
+	if n.raft != nil || !n.isLoaded || n.diskState < diskBelowFloor || !n.writer.isIdle() || n.haltReason != "" {
+		return
+	}
+	instance, err := raft.NewRawNode(&raft.Config{
+		ID:                        n.identity.RaftId,
+		ElectionTick:              n.electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   raftStorage{n},
+		Applied:                   n.applied.index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyBytes,
+		MaxUncommittedEntriesSize: MaxUnappliedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		Logger:                    raftLogger{n.logger},
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("consensus: create Raft instance: %v", err))
+	}
+	n.raft, n.raftNonce = instance, n.config.Loop.Random().Uint64()
+	n.restartElectionTimer()
+	n.updateReadiness()
+}
+
+// stopRaft discards the Raft instance with the messages that it has not sent. Pending writes continue.
+func (n *Node) stopRaft() {
+	if n.raft == nil {
+		return
+	}
+	n.raft, n.softState, n.outbox = nil, raft.SoftState{}, outbox{}
+	n.writer.dropResponses()
+	n.handleLeaderChange()
+}
+
+// callRaft runs call if Raft is running, and reports whether it still is afterwards.
+func (n *Node) callRaft(call func(*raft.RawNode)) (isRunning bool) {
+	if n.raft == nil {
+		return false
+	}
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case logReadError:
+			n.handleStorageError(value.cause)
+		default:
+			panic(value)
+		}
+	}()
+	call(n.raft)
+	return true
+}
+
+// stepRaft ignores errors, which only say that the sender is not in the configuration.
+func (n *Node) stepRaft(message *raftpb.Message) {
+	n.callRaft(func(r *raft.RawNode) { _ = r.Step(message) })
+}
+
+// handleTick schedules each tick from the previous one, so a paused process fires no burst of them.
+func (n *Node) handleTick() {
+	if n.haltReason != "" {
+		return
+	}
+	n.config.Loop.After(n.config.getTickInterval(), n.handleTick)
+	n.tickCount++
+	n.updateReadiness()
+	n.checkDisk()
+	n.tickElection()
+	n.sendProbes()
+	n.proposeMembershipChange()
+	n.expireReads()
+	n.tickSnapshots()
+	n.cleanUpDamage()
+}
+
+// Rebuild durably condemns this replica's data and restarts it. It comes back empty and rejoins. The
+// node applies no further entry and leaves Raft at once.
+func (n *Node) Rebuild(cause error) {
+	if n.halt(fmt.Sprintf("discarding this replica: %v", cause)) {
+		n.condemnAndRestart(cause)
+	}
+}
+
+func (n *Node) condemnAndRestart(cause error) {
+	// The log's queue orders this after a pending write of the identity file.
+	n.config.Loop.Submit(platform.QueueLog, func() func() {
+		err := Condemn(n.config.FileSystem, n.config.Directory, cause)
+		return func() {
+			if err == nil {
+				n.config.Loop.Restart(cause)
+				return
+			}
+			n.logger.Error("cannot condemn the replica; retrying", "error", err)
+			n.config.Loop.After(retryDelay, func() { n.condemnAndRestart(cause) })
+		}
+	})
+}
+
+// handleStorageError handles a failure to read data that the node cannot run without.
+func (n *Node) handleStorageError(err error) {
+	if errors.Is(err, platform.ErrCorrupt) {
+		n.Rebuild(err)
+	} else if n.halt(fmt.Sprintf("restarting: %v", err)) {
+		n.config.Loop.After(retryDelay, func() { n.config.Loop.Restart(err) })
+	}
+}
+
+// halt stops all activity for good, and reports whether this is the first call.
+func (n *Node) halt(reason string) bool {
+	if n.haltReason != "" {
+		return false
+	}
+	n.logger.Error("replica halted", "reason", reason)
+	n.haltReason = reason
+	n.stopRaft()
+	return true
+}
+
+// reportDamage records corruption of data that only a peer or a restart would need. The node gives up
+// leadership, and is rebuilt once the group can spare it.
+func (n *Node) reportDamage(err error) {
+	if n.damageReason == "" {
+		n.logger.Error("stored data is corrupt; the replica will be rebuilt", "error", err)
+		n.damageReason = err.Error()
+	}
+}
+
+// cleanUpDamage acts on reportDamage, and deletes the data that an earlier rebuild set aside. Both wait
+// until this node is a voter that follows a working leader.
+func (n *Node) cleanUpDamage() {
+	voterSlots := n.getVoterSlots()
+	if n.softState.Lead == raft.None || voterSlots&(1<<n.config.Self.Slot) == 0 || n.applied.term != n.hardState.term {
+		return
+	}
+	if n.damageReason != "" && !n.isLeader() && voterSlots == 1<<platform.GroupSize-1 {
+		n.Rebuild(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
+	} else if !n.hasRemovedDamagedCopy {
+		n.hasRemovedDamagedCopy = true
+		n.submitCleanup(func() error { return removeDamagedCopy(n.config.FileSystem, n.config.Directory) })
+	}
+}
+
+// submitCleanup deletes files in the background, and repeats the job until it succeeds.
+func (n *Node) submitCleanup(job func() error) {
+	n.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+		err := job()
+		if err == nil {
+			return nil
+		}
+		return func() {
+			n.logger.Warn("cannot delete obsolete files; retrying", "error", err)
+			n.config.Loop.After(10*retryDelay, func() { n.submitCleanup(job) })
+		}
+	})
+}

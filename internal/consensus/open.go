@@ -1,0 +1,247 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/snapshot"
+	"github.com/gendry-freight/reprise/internal/wal"
+)
+
+// position identifies a log entry.
+type position struct{ term, index uint64 }
+
+// isBefore is Raft's order of logs by their last entries.
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func getSnapshotPosition(manifest *snapshot.Manifest) position {
+	return position{term: manifest.GetTerm(), index: manifest.GetIndex()}
+}
+
+// hardState is raftpb.HardState as a value.
+type hardState struct{ term, vote, commit uint64 }
+
+func decodeHardState(state *raftpb.HardState) hardState {
+	return hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()}
+}
+
+func (h hardState) encode() *raftpb.HardState {
+	return &raftpb.HardState{Term: &h.term, Vote: &h.vote, Commit: &h.commit}
+}
+
+// durableState is a data directory and its marker as a process finds them.
+type durableState struct {
+	identity  *consensuspb.Identity
+	log       *wal.Log
+	marker    *marker
+	diskState consensuspb.DiskState
+	hardState hardState
+
+	store snapshot.Store
+	// latestSnapshot is nil if there is none. The log continues at or before it.
+	latestSnapshot    *snapshot.Manifest
+	obsoleteSnapshots []string
+	// membership is that of latestSnapshot.
+	membership membership
+}
+
+// openOrResetDirectory opens the replica in config.Directory. If there is none or it is corrupt, it
+// sets all data aside and opens an empty one without a Raft ID.
+func openOrResetDirectory(config *Config) (*durableState, error) {
+	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
+	if err == nil {
+		var state *durableState
+		if state, err = openDirectory(config, identity); !errors.Is(err, platform.ErrCorrupt) {
+			return state, err
+		}
+	}
+	switch {
+	case errors.Is(err, platform.ErrCorrupt):
+		config.Logger.Error("the replica is corrupt; setting its data aside", "error", err, "directory", path.Join(config.Directory, damagedDirectory))
+		if err := Condemn(config.FileSystem, config.Directory, err); err != nil {
+			return nil, err
+		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	if err := setReplicaAside(config.FileSystem, config.Directory); err != nil {
+		return nil, err
+	}
+	identity = newIdentity(config.ClusterID, config.Self, raft.None)
+	if err := writeIdentity(config.FileSystem, config.Directory, identity); err != nil {
+		return nil, err
+	}
+	return openDirectory(config, identity)
+}
+
+func openDirectory(config *Config, identity *consensuspb.Identity) (*durableState, error) {
+	s := &durableState{
+		identity:   identity,
+		membership: getInitialMembership(),
+		store:      snapshot.Store{FileSystem: config.FileSystem, RootDirectory: config.Directory, RelativePath: snapshotDirectory},
+	}
+	// The previous process may have ended between the identity's rename and its sync.
+	err := config.FileSystem.SyncDirectory(path.Join(config.Directory, consensusDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if s.marker, err = readMarker(config); err != nil {
+		return nil, err
+	}
+	if s.latestSnapshot, s.obsoleteSnapshots, err = s.store.Open(); err != nil {
+		return nil, err
+	}
+	if s.latestSnapshot != nil {
+		if s.membership, err = decodeMembership(s.latestSnapshot.Membership); err != nil {
+			return nil, err
+		}
+	}
+	s.log, err = wal.Open(wal.Config{FileSystem: config.FileSystem, Directory: path.Join(config.Directory, logDirectory), SegmentBytes: config.SegmentBytes})
+	if err != nil {
+		return nil, err
+	}
+	s.hardState = decodeHardState(s.log.GetHardState())
+	if s.diskState = s.compareWithMarker(); s.diskState == diskStale {
+		// The evidence must not depend on the log, which reconcileLog may change.
+		err = s.marker.write(markerRecord{Kind: markerStale})
+	}
+	if err == nil {
+		err = s.reconcileLog()
+	}
+	if err != nil {
+		_ = s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *durableState) close() error { return errors.Join(s.log.Close(), s.marker.close()) }
+
+func (s *durableState) compareWithMarker() consensuspb.DiskState {
+	record := s.marker.stored
+	hasVote := s.hardState.term > record.Term || s.hardState.term == record.Term && (record.Vote == raft.None || record.Vote == s.hardState.vote)
+	hasEntry := record.LastIndex <= s.latestSnapshot.GetIndex() || containsPosition(s.log, position{record.LastTerm, record.LastIndex})
+	switch {
+	case s.identity.RaftId == raft.None:
+		return diskEmpty
+	case record.Kind == markerAbsent:
+		return diskUnverified
+	case record.Kind != markerStale && record.RaftID == s.identity.RaftId && hasVote && hasEntry:
+		return diskCurrent
+	default:
+		return diskStale
+	}
+}
+
+// reconcileLog makes the log and the hard state agree with the snapshot and with each other.
+func (s *durableState) reconcileLog() error {
+	base := getSnapshotPosition(s.latestSnapshot)
+	if firstIndex := s.log.GetFirstIndex(); firstIndex > base.index+1 {
+		return fmt.Errorf("%w: the log starts at index %d, but the snapshot ends at index %d", platform.ErrCorrupt, firstIndex, base.index)
+	}
+	if !containsPosition(s.log, base) {
+		// The process ended between publishing a downloaded snapshot and resetting the log. The
+		// snapshot is committed, so no entry that follows a conflict with it can be.
+		if err := resetLog(s.log, s.marker, base); err != nil {
+			return err
+		}
+	}
+	last := getLastPosition(s.log)
+	if s.hardState.commit > last.index {
+		return fmt.Errorf("%w: commit index %d exceeds last index %d", platform.ErrCorrupt, s.hardState.commit, last.index)
+	}
+	if s.hardState.term < last.term {
+		s.hardState.term, s.hardState.vote = last.term, spentVote
+	}
+	s.hardState.commit = max(s.hardState.commit, base.index)
+	return s.inferCommitIndex(last.index)
+}
+
+// inferCommitIndex restores what a commit index that is stored lazily may have lost: a leader proposes
+// a configuration change only after the previous one is committed. Without this, a node could campaign
+// in a configuration that is two changes old, whose quorums need not intersect the current ones.
+func (s *durableState) inferCommitIndex(lastIndex uint64) error {
+	var previousChangeIndex uint64
+	for index := s.hardState.commit + 1; index <= lastIndex; {
+		entries, err := s.log.GetEntries(index, lastIndex+1, maxApplyBytes)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			if entry.GetType() != raftpb.EntryNormal {
+				s.hardState.commit = max(s.hardState.commit, previousChangeIndex)
+				previousChangeIndex = entry.GetIndex()
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return nil
+}
+
+func containsPosition(log *wal.Log, expected position) bool {
+	term, err := log.GetTerm(expected.index)
+	return err == nil && term == expected.term
+}
+
+// getPosition requires an index from the log's base to its last entry.
+func getPosition(log *wal.Log, index uint64) position {
+	term, err := log.GetTerm(index)
+	if err != nil {
+		panic(fmt.Sprintf("consensus: term of index %d: %v", index, err))
+	}
+	return position{term: term, index: index}
+}
+
+func getLastPosition(log *wal.Log) position { return getPosition(log, log.GetLastIndex()) }
+
+func resetLog(log *wal.Log, marker *marker, base position) error {
+	if err := marker.lowerPosition(base); err != nil {
+		return err
+	}
+	return log.Reset(base.index, base.term)
+}
+
+// Vouch records the operator's statement that the disk of a stopped node holds everything that the
+// node ever acknowledged. The next Open during the same boot joins the group at once. If the statement
+// is false, the group can lose commits.
+//
+// Vouch uses the fields ClusterID, Self, FileSystem, Directory, MarkerFileSystem, MarkerPath and BootID.
+func Vouch(config Config) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("vouch for %s: %w", config.Directory, err)
+		}
+	}()
+	config.applyDefaults()
+	if err := config.validate(); err != nil {
+		return err
+	}
+	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && identity.RaftId == raft.None {
+		return errors.New("the directory holds no replica; an empty node rejoins by itself once its group has a leader")
+	} else if err != nil {
+		return err
+	}
+	state, err := openDirectory(&config, identity)
+	if err != nil {
+		return err
+	}
+	record := buildMarkerRecord(markerVouched, identity.RaftId, decodeHardState(state.log.GetHardState()), getLastPosition(state.log))
+	return errors.Join(state.marker.write(record), state.close())
+}
+
+func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last position) markerRecord {
+	if kind == markerAbsent || kind == markerStale {
+		return markerRecord{Kind: kind}
+	}
+	return markerRecord{Kind: kind, RaftID: raftID, Term: state.term, Vote: state.vote, LastTerm: last.term, LastIndex: last.index}
+}

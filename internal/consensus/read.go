@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+)
+
+// readBatch is the reads that share one round of heartbeats.
+type readBatch struct {
+	callbacks []func(error)
+	startTick int
+	// context is nil until the batch is requested. No read joins the batch afterwards.
+	context []byte
+	// index is 0 until a majority has confirmed the batch.
+	index uint64
+}
+
+// readQueue holds batches in order: confirmed ones, at most one requested one, and at most one that
+// still collects reads.
+type readQueue struct {
+	batches      []*readBatch
+	pendingCount int
+	requestCount uint64
+}
+
+// ReadIndex calls done on the loop, after it has returned. A nil error means that this node was the
+// leader at some time after the call, and has applied every entry that was committed before the call.
+// The other results are ErrNotLeader, ErrBusy and ErrReadTimeout.
+func (n *Node) ReadIndex(done func(error)) {
+	q := &n.reads
+	if !n.isLeader() || q.pendingCount >= MaxPendingReads {
+		err := ErrBusy
+		if !n.isLeader() {
+			err = ErrNotLeader
+		}
+		n.config.Loop.After(0, func() { done(err) })
+		return
+	}
+	if len(q.batches) == 0 || q.batches[len(q.batches)-1].context != nil {
+		q.batches = append(q.batches, &readBatch{startTick: n.tickCount})
+	}
+	batch := q.batches[len(q.batches)-1]
+	batch.callbacks = append(batch.callbacks, done)
+	q.pendingCount++
+}
+
+// requestReadIndex requests the collecting batch once the previous one is confirmed.
+func (n *Node) requestReadIndex() {
+	q := &n.reads
+	count := len(q.batches)
+	if count == 0 || q.batches[count-1].context != nil || count > 1 && q.batches[count-2].index == 0 {
+		return
+	}
+	// The context is unique, because raft can answer a request of an earlier term.
+	q.requestCount++
+	context := binary.LittleEndian.AppendUint64(nil, q.requestCount)
+	q.batches[count-1].context = context
+	n.callRaft(func(r *raft.RawNode) {
+		// A follower would forward the request. The change of role fails the batch.
+		if r.BasicStatus().RaftState == raft.StateLeader {
+			r.ReadIndex(context)
+		}
+	})
+}
+
+func (n *Node) confirmReads(states []raft.ReadState) {
+	for _, state := range states {
+		for _, batch := range n.reads.batches {
+			if bytes.Equal(batch.context, state.RequestCtx) {
+				batch.index = state.Index
+			}
+		}
+	}
+}
+
+func (n *Node) finishReads() {
+	n.endReadBatches(nil, func(batch *readBatch) bool {
+		return batch.index != 0 && batch.index <= n.applied.index && n.haltReason == ""
+	})
+}
+
+func (n *Node) expireReads() {
+	timeoutTicks := n.config.countTicks(n.config.ReadTimeout)
+	n.endReadBatches(ErrReadTimeout, func(batch *readBatch) bool { return n.tickCount-batch.startTick > timeoutTicks })
+}
+
+func (n *Node) failReads(err error) { n.endReadBatches(err, func(*readBatch) bool { return true }) }
+
+// endReadBatches passes err to the leading batches that satisfy isEnded. Their callbacks may add reads.
+func (n *Node) endReadBatches(err error, isEnded func(*readBatch) bool) {
+	q := &n.reads
+	endedCount := 0
+	for endedCount < len(q.batches) && isEnded(q.batches[endedCount]) {
+		q.pendingCount -= len(q.batches[endedCount].callbacks)
+		endedCount++
+	}
+	ended := q.batches[:endedCount]
+	q.batches = q.batches[endedCount:]
+	for _, batch := range ended {
+		for _, done := range batch.callbacks {
+			done(err)
+		}
+	}
+	clear(ended)
+}

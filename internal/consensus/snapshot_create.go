@@ -1,0 +1,200 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/snapshot"
+)
+
+const (
+	// The log that a leader retains for a lagging follower is limited to the larger of these multiples
+	// of Config.SnapshotLogBytes and of the snapshot's size.
+	retainedIntervals     = 16
+	retainedSnapshotSizes = 4
+)
+
+// snapshotState holds the snapshots of a node.
+//
+// Invariants: the log starts at or before latest, and latest is not above the applied index once it is
+// loaded. The application writes or loads one snapshot at a time.
+type snapshotState struct {
+	store snapshot.Store
+	// lastName is the highest name in use.
+	lastName string
+	// latest is nil if there is no snapshot.
+	latest      *snapshot.Manifest
+	latestBytes int64
+	// triggerBytes is the log volume after latest at which the next snapshot is written.
+	triggerBytes int64
+	// retired are the older snapshots, which are deleted when no follower downloads them.
+	retired []*snapshot.Manifest
+
+	isWriting    bool
+	isCompacting bool
+	// isSuspect means that a follower could not use latest. It is not offered again until it is replaced.
+	isSuspect   bool
+	isVerifying bool
+	// fault is why the last attempt to write a snapshot failed. The next one waits for retryTick.
+	fault     string
+	retryTick int
+
+	incoming *incomingSnapshot
+	outgoing []*outgoingSnapshot
+}
+
+func (n *Node) getSnapshotIntervalBytes() int64 {
+	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes)
+}
+
+func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
+	s := &n.snapshots
+	if s.latest != nil {
+		s.retired = append(s.retired, s.latest)
+	}
+	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
+	// The jitter keeps the replicas from writing their snapshots at the same time.
+	intervalBytes := n.getSnapshotIntervalBytes()
+	s.triggerBytes = intervalBytes + n.config.Loop.Random().Int64N(intervalBytes/2+1)
+}
+
+func (n *Node) removeSnapshot(name string) {
+	store := n.snapshots.store
+	n.submitCleanup(func() error { return store.Remove(name) })
+}
+
+func (n *Node) tickSnapshots() {
+	if !n.isLoaded || n.haltReason != "" {
+		return
+	}
+	s := &n.snapshots
+	n.reportIncomingProgress()
+	n.expireOutgoingSnapshots()
+	s.retired = slices.DeleteFunc(s.retired, func(manifest *snapshot.Manifest) bool {
+		isPinned := slices.ContainsFunc(s.outgoing, func(o *outgoingSnapshot) bool { return o.manifest == manifest })
+		if !isPinned {
+			n.removeSnapshot(manifest.Name)
+		}
+		return !isPinned
+	})
+	if s.incoming != nil || s.isVerifying || n.tickCount < s.retryTick {
+		return
+	}
+	n.compactLog()
+	if !s.isWriting && n.tickCount > s.retryTick+n.electionTicks {
+		s.fault = "" // The operation would have failed again by now.
+	}
+	appliedBytes := n.log.GetBytesAfter(s.latest.GetIndex()) - n.log.GetBytesAfter(n.applied.index)
+	if !s.isWriting && n.damageReason == "" && (appliedBytes >= s.triggerBytes || s.isSuspect) {
+		n.startSnapshot()
+	}
+}
+
+// generateSnapshotName returns a name that takes precedence, after a crash, over all earlier ones.
+func (n *Node) generateSnapshotName() string {
+	n.snapshots.lastName = snapshot.GetNextName(n.snapshots.lastName, n.config.Loop.Random().Uint64())
+	return n.snapshots.lastName
+}
+
+func (n *Node) startSnapshot() {
+	n.snapshots.isWriting = true
+	store, manifest := n.snapshots.store, &snapshot.Manifest{Name: n.generateSnapshotName()}
+	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+		if err := store.CreateStagingDirectory(manifest.Name); err != nil {
+			return func() { n.finishSnapshot(manifest, err) }
+		}
+		return func() { n.writeSnapshot(manifest) }
+	})
+}
+
+func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
+	if n.haltReason != "" {
+		return
+	}
+	store, previous := n.snapshots.store, n.snapshots.latest
+	manifest.Index, manifest.Term, manifest.Membership = n.applied.index, n.applied.term, n.membership.encode()
+	n.config.Application.WriteSnapshot(store.GetStagingDirectory(manifest.Name), func(err error) {
+		if err != nil {
+			n.finishSnapshot(manifest, err)
+			return
+		}
+		n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+			err := store.Seal(manifest, previous)
+			return func() { n.finishSnapshot(manifest, err) }
+		})
+	})
+}
+
+func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
+	s := &n.snapshots
+	s.isWriting = false
+	switch {
+	case err == nil:
+		n.setLatestSnapshot(manifest)
+		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
+	case errors.Is(err, platform.ErrCorrupt):
+		n.Rebuild(err)
+	default:
+		n.recordSnapshotFault(fmt.Errorf("the snapshot cannot be written: %w", err))
+		n.removeSnapshot(manifest.Name)
+	}
+	n.loadIncomingSnapshot()
+}
+
+func (n *Node) recordSnapshotFault(err error) {
+	n.logger.Error("snapshot fault; retrying", "error", err)
+	n.snapshots.fault, n.snapshots.retryTick = err.Error(), n.tickCount+n.config.countTicks(retryDelay)
+}
+
+func (n *Node) compactLog() {
+	s := &n.snapshots
+	firstIndex := n.log.GetFirstIndex()
+	if s.isCompacting || firstIndex > s.latest.GetIndex() {
+		return
+	}
+	index := n.getCompactionIndex()
+	// Small steps would free no segment.
+	if index < firstIndex || n.log.GetBytesAfter(firstIndex-1)-n.log.GetBytesAfter(index) < n.config.SnapshotLogBytes/4 {
+		return
+	}
+	s.isCompacting = true
+	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+		err := n.log.Compact(index)
+		return func() {
+			s.isCompacting = false
+			if err != nil {
+				n.recordSnapshotFault(fmt.Errorf("the log cannot be compacted: %w", err))
+			}
+		}
+	})
+}
+
+// getCompactionIndex returns the last entry that can be discarded. Every node keeps half a snapshot
+// interval before its snapshot, so that a slow or restarted follower catches up from the log under any
+// leader. A leader also keeps what its active followers need, up to a limit.
+func (n *Node) getCompactionIndex() uint64 {
+	s := &n.snapshots
+	index := n.findIndexByTailBytes(n.log.GetBytesAfter(s.latest.Index) + n.getSnapshotIntervalBytes()/2)
+	lowestIndex := n.findIndexByTailBytes(max(retainedIntervals*n.config.SnapshotLogBytes, retainedSnapshotSizes*s.latestBytes))
+	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
+		if progress.State == tracker.StateSnapshot {
+			index = min(index, max(lowestIndex, progress.PendingSnapshot))
+		} else if n.isActive(raftID) {
+			index = min(index, max(lowestIndex, progress.Match))
+		}
+	})
+	return min(index, s.latest.Index)
+}
+
+// findIndexByTailBytes returns the lowest index after which the log has at most maxBytes.
+func (n *Node) findIndexByTailBytes(maxBytes int64) uint64 {
+	baseIndex := n.log.GetFirstIndex() - 1
+	return baseIndex + uint64(sort.Search(int(n.log.GetLastIndex()-baseIndex), func(offset int) bool {
+		return n.log.GetBytesAfter(baseIndex+uint64(offset)) <= maxBytes
+	}))
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/snapshot"
+)
+
+// incomingSnapshot is a leader's snapshot on its way into this replica. It is downloaded, verified,
+// published and loaded before raft sees the MsgSnap, so nothing can fail once raft has accepted it. The
+// application installs it when the log has been reset.
+type incomingSnapshot struct {
+	leaderID, term uint64
+	remoteName     string
+	localName      string
+	membership     membership
+	download       *snapshot.Download
+	// manifest is set when the download has finished, and install when the application has loaded it.
+	manifest         *snapshot.Manifest
+	isLoading        bool
+	install, discard func()
+	// isAccepted means that raft has replaced its log. The snapshot can no longer be canceled.
+	isAccepted bool
+	isCanceled bool
+}
+
+func (i *incomingSnapshot) cancel() {
+	i.isCanceled = true
+	i.download.Cancel()
+}
+
+func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
+	// The offer's term and sender take effect now, as with a heartbeat.
+	n.recordLeaderContact(offer.Term)
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &offer.From, To: new(n.identity.RaftId), Term: &offer.Term})
+	n.Flush()
+	snapshotMembership, err := decodeMembership(offer.Snapshot.GetMembership())
+	if n.raft == nil || offer.Term != n.hardState.term || n.snapshots.incoming != nil || err != nil {
+		return
+	}
+	incoming := &incomingSnapshot{
+		leaderID: offer.From, term: offer.Term, remoteName: offer.Snapshot.Name, membership: snapshotMembership,
+		localName: n.generateSnapshotName(),
+	}
+	if offer.Snapshot.Index <= n.hardState.commit || n.writer.isIdle() && containsPosition(n.log, getSnapshotPosition(offer.Snapshot)) {
+		// The leader continues with an append after the snapshot's index, which this log can accept.
+		n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_FINISHED)
+		return
+	}
+	n.logger.Info("downloading snapshot", "from_slot", getSlot(offer.From), "index", offer.Snapshot.Index, "bytes", snapshot.GetTotalBytes(offer.Snapshot))
+	n.snapshots.incoming = incoming
+	incoming.download = snapshot.StartDownload(snapshot.DownloadConfig{
+		Loop: n.config.Loop, Transfer: n.config.Transfer, Store: n.snapshots.store,
+		From: n.getNodeID(getSlot(offer.From)), Remote: offer.Snapshot, Name: incoming.localName,
+		Done: func(manifest *snapshot.Manifest, err error) {
+			if incoming.manifest = manifest; err != nil {
+				n.dropIncomingSnapshot(err)
+			} else {
+				n.loadIncomingSnapshot()
+			}
+		},
+	})
+}
+
+// loadIncomingSnapshot loads a downloaded snapshot, if any, unless the application is writing one.
+func (n *Node) loadIncomingSnapshot() {
+	incoming := n.snapshots.incoming
+	if incoming == nil || incoming.manifest == nil || incoming.isLoading || n.snapshots.isWriting {
+		return
+	}
+	if incoming.isCanceled {
+		n.dropIncomingSnapshot(snapshot.ErrCanceled)
+		return
+	}
+	incoming.isLoading = true
+	n.config.Application.LoadSnapshot(n.snapshots.store.GetStateDirectory(incoming.localName), func(install, discard func(), err error) {
+		if err != nil {
+			n.dropIncomingSnapshot(err)
+			return
+		}
+		incoming.install, incoming.discard = install, discard
+		// The step calls the application, which must have returned from this callback by then.
+		n.config.Loop.After(0, n.stepIncomingSnapshot)
+	})
+}
+
+func (n *Node) stepIncomingSnapshot() {
+	incoming := n.snapshots.incoming
+	// Raft refuses a snapshot whose configuration lacks the recipient, as one does that is older than
+	// this learner. The entry that adds the learner follows in the log, and changes nothing then.
+	confState := incoming.membership.buildConfState()
+	if !incoming.membership.isMember(n.identity.RaftId) {
+		confState.Learners = append(confState.Learners, n.identity.RaftId)
+	}
+	if !incoming.isCanceled {
+		n.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: &incoming.leaderID, To: new(n.identity.RaftId), Term: &incoming.term,
+			Snapshot: buildRaftSnapshot(incoming.manifest, confState),
+		})
+		n.Flush()
+	}
+	if !incoming.isAccepted {
+		incoming.discard()
+		n.dropIncomingSnapshot(snapshot.ErrCanceled)
+	}
+}
+
+// installIncomingSnapshot is called when the log has been reset to the snapshot.
+func (n *Node) installIncomingSnapshot() {
+	incoming := n.snapshots.incoming
+	n.snapshots.incoming = nil
+	if n.haltReason != "" {
+		incoming.discard()
+		return
+	}
+	n.applied, n.membership = getSnapshotPosition(incoming.manifest), incoming.membership
+	n.setLatestSnapshot(incoming.manifest)
+	n.logger.Info("installed snapshot", "index", n.applied.index)
+	n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_FINISHED)
+	incoming.install()
+}
+
+func (n *Node) dropIncomingSnapshot(cause error) {
+	incoming := n.snapshots.incoming
+	n.snapshots.incoming = nil
+	n.removeSnapshot(incoming.localName)
+	state := consensuspb.SnapshotReport_STATE_FAILED
+	if errors.Is(cause, platform.ErrCorrupt) {
+		state = consensuspb.SnapshotReport_STATE_CORRUPT
+	}
+	if !errors.Is(cause, snapshot.ErrCanceled) {
+		n.recordSnapshotFault(cause)
+	}
+	n.sendSnapshotReport(incoming, state)
+}
+
+func (n *Node) reportIncomingProgress() {
+	if incoming := n.snapshots.incoming; incoming != nil && !incoming.isCanceled && n.tickCount%heartbeatTicks == 0 {
+		n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_IN_PROGRESS)
+	}
+}
+
+func (n *Node) sendSnapshotReport(incoming *incomingSnapshot, state consensuspb.SnapshotReport_State) {
+	report := &consensuspb.SnapshotReport{RaftId: n.identity.RaftId, Name: incoming.remoteName, State: state}
+	n.sendPayload(getSlot(incoming.leaderID), n.encodeEnvelope(&consensuspb.Envelope{SnapshotReport: report}))
+}
