@@ -18,10 +18,11 @@ const (
 	// raceWindow bounds the distance between two events that are meant to race.
 	raceWindow = 40 * trace.Millisecond
 
-	shipperBalance = 100_000_000_000_000
-	// A shipper with a low balance can pay for a few contracts.
-	lowBalance             = 400_000
-	lowBalanceShipperCount = 4
+	// maxEscrow is above every escrow that newContract draws.
+	maxEscrow = 250_000
+	// A shipper with a low balance can pay for one or two contracts.
+	lowBalance             = maxEscrow
+	lowBalanceShipperCount = 2
 	// lowEscrowPrice is the highest price that a low escrow covers.
 	lowEscrowPrice = feed.MinPrice + 20
 )
@@ -72,10 +73,13 @@ func (g *generator) generateTrace() error {
 	g.shipperNames = g.newNames("shipper-", g.Shippers)
 	g.carrierNames = g.newNames("carrier-", g.Carriers)
 	g.lowBalanceNames = g.newNames("low-balance-shipper-", lowBalanceShipperCount)
+	steadyCount := int(float64(g.Rate)*g.Duration.Seconds() + 0.5)
+	// One shipper could pay for every contract, unless the sum of all balances would then overflow.
+	shipperBalance := min(maxEscrow*int64(1+steadyCount+g.Suspended+g.WakeCount+g.ExpiryCount), 1<<62/int64(g.Shippers))
 	for _, class := range []struct {
 		names   []string
 		balance int64
-	}{{g.shipperNames, min(shipperBalance, 1<<60/int64(g.Shippers))}, {g.lowBalanceNames, lowBalance}, {g.carrierNames, 0}} {
+	}{{g.shipperNames, shipperBalance}, {g.lowBalanceNames, lowBalance}, {g.carrierNames, 0}} {
 		for _, name := range class.names {
 			if err := g.consume(&trace.Event{Operation: trace.OperationAccount, Account: name, Balance: class.balance}); err != nil {
 				return err
@@ -93,7 +97,7 @@ func (g *generator) generateTrace() error {
 	for _, event := range g.Events {
 		g.addEvent(steadyAt+event.At, event)
 	}
-	for index := range int(float64(g.Rate)*g.Duration.Seconds() + 0.5) {
+	for index := range steadyCount {
 		if err := g.advanceTo(steadyAt + getOffset(index, g.Rate)); err != nil {
 			return err
 		}

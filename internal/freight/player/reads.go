@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	maxReadsInFlight = 4096
+	// maxFirstAttempts and maxRetries limit the reads in flight. Retries have their own small limit, so
+	// that they neither delay the reads of available groups nor add to an overload.
+	maxFirstAttempts = 1024
+	maxRetries       = 128
 	// The timeout of an attempt starts short, so that the answered attempt has a narrow interval, and
 	// doubles, so that a slow cluster can answer.
 	firstReadTimeout    = time.Second
@@ -31,11 +34,10 @@ type readRecord struct {
 	attemptCount       int
 }
 
-// reader sends the reads of a trace. A read that times out goes to the end of the queue, so reads of
-// an unavailable group do not hold every slot.
+// reader sends the reads of a trace, and retries each one that times out.
 type reader struct {
 	*Player
-	// records[index] belongs to whoever has taken index from the queue.
+	// records[index] belongs to the read's one attempt in flight.
 	records      []readRecord
 	pendingCount atomic.Int64
 }
@@ -55,28 +57,32 @@ func newReader(player *Player) *reader {
 func (r *reader) sendReads(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	// The queue can hold every read, so a send to it never blocks.
-	queue, slots := make(chan int, len(r.records)), make(chan struct{}, maxReadsInFlight)
+	// retries can hold every read, so a send to it never blocks.
+	retries := make(chan int, len(r.records))
+	startAttempt := func(readIndex int, slots chan struct{}) {
+		slots <- struct{}{}
+		tasks.Go(func() {
+			defer func() { <-slots }()
+			if needsRetry := r.attemptRead(ctx, readIndex); needsRetry {
+				retries <- readIndex
+			} else {
+				r.pendingCount.Add(-1)
+			}
+		})
+	}
 	tasks.Go(func() {
+		slots := make(chan struct{}, maxFirstAttempts)
 		for readIndex := range r.records {
 			if r.Index.Shard.OwnsIndex(readIndex) && r.clock.SleepUntil(ctx, r.Index.Reads.Get(readIndex).At) {
-				queue <- readIndex
+				startAttempt(readIndex, slots)
 			}
 		}
 	})
-	for ctx.Err() == nil {
+	for slots := make(chan struct{}, maxRetries); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-		case readIndex := <-queue:
-			slots <- struct{}{}
-			tasks.Go(func() {
-				defer func() { <-slots }()
-				if needsRetry := r.attemptRead(ctx, readIndex); needsRetry {
-					queue <- readIndex
-				} else {
-					r.pendingCount.Add(-1)
-				}
-			})
+		case readIndex := <-retries:
+			startAttempt(readIndex, slots)
 		}
 	}
 }

@@ -40,7 +40,8 @@ type Summary struct {
 	Series []Second `json:"series"`
 }
 
-// SteadyPhase is the interval in which the middle 90% of the contracts with a proof or arrival became ready.
+// SteadyPhase is the interval in which the middle 90% of the contracts with a proof or arrival became
+// ready. It ends early if the last contract starts in its second half.
 type SteadyPhase struct {
 	StartAt trace.Time `json:"start_ms"`
 	EndAt   trace.Time `json:"end_ms"`
@@ -117,6 +118,9 @@ func findSteadyPhase(index *trace.Index) (phase SteadyPhase, firstReadyAt trace.
 	slices.Sort(readyTimes)
 	edge := len(readyTimes) / edgeDivisor
 	phase = SteadyPhase{StartAt: readyTimes[edge], EndAt: readyTimes[len(readyTimes)-1-edge]}
+	if lastAt := index.Contracts.Get(index.Contracts.Len() - 1).At; lastAt > readyTimes[len(readyTimes)/2] {
+		phase.EndAt = min(phase.EndAt, lastAt)
+	}
 	phase.EndAt = max(phase.EndAt, phase.StartAt+trace.Second)
 	return phase, readyTimes[0]
 }
