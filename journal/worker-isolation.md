@@ -52,8 +52,8 @@ and another batch is submitted right after it.
 With 40 looping tasks in one batch, all verdicts took 6.5 s on 8 isolated workers. Other batches
 meanwhile had a median latency of 0.3 ms and a maximum of 12 ms.
 
-The column "Rest of its batch" holds for `ExecuteInParts`. `Execute` returns all results together, so with
-it the rest of the batch waits for the verdict.
+The column "Rest of its batch" needs `Execute` to deliver results in parts. Its first version returned all
+results together, so the rest of the batch waited for the verdict, and sixteen such batches stalled a deployment.
 
 ## What remains imprecise
 

@@ -2,8 +2,8 @@ package platform
 
 import "github.com/gendry-freight/reprise/internal/pb/programpb"
 
-// Executor runs user code. Its methods are called on the loop, never block, and call done on the loop
-// exactly once, after they have returned. The path names an executable on the replica's file system.
+// Executor runs user code. Its methods are called on the loop, never block, and call back on the loop
+// after they have returned. The path names an executable on the replica's file system.
 type Executor interface {
 	// Describe starts the executable if necessary and returns its manifest.
 	Describe(path string, done func(*programpb.Manifest, error))
@@ -11,7 +11,11 @@ type Executor interface {
 	// exhausts a worker gets a result with a failure code and does not affect the others. An error
 	// means that the executable cannot run at present; it says nothing about any task.
 	// Several batches may be in progress, and they may finish in any order.
-	Execute(path string, batch []byte, done func([]*programpb.TaskResult, error))
+	//
+	// A slow task does not withhold the other results: deliver is called, in any order, until each task
+	// has had its result or one call has passed an error. The results of a call are indexed like the
+	// tasks, and are nil for the tasks of other calls.
+	Execute(path string, batch []byte, deliver func([]*programpb.TaskResult, error))
 }
 
 // Endpoint is what scheduling needs to know about an external service.

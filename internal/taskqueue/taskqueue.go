@@ -48,14 +48,16 @@ type Queue struct {
 }
 
 type batch struct {
-	encoded   []byte
-	callbacks []func(*programpb.TaskResult)
+	encoded []byte
+	// callbacks is nil at the tasks that have had their result.
+	callbacks    []func(*programpb.TaskResult)
+	hasDelivered bool
 }
 
 type lane struct {
 	deployment uint32
 	open       batch
-	sealed     fifo.Queue[batch]
+	sealed     fifo.Queue[*batch]
 	pacer      *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
@@ -84,7 +86,7 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 
 // seal sizes the next batch like this one.
 func (l *lane) seal() {
-	l.sealed.Push(l.open)
+	l.sealed.Push(new(l.open))
 	l.open = batch{
 		encoded:   make([]byte, 0, min(len(l.open.encoded)*5/4, 256<<10)),
 		callbacks: make([]func(*programpb.TaskResult), 0, len(l.open.callbacks)*5/4),
@@ -120,7 +122,7 @@ func (q *Queue) isPartialBatchDue(l *lane) bool {
 	return delay <= 0
 }
 
-func (q *Queue) run(l *lane, b batch) {
+func (q *Queue) run(l *lane, b *batch) {
 	if q.closed {
 		return
 	}
@@ -134,17 +136,24 @@ func (q *Queue) run(l *lane, b batch) {
 			q.retry(l, b, err)
 			return
 		}
-		l.runningCount--
-		q.taskCount -= len(b.callbacks)
-		q.byteCount -= len(b.encoded)
 		q.failure = nil
-		for i := 0; i < len(results) && !q.closed; i++ {
-			b.callbacks[i](results[i])
+		// The tasks that remain after the first delivery run apart from the other batches.
+		if !b.hasDelivered {
+			b.hasDelivered = true
+			l.runningCount--
+			q.byteCount -= len(b.encoded)
+		}
+		for i, result := range results {
+			if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
+				b.callbacks[i] = nil
+				q.taskCount--
+				done(result)
+			}
 		}
 	})
 }
 
-func (q *Queue) retry(l *lane, b batch, cause error) {
+func (q *Queue) retry(l *lane, b *batch, cause error) {
 	if q.failure == nil {
 		q.failingSince = q.config.Loop.Now()
 	}

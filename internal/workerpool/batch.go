@@ -9,12 +9,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
-// batch is one call of Execute or ExecuteInParts.
+// batch is one call of Execute.
 //
 // Invariant: until the batch is finished, every task without a result is in exactly one job.
 type batch struct {
-	deliver       func([]*programpb.TaskResult, error)
-	deliversParts bool
+	deliver func([]*programpb.TaskResult, error)
 	// results holds the results that have not been delivered.
 	results []*programpb.TaskResult
 	// pendingCount is the number of tasks without a result, and sharedCount is how many of them are
@@ -87,7 +86,7 @@ func (p *Pool) deliverResultsLocked(b *batch) {
 	switch {
 	case b.pendingCount == 0:
 		p.finishBatchLocked(b, nil)
-	case b.deliversParts && b.sharedCount == 0 && !b.finished && (!b.hasDelivered || slices.ContainsFunc(b.results, isPresent)):
+	case b.sharedCount == 0 && !b.finished && (!b.hasDelivered || slices.ContainsFunc(b.results, isPresent)):
 		results := b.results
 		b.hasDelivered = true
 		b.results = make([]*programpb.TaskResult, len(results))

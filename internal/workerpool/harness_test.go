@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -121,13 +122,20 @@ type pendingCall struct {
 }
 
 func (h *harness) submitTasks(tasks ...*programpb.Task) *pendingCall {
-	call := &pendingCall{}
+	call := &pendingCall{results: make([]*programpb.TaskResult, len(tasks))}
 	batch := encodeBatch(tasks...)
 	h.Execute(faultyPath, batch, func(results []*programpb.TaskResult, err error) {
-		if call.done {
-			h.t.Error("done was called twice")
+		for i, result := range results {
+			if result != nil && call.results[i] != nil {
+				h.t.Errorf("task %d got a second result", i)
+			} else if result != nil {
+				call.results[i] = result
+			}
 		}
-		*call = pendingCall{true, results, err}
+		if err != nil {
+			call.err = err
+		}
+		call.done = call.err != nil || !slices.Contains(call.results, nil)
 	})
 	clear(batch)
 	return call

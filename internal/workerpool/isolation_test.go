@@ -76,7 +76,7 @@ func TestManyLoopingTasksEndFewSharedWorkers(t *testing.T) {
 func (h *harness) startIsolatedTask() (parts *[]string, markerPath string, release func()) {
 	task, markerPath, release := h.newPollTask("released")
 	parts = new([]string)
-	h.ExecuteInParts(faultyPath, encodeBatch(h.newEcho("a"), task, h.newEcho("b")), func(results []*programpb.TaskResult, err error) {
+	h.Execute(faultyPath, encodeBatch(h.newEcho("a"), task, h.newEcho("b")), func(results []*programpb.TaskResult, err error) {
 		if err != nil {
 			*parts = append(*parts, err.Error())
 		} else {

@@ -90,21 +90,10 @@ func (p *Pool) Describe(path string, done func(*programpb.Manifest, error)) {
 	}
 }
 
-// Execute runs an encoded TaskBatch, which it copies. It calls done once every task has its result,
-// so a task that reaches the CPU limit delays the results of its batch by that limit.
-func (p *Pool) Execute(path string, tasks []byte, done func([]*programpb.TaskResult, error)) {
-	p.submitBatch(path, tasks, &batch{deliver: done})
-}
-
-// ExecuteInParts is like Execute, but does not withhold results while a suspected task runs. It calls
-// deliver once only isolated tasks remain, even without a result, and then until every task has had its
-// result or a call has passed an error. The results of a call are indexed like the tasks, and are nil
-// for the tasks of other calls. The calls may reach the loop in any order.
-func (p *Pool) ExecuteInParts(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
-	p.submitBatch(path, tasks, &batch{deliver: deliver, deliversParts: true})
-}
-
-func (p *Pool) submitBatch(path string, tasks []byte, b *batch) {
+// Execute implements platform.Executor. It copies tasks. While a suspected task runs, it delivers the
+// results of the others.
+func (p *Pool) Execute(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
+	b := &batch{deliver: deliver}
 	taskCount, err := protocol.CountElements(tasks)
 	if len(tasks) > protocol.MaxBodyBytes {
 		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), protocol.MaxBodyBytes)

@@ -47,7 +47,7 @@ func TestContractWithJSONAndBadInput(t *testing.T) {
 	}
 
 	h.post("Start", `{"id":"d","program":"deposit","input":{"account":"alice","amount":9007199254740993}}`, ok, "{")
-	h.post("Wait", `{"id":"d"}`, ok, "COMMITTED")
+	h.post("Wait", `{"id":"d"}`, ok, `"committed"`)
 
 	h.post("Start", `{"id":"c-1",`, bad, "invalid_argument")
 	h.post("Start", `{"id":"c-1","program":"absent"}`, bad, "program", "absent")
@@ -63,11 +63,11 @@ func TestContractWithJSONAndBadInput(t *testing.T) {
 	h.post("Start", newContract("c-1", "1"), ok, `"duplicate":true`)
 	h.post("Send", newProof("p", "bob", `[1,2]`), bad, "payload")
 	h.post("Send", newProof("p", "mallory", `{}`), ok, "{")
-	h.post("Wait", `{"id":"c-1","timeout_ms":200}`, ok, "OPEN")
+	h.post("Wait", `{"id":"c-1","timeout_ms":200}`, ok, `"open"`)
 	h.requireBalances(accounts, 9007199254740993, 0)
 
 	h.post("Send", newProof("p", "bob", `{}`), ok, "{")
-	h.post("Wait", `{"id":"c-1"}`, ok, "COMMITTED", `"payout":1300`)
+	h.post("Wait", `{"id":"c-1"}`, ok, `"committed"`, `"payout":1300`)
 	h.post("Send", newProof("p", "bob", `{}`), ok, `"duplicate":true`)
 	h.post("Start", newContract("c-1", "5000"), ok, `"duplicate":true`)
 	h.post("Read", `{"keys":[{"counter":"accounts","key":"alice"},{"counter":"accounts","key":"bob"}]}`, ok, "9007199254739693", "1300")
