@@ -103,9 +103,7 @@ func (c *Cluster) Stop() {
 	killNodes(c.nodes...)
 	c.httpClient.CloseIdleConnections()
 	c.ports.Release()
-	if c.directoryLock != nil {
-		c.directoryLock.Close()
-	}
+	c.unlockDirectory()
 }
 
 // GetTopology returns the cluster's topology, which the caller must not modify.

@@ -70,6 +70,14 @@ func (c *Cluster) lockDirectory() (err error) {
 	return err
 }
 
+// unlockDirectory unlocks explicitly, because a child between fork and exec shares the descriptor.
+func (c *Cluster) unlockDirectory() {
+	if c.directoryLock != nil {
+		_ = syscall.Flock(int(c.directoryLock.Fd()), syscall.LOCK_UN) // Close would release it as well.
+		c.directoryLock.Close()
+	}
+}
+
 func (c *Cluster) createTopology(clusterID string, groupCount int) (err error) {
 	if groupCount < 1 || groupCount > keyspace.ShardCount {
 		return fmt.Errorf("group count is %d, expected 1 to %d", groupCount, keyspace.ShardCount)

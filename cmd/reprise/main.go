@@ -1,0 +1,38 @@
+// Command reprise runs nodes and local clusters, and deploys programs. docs/configuration.md describes it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	// The first signal asks for a graceful stop, and a second one ends the process.
+	context.AfterFunc(ctx, stop)
+	// A closed standard output or error must not end a node or a cluster.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "reprise:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "reprise",
+		Short:         "Run a Reprise cluster and deploy programs to it",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	root.AddCommand(newDevCommand(), newDeployCommand(), newNodeCommand())
+	return root
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/node"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// nodeOptions holds the flags of `reprise node` and its subcommands.
+type nodeOptions struct {
+	topologyPath string
+	logLevel     string
+	config       node.Config
+}
+
+func newNodeCommand() *cobra.Command {
+	options := &nodeOptions{}
+	command := &cobra.Command{
+		Use:   "node --topology FILE --group G --slot S --data-dir DIRECTORY",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, on the addresses that the topology file gives it.
+
+Before the first start of a new cluster, run 'reprise node init' for each of its nodes. A node with an
+empty data directory never creates a group: it waits to be rebuilt from its peers.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := options.loadConfig(command)
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), config)
+		},
+	}
+	shared := command.PersistentFlags()
+	shared.StringVar(&options.topologyPath, "topology", "", "the cluster's topology `FILE`")
+	shared.IntVar(&options.config.Self.Group, "group", 0, "the node's group, counted from 0")
+	shared.IntVar(&options.config.Self.Slot, "slot", 0, "the node's position in its group, from 0 to 4")
+	shared.StringVar(&options.config.DataDirectory, "data-dir", "", "the `DIRECTORY` for the node's log and data")
+	shared.StringVar(&options.config.RuntimeDirectory, "runtime-dir", "", "a memory-backed `DIRECTORY` that is in no backup (default: under /dev/shm)")
+	shared.StringVar(&options.logLevel, "log-level", "info", "debug, info, warn or error")
+	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
+		cobra.CheckErr(command.MarkPersistentFlagRequired(name))
+	}
+	flags := command.Flags()
+	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
+	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")
+	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without authentication or encryption")
+	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options))
+	return command
+}
+
+// loadConfig reads the topology and checks the flags against it.
+func (o *nodeOptions) loadConfig(command *cobra.Command) (config node.Config, err error) {
+	config = o.config
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(o.logLevel)); err != nil {
+		return config, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", o.logLevel)
+	}
+	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	if config.DataDirectory == "" {
+		return config, errors.New("--data-dir is empty, expected a directory")
+	}
+	if config.Topology, err = topology.Load(o.topologyPath); err != nil {
+		return config, err
+	}
+	if groupCount := len(config.Topology.Groups); config.Self.Group < 0 || config.Self.Group >= groupCount {
+		return config, fmt.Errorf("--group is %d, expected 0 to %d as in %s", config.Self.Group, groupCount-1, o.topologyPath)
+	}
+	if config.Self.Slot < 0 || config.Self.Slot >= platform.GroupSize {
+		return config, fmt.Errorf("--slot is %d, expected 0 to %d", config.Self.Slot, platform.GroupSize-1)
+	}
+	return config, nil
+}
