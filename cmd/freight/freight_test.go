@@ -1,0 +1,217 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/freight/runner"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// binaryDirectory holds the freight and reprise executables, which these tests run as a user would.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "freight-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../reprise").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("go build: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// newCommand returns a command outside the checkout and without a Go toolchain. The test fails if the
+// command leaves temporary data or a process behind.
+func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command, temporaryDirectory := exec.Command(filepath.Join(binaryDirectory, "freight"), arguments...), t.TempDir()
+	command.Dir, command.Env = t.TempDir(), []string{"TMPDIR=" + temporaryDirectory}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	t.Cleanup(func() {
+		if entries, _ := os.ReadDir(temporaryDirectory); len(entries) > 0 {
+			t.Errorf("freight %s left %v in TMPDIR", arguments[0], entries)
+		}
+		if command.Process != nil {
+			defer syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+			testkit.WaitUntil(t, "the process group is empty", func() bool { return len(listProcessGroup(command.Process.Pid)) == 0 })
+		}
+	})
+	return command
+}
+
+// listProcessGroup returns the command lines of the live processes in a group, by process ID.
+func listProcessGroup(group int) map[int]string {
+	processes := map[int]string{}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		var id int
+		if _, err := fmt.Sscan(entry.Name(), &id); err == nil {
+			commandLine, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
+			if actual, _ := syscall.Getpgid(id); actual == group && len(commandLine) > 0 {
+				processes[id] = strings.ReplaceAll(string(commandLine), "\x00", " ")
+			}
+		}
+	}
+	return processes
+}
+
+// runFreight returns the combined output, and requires the given exit status.
+func runFreight(t *testing.T, status int, input string, arguments ...string) string {
+	t.Helper()
+	command := newCommand(t, arguments...)
+	command.Stdin = strings.NewReader(input)
+	output, _ := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != status {
+		t.Errorf("freight %s: %v; expected status %d:\n%s", arguments[0], command.ProcessState, status, output)
+	}
+	return string(output)
+}
+
+func generateTrace(t *testing.T, arguments ...string) string {
+	return runFreight(t, 0, "", append([]string{"generate", "--rate=100", "--duration=1s", "--suspended=20", "--shippers=20", "--carriers=5", "--proof-delay=200ms"}, arguments...)...)
+}
+
+func assertContains(t *testing.T, text string, expected ...string) {
+	t.Helper()
+	for _, part := range expected {
+		if !strings.Contains(text, part) {
+			t.Errorf("expected %q in:\n%s", part, text)
+		}
+	}
+}
+
+func readFile(t *testing.T, path ...string) string {
+	content, err := os.ReadFile(filepath.Join(path...))
+	testkit.RequireNoError(t, err)
+	return string(content)
+}
+
+func TestPlaySettlesEdgeCases(t *testing.T) {
+	longName, output := strings.Repeat("é", 128), t.TempDir()
+	formatContract := func(id, shipper string, base, fuelLitres, escrow, deadline int64) string {
+		return fmt.Sprintf(`{"at_ms":0,"op":"contract","id":%q,"shipper":%q,"carrier":"k","lane":"l","base":%d,"fuel_litres":%d,"escrow":%d,"deadline_ms":%d,"voyage":"v"}`+"\r\n",
+			id, shipper, base, fuelLitres, escrow, deadline)
+	}
+	const hour = 3_600_000
+	text := "\ufeff" + `{"op":"account","account":"` + longName + `","balance":9007199254740993}` + "\r\n\r\n" +
+		formatContract(longName, longName, 2, 0, 10, hour) + formatContract(longName, longName, 7, 0, 10, hour) +
+		formatContract("free", "k", 0, 0, 0, hour) + formatContract("unfunded", "nobody", 1, 0, 1, hour) +
+		formatContract("overflowing", longName, 1, 1<<62, 10, hour) + formatContract("expired", longName, 1, 0, 1, 0) +
+		strings.Replace(formatContract("<cancelled>", longName, 1, 0, 1, hour), `"v"`, `"w"`, 1) +
+		`{"at_ms":0,"op":"cancel","contract":"<cancelled>"}
+{"at_ms":1000,"op":"arrival","id":"a","voyage":"v","carrier":"k"}
+{"at_ms":1000,"op":"read","accounts":["k","unused"]}`
+	assertContains(t, runFreight(t, 0, text, "play", "-", "--out", output), "check passed")
+	assertContains(t, readFile(t, output, "balances.jsonl"), `"balance":9007199254740991}`, `"balance":2}`, `"account":"unused"`)
+	assertContains(t, readFile(t, output, "outcomes.jsonl"), `"payout":2`, `"payout":0`,
+		"aborted:insufficient_funds", "aborted:escrow_exceeded", "aborted:deadline", "aborted:cancelled")
+	assertContains(t, readFile(t, output, "summary.json"), `"passed": true`)
+}
+
+func TestPlayRefusesMalformedTraceBeforeStarting(t *testing.T) {
+	output := runFreight(t, 1, "\n"+`{"at_ms":0,"op":"fault","action":"kill","group":2}`, "play", "-", "--out", "out")
+	if expected := `freight: standard input: line 2: field "group" is 2, but --groups is 2`; !strings.HasPrefix(output, expected) {
+		t.Errorf("the output is %q; expected %q", output, expected)
+	}
+}
+
+func TestPlayAppliesFaultsAndFeedModes(t *testing.T) {
+	text := generateTrace(t, "--duration=2s", "--event=0s,feed,error_percent=5", "--event=200ms,partition,group=0,sizes=3+2",
+		"--event=500ms,pause,group=0,followers=1", "--event=1s,recover", "--event=1500ms,kill,group=0,followers=1")
+	output := runFreight(t, 0, text, "play", "-", "--out", "out", "--groups=1", "--feed-no-deduplication", "--feed-forge-percent=10", "--feed-replay-percent=10")
+	assertContains(t, output, "partitioned group 0", "paused followers", "restarted", "killed followers", "aborted:quote_failed", "check passed")
+}
+
+// startAndWait starts command, and returns once it has printed a line that contains text.
+func startAndWait(t *testing.T, command *exec.Cmd, text string) (line string, rest io.Reader) {
+	pipe, err := command.StdoutPipe()
+	testkit.RequireNoError(t, err)
+	command.Stderr = command.Stdout
+	testkit.RequireNoError(t, command.Start())
+	reader := bufio.NewReader(pipe)
+	for !strings.Contains(line, text) {
+		line, err = reader.ReadString('\n')
+		testkit.RequireNoError(t, err)
+	}
+	return line, reader
+}
+
+func TestPlayStopsAtSignalOrNodeExit(t *testing.T) {
+	for expected, interrupt := range map[string]func(playerID int){
+		"terminated": func(playerID int) { syscall.Kill(playerID, syscall.SIGTERM) },
+		"interrupt":  func(playerID int) { syscall.Kill(-playerID, syscall.SIGINT) },
+		"node 0/4 exited unexpectedly": func(playerID int) {
+			for id, commandLine := range listProcessGroup(playerID) {
+				if strings.Contains(commandLine, "--slot 4") {
+					syscall.Kill(id, syscall.SIGKILL)
+				}
+			}
+		},
+	} {
+		command := newCommand(t, "play", "-", "--out", "out", "--groups=1")
+		command.Stdin = strings.NewReader(generateTrace(t, "--duration=60s", "--rate=10"))
+		_, rest := startAndWait(t, command, "playing")
+		interrupt(command.Process.Pid)
+		output, _ := io.ReadAll(rest)
+		if assertContains(t, string(output), expected); command.Wait() == nil {
+			t.Errorf("%s: play exited with status 0", expected)
+		}
+	}
+}
+
+func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
+	feedCommand := newCommand(t, "feed", "--listen=127.0.0.1:0")
+	announcement, _ := startAndWait(t, feedCommand, "listening")
+	defer feedCommand.Wait()
+	defer feedCommand.Process.Signal(syscall.SIGTERM)
+	var address, publicKey string
+	_, err := fmt.Sscanf(announcement, runner.FeedAnnouncementFormat, &address, &publicKey)
+	testkit.RequireNoError(t, err)
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
+		Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), GroupCount: 1,
+		Endpoints: map[string]topology.Endpoint{"fuel-price": {URL: "http://" + address + "/quote", Idempotent: true, PublicKeys: []string{publicKey}}},
+	})
+	testkit.RequireNoError(t, err)
+	defer cluster.Stop()
+
+	text, directories := generateTrace(t, "--read-percent=20"), []string{t.TempDir(), t.TempDir()}
+	outputs := make(chan string)
+	for index, directory := range directories {
+		go func() {
+			outputs <- runFreight(t, 0, text, "play", "-", "--out", directory, "--cluster", cluster.GetClientAddresses()[index], "--feed", address, fmt.Sprintf("--shard=%d/2", index))
+		}()
+	}
+	for range directories {
+		assertContains(t, <-outputs, "check passed for this shard")
+	}
+	assertContains(t, runFreight(t, 0, text, "check", "-", directories[0], directories[1]), "check passed: 120 contracts")
+	assertContains(t, runFreight(t, 1, text, "check", "-", directories[0]), "has no line")
+}
+
+func TestBenchEndsWithResultLine(t *testing.T) {
+	command := newCommand(t, "bench", "--rate=100", "--duration=1s", "--suspended=200", "--groups=1", "--shippers=20", "--proof-delay=200ms", "--max-p99=1m")
+	var log bytes.Buffer
+	command.Stderr = &log
+	output, err := command.Output()
+	var result struct {
+		Passed bool
+		Rate   int
+		P99    float64 `json:"p99_ms"`
+	}
+	if err != nil || json.Unmarshal(output, &result) != nil || !result.Passed || result.Rate != 100 || result.P99 < 5 {
+		t.Errorf("bench returned %v and printed %s after:\n%s", err, output, &log)
+	}
+}
