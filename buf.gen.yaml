@@ -1,6 +1,6 @@
 version: v2
 plugins:
-  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go]
+  - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go]
     out: .
     opt: module=github.com/gendry-freight/reprise
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]

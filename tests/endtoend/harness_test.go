@@ -48,14 +48,26 @@ type payment struct {
 	FaultyNode, Fault string
 }
 
-func startCluster(t *testing.T, config localcluster.Config) *harness {
-	t.Helper()
+func newHarness(t *testing.T) *harness {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	h := &harness{T: t, ctx: ctx}
+	return &harness{T: t, ctx: ctx}
+}
+
+func (h *harness) connect(addresses []string) {
+	h.Helper()
+	connected, err := client.New(h.ctx, addresses)
+	h.requireNoError(err)
+	h.client = connected
+	h.Cleanup(func() { _ = connected.Close() })
+}
+
+func startCluster(t *testing.T, config localcluster.Config) *harness {
+	t.Helper()
+	h := newHarness(t)
 	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
 	var err error
-	h.cluster, err = localcluster.Start(ctx, config)
+	h.cluster, err = localcluster.Start(h.ctx, config)
 	h.requireNoError(err)
 	t.Cleanup(func() {
 		for _, exit := range h.cluster.GetUnexpectedExits() {
@@ -63,12 +75,10 @@ func startCluster(t *testing.T, config localcluster.Config) *harness {
 		}
 		h.cluster.Stop()
 	})
-	h.client, err = client.New(ctx, h.cluster.GetClientAddresses())
-	h.requireNoError(err)
-	t.Cleanup(func() { _ = h.client.Close() })
+	h.connect(h.cluster.GetClientAddresses())
 	executable, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)
-	_, err = h.client.Deploy(ctx, executable)
+	_, err = h.client.Deploy(h.ctx, executable)
 	h.requireNoError(err)
 	return h
 }
