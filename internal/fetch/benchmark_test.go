@@ -3,9 +3,7 @@ package fetch
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"strconv"
 	"testing"
@@ -47,16 +45,6 @@ func TestMain(m *testing.M) {
 		signatures[strconv.Itoa(index)] = signReply(strconv.Itoa(index), quoteRequest, quoteReply)
 	}
 	fmt.Println("http://" + listener.Addr().String())
-	if os.Getenv(feedVariable) == "http2" {
-		server := http.Server{Protocols: &http.Protocols{}, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			_, _ = io.Copy(io.Discard, request.Body)
-			time.Sleep(feedLatency)
-			writer.Header().Set(signing.SignatureHeader, signatures[request.Header.Get(signing.IdempotencyKeyHeader)])
-			_, _ = writer.Write(quoteReply)
-		})}
-		server.Protocols.SetUnencryptedHTTP2(true)
-		panic(server.Serve(listener))
-	}
 	panic(fasthttp.Serve(listener, func(request *fasthttp.RequestCtx) {
 		time.Sleep(feedLatency)
 		request.Response.Header.Set(signing.SignatureHeader, signatures[string(request.Request.Header.Peek(signing.IdempotencyKeyHeader))])
@@ -67,19 +55,13 @@ func TestMain(m *testing.M) {
 // BenchmarkFetch issues b.N requests at a fixed rate from an event loop, in bursts one millisecond
 // apart. Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
 func BenchmarkFetch(b *testing.B) {
-	for _, protocol := range []string{"http1", "http2"} {
-		b.Run(protocol, func(b *testing.B) { benchmarkProtocol(b, protocol) })
-	}
-}
-
-func benchmarkProtocol(b *testing.B, protocol string) {
-	_, url := testkit.StartHelperProcess(b, feedVariable+"="+protocol, "GOMAXPROCS=8")
+	_, url := testkit.StartHelperProcess(b, feedVariable+"=1", "GOMAXPROCS=8")
 	for _, rate := range []int{30_000, 100_000} {
 		for _, keys := range [][]string{nil, publicKeys} {
 			b.Run(fmt.Sprintf("rate=%d/signed=%t", rate, keys != nil), func(b *testing.B) {
 				loop := eventloop.New()
-				settings := topology.Endpoint{URL: url, PublicKeys: keys, MaxConcurrency: 8192}
-				runLoad(b, loop, newClient(b, Config{Post: loop.Post, UseHTTP2: protocol == "http2"}, settings), rate/1000)
+				settings := topology.Endpoint{URL: url, PublicKeys: keys}
+				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), rate/1000)
 			})
 		}
 	}

@@ -30,9 +30,6 @@ type Config struct {
 	Logger *slog.Logger
 	// TLS, unless nil, replaces the default settings for https, such as the system's root certificates.
 	TLS *tls.Config
-	// UseHTTP2 needs far fewer connections, but more CPU (journal/fetch-client.md). It exists for that
-	// comparison, and requires servers that speak HTTP/2.
-	UseHTTP2 bool
 }
 
 // Client sends requests to the configured endpoints. It is safe for concurrent use.

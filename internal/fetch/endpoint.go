@@ -28,8 +28,6 @@ type endpoint struct {
 	name    string
 	timeout time.Duration
 	target  *target
-	// http2 is nil unless Config.UseHTTP2 is set.
-	http2 *http2Sender
 	// verification is nil if the endpoint has no keys.
 	verification *verificationQueue
 
@@ -54,9 +52,6 @@ func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endp
 		name:     name,
 		timeout:  cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
 		target:   target,
-	}
-	if client.config.UseHTTP2 {
-		e.http2 = newHTTP2Sender(client, settings)
 	}
 	if len(settings.PublicKeys) > 0 {
 		verifier, err := signing.NewVerifier(settings.PublicKeys)
@@ -111,9 +106,6 @@ func (e *endpoint) runWorker(calls chan *call) {
 
 func (e *endpoint) attempt(connection *connection, request platform.FetchRequest) platform.FetchResult {
 	deadline := time.Now().Add(e.timeout)
-	if e.http2 != nil {
-		return e.http2.attempt(e.client.ctx, deadline, request)
-	}
 	if err := connection.ensureOpen(e.client.ctx, deadline); err != nil {
 		e.logConnectFailure(err)
 		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}
