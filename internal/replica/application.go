@@ -17,6 +17,10 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		return
 	}
 	a.appliedIndex = index
+	observer := a.config.Observer
+	if observer != nil {
+		observer.ObserveEntry(index, data)
+	}
 	if len(data) == 0 {
 		return
 	}
@@ -34,6 +38,9 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if err := a.data.Err(); err != nil {
 		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
 		return
+	}
+	if observer != nil {
+		observer.ObserveApplied(index)
 	}
 	a.hasUnflushedEntries = true
 	a.clock.ObserveEntry(entry.Time)

@@ -61,7 +61,7 @@ func (r *Replica) startLeading(term uint64) {
 	r.leaderTerm = term
 	r.leader = leader.New(leader.Config{
 		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
-		Loop: r.config.Loop, Log: r.consensus, State: r.state, Data: r.data, History: r.history, Clock: r.clock,
+		Loop: r.config.Loop, Log: r.getLeaderLog(), State: r.state, Data: r.data, History: r.history, Clock: r.clock,
 		Peers: r.peers, Tasks: r.leadership.tasks, Fetcher: r.config.Fetcher, Logger: r.config.Logger,
 	})
 	r.hasUnflushedEntries = true
@@ -124,12 +124,17 @@ func (r *Replica) isExcluded() bool {
 // StepDown hands leadership to another replica, if this one has it.
 func (r *Replica) StepDown() { r.consensus.StepDown() }
 
-// CheckServing returns a NOT_LEADER error unless this replica leads its group and accepts requests.
+// IsServing reports whether this replica leads its group and accepts requests.
+func (r *Replica) IsServing() bool {
+	return r.leader != nil && r.consensus.GetStatus().Serving && r.history.IsComplete()
+}
+
+// CheckServing returns a NOT_LEADER error unless IsServing is true.
 func (r *Replica) CheckServing() *reprisev1.Error {
-	status := r.consensus.GetStatus()
-	if r.leader != nil && status.Serving && r.history.IsComplete() {
+	if r.IsServing() {
 		return nil
 	}
+	status := r.consensus.GetStatus()
 	err := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "node %v does not lead its group", r.config.Self)
 	if status.LeaderSlot != platform.NoSlot && status.LeaderSlot != r.config.Self.Slot {
 		err.LeaderSlot = new(uint32(status.LeaderSlot))

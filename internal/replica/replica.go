@@ -44,6 +44,8 @@ type Config struct {
 	Executor platform.Executor
 	Fetcher  platform.Fetcher
 	Logger   *slog.Logger
+	// Observer is nil outside the simulator.
+	Observer Observer
 
 	FileSystem platform.FileSystem
 	Directory  string

@@ -104,6 +104,9 @@ func (r *Replica) installState(state *engine.State, data *datastore.Store) {
 		r.closeData(r.data)
 	}
 	r.state, r.data = state, data
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveState(state, data)
+	}
 	r.history.SetPosition(state.GetHistoryPosition())
 	r.clock.ObserveEntry(state.GetTime())
 	r.monitor.requireExecutables()

@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/leader"
+)
+
+// Observer lets the simulator check a replica from outside. Its methods are called on the loop, and must not
+// modify or retain the data of an entry.
+type Observer interface {
+	// ObserveState is called when the replica has loaded a snapshot, or its initial state.
+	ObserveState(state *engine.State, data engine.Data)
+	// ObserveProposal is called when consensus has accepted an entry of this leader.
+	ObserveProposal(data []byte)
+	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries.
+	ObserveEntry(index uint64, data []byte)
+	// ObserveApplied is called when the state includes the entry at index, before anything acts on it.
+	ObserveApplied(index uint64)
+}
+
+// getLeaderLog returns the log to which the Leader proposes.
+func (r *Replica) getLeaderLog() leader.Log {
+	if r.config.Observer == nil {
+		return r.consensus
+	}
+	return observedLog{r.consensus, r.config.Observer}
+}
+
+type observedLog struct {
+	leader.Log
+	observer Observer
+}
+
+func (l observedLog) Propose(data []byte) error {
+	err := l.Log.Propose(data)
+	if err == nil {
+		l.observer.ObserveProposal(data)
+	}
+	return err
+}

@@ -1,0 +1,223 @@
+package checker
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// maxTimeLead and maxTimeLag bound the difference between an entry's time and the true time of its
+	// proposal. The lead is the tolerance within which clocks agree; the lag adds the age of a sample.
+	maxTimeLead = 500 * time.Millisecond
+	maxTimeLag  = 1500 * time.Millisecond
+)
+
+// groupLog is the committed log of one group, and the state that results from it.
+type groupLog struct {
+	group int
+	state *engine.State
+	// entries holds every index that a replica has applied, up to lastIndex.
+	entries   map[uint64]committedEntry
+	lastIndex uint64
+	// stateHash is the hash at lastIndex, and stateHashes holds every earlier one too.
+	stateHash   uint64
+	stateHashes map[uint64]bool
+	// proposalTimes holds the true time of each proposal, by the hash of its data.
+	proposalTimes map[uint64]int64
+	// syncedTails holds what each machine has synced to its log behind the last committed entry.
+	syncedTails [platform.GroupSize][]byte
+	// allowedLag is added to maxTimeLag.
+	allowedLag time.Duration
+
+	openTransactions []*transaction
+	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
+	outcomes  []*transaction
+	blockEnds []int
+	// activeDeployment is the number of the deployment that was activated last.
+	activeDeployment uint32
+}
+
+type committedEntry struct{ dataHash, stateHash uint64 }
+
+func newGroupLog(group, groupCount int) *groupLog {
+	g := &groupLog{
+		group: group, state: engine.New(group, groupCount), blockEnds: []int{0},
+		entries: map[uint64]committedEntry{}, proposalTimes: map[uint64]int64{},
+	}
+	g.state.AttachData(&memoryData{values: map[string][]byte{}})
+	g.stateHash = g.state.GetHash()
+	g.stateHashes = map[uint64]bool{g.stateHash: true}
+	return g
+}
+
+// memoryData implements engine.Data with the hash function of package datastore.
+type memoryData struct {
+	values map[string][]byte
+	hash   uint64
+}
+
+func (d *memoryData) Get(address []byte) []byte { return d.values[string(address)] }
+func (d *memoryData) GetHash() uint64           { return d.hash }
+
+func (d *memoryData) Put(address, value []byte) {
+	if previous := d.Get(address); len(previous) > 0 {
+		d.hash -= xxh3.HashSeed(previous, xxh3.Hash(address))
+		delete(d.values, string(address))
+	}
+	if len(value) > 0 {
+		d.hash += xxh3.HashSeed(value, xxh3.Hash(address))
+		d.values[string(address)] = bytes.Clone(value)
+	}
+}
+
+// GetState returns the state after the last committed entry of a group. The caller must not modify it.
+func (c *Checker) GetState(group int) *engine.State { return c.groups[group].state }
+
+// GetLastIndex returns the highest index that a replica of the group has applied.
+func (c *Checker) GetLastIndex(group int) uint64 { return c.groups[group].lastIndex }
+
+// AllowTimeLag lets the time of the group's next entries be behind by lag more than usual.
+func (c *Checker) AllowTimeLag(group int, lag time.Duration) { c.groups[group].allowedLag = lag }
+
+// ObserveLogSync records bytes that have become durable in the log files of a machine.
+func (c *Checker) ObserveLogSync(node platform.NodeID, data []byte) {
+	tail := &c.groups[node.Group].syncedTails[node.Slot]
+	*tail = append(*tail, data...)
+}
+
+// ObserveProposal records that a leader proposes an entry.
+func (c *Checker) ObserveProposal(group int, data []byte) {
+	c.groups[group].proposalTimes[xxh3.Hash(data)] = c.getTrueTime()
+}
+
+// ObserveEntry checks that a replica applies the committed entry, and reports whether it is the first to do so.
+func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) (isFirst bool) {
+	g, dataHash := c.groups[node.Group], xxh3.Hash(data)
+	if index <= g.lastIndex {
+		if committed, exists := g.entries[index]; !exists || committed.dataHash != dataHash {
+			Fail(CheckLogAgreement, "node %v applies an entry at index %d that differs from the one that was applied first", node, index)
+		}
+		return false
+	}
+	g.lastIndex = index
+	if len(data) > 0 {
+		entry := &enginepb.Entry{}
+		decodeMessage(bytes.Clone(data), entry)
+		g.checkMajoritySync(node, entry)
+		g.checkEntryTime(entry, g.proposalTimes[dataHash])
+		c.applyEntry(g, entry)
+		g.stateHash = g.state.GetHash()
+		g.stateHashes[g.stateHash] = true
+	}
+	g.entries[index] = committedEntry{dataHash, g.stateHash}
+	return true
+}
+
+// ObserveStateHash checks the hash of a replica after the entry at index.
+func (c *Checker) ObserveStateHash(node platform.NodeID, index, stateHash uint64) {
+	if expected := c.groups[node.Group].entries[index].stateHash; stateHash != expected {
+		Fail(CheckStateHash, "node %v has the state hash %016x at index %d, expected %016x", node, stateHash, index, expected)
+	}
+}
+
+// ObserveSnapshot checks the hash of a state that a replica has loaded.
+func (c *Checker) ObserveSnapshot(node platform.NodeID, stateHash uint64) {
+	if !c.groups[node.Group].stateHashes[stateHash] {
+		Fail(CheckStateHash, "node %v has loaded a snapshot with the state hash %016x, which the group never had", node, stateHash)
+	}
+}
+
+// checkMajoritySync finds an entry in the log files by its random seed. The framing of the log can split
+// one half of the seed, but not both. A log is written in order, so the bytes before the entry, and a tail
+// without it, hold no entry that commits later.
+func (g *groupLog) checkMajoritySync(node platform.NodeID, entry *enginepb.Entry) {
+	seed, copyCount := entry.RandomSeed, 0
+	for slot, tail := range g.syncedTails {
+		position := len(tail)
+		for _, half := range [...][]byte{seed[:len(seed)/2], seed[len(seed)/2:]} {
+			if found := bytes.Index(tail[:position], half); found >= 0 {
+				position = found
+			}
+		}
+		if position < len(tail) {
+			copyCount++
+		}
+		g.syncedTails[slot] = tail[:copy(tail, tail[position:])]
+	}
+	if copyCount < platform.Majority {
+		Fail(CheckDurability, "node %v applies index %d, which only %d machines have synced; %d are required", node, g.lastIndex, copyCount, platform.Majority)
+	}
+}
+
+func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposalTime int64) {
+	lead := time.Duration(max(entry.Time, g.state.GetTime())-proposalTime) * time.Microsecond
+	if lead > maxTimeLead || -lead > maxTimeLag+g.allowedLag {
+		Fail(CheckTime, "the time of group %d at index %d differs from the true time by %v; the limits are -%v and %v",
+			g.group, g.lastIndex, lead, maxTimeLag+g.allowedLag, maxTimeLead)
+	}
+}
+
+// applyEntry passes a committed entry to the state machine and to the models.
+func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
+	now := max(entry.Time, g.state.GetTime())
+	for _, start := range entry.Starts {
+		c.applyStart(g, start, now)
+	}
+	for _, accepted := range entry.Messages {
+		c.applyClientMessage(accepted, now)
+	}
+	for _, step := range entry.Steps {
+		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
+			c.transactions[stored.Id].addOperations(step, now)
+		} else {
+			c.countEvent("voided step")
+		}
+	}
+	if len(entry.ReplayRequests) > 0 {
+		c.countEvent("repeated replay")
+	}
+	if len(entry.Exclusion.GetDeployments()) > 0 {
+		c.countEvent("exclusion")
+	}
+
+	result := g.state.Apply(entry)
+
+	for _, change := range entry.DeploymentChanges {
+		if change.Manifest == nil {
+			g.activeDeployment = g.state.FindDeployment(change.Digest)
+		}
+	}
+	if g.state.HasWakeUps() {
+		c.countEvent("wake-up spans entries")
+	}
+	for i, id := range entry.Cancellations {
+		c.applyCancellation(id, result.Cancellations[i])
+	}
+	for _, fetch := range result.Fetches {
+		c.getFetch(fetch.Operation.Body).isCommitted = true
+	}
+	for _, fetch := range result.Claimed {
+		c.getFetch(fetch.Operation.Body).isClaimed = true
+	}
+	// A transaction can receive a message from one that commits in the same entry.
+	outcomeCount := len(g.outcomes)
+	if result.EncodedBlock != nil {
+		c.recordOutcomes(g, result.EncodedBlock)
+	}
+	for _, stored := range result.Runnable {
+		c.extendRecord(c.transactions[stored.Id], stored.Record, now)
+	}
+	for _, stored := range result.Replays {
+		c.transactions[stored.Id].isFinished = true
+	}
+	for _, t := range g.outcomes[outcomeCount:] {
+		c.checkOutcome(g, t, now)
+	}
+	c.checkDeadlines(g, now)
+}

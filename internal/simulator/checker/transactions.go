@@ -1,0 +1,323 @@
+package checker
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/simulator/script"
+)
+
+// maxOverdueEntries lets a backlog of timers span a few entries.
+const maxOverdueEntries = 4
+
+// transaction is what the committed log and the executors have shown of one ID.
+type transaction struct {
+	id string
+	// start is nil until it is committed.
+	start    *enginepb.Start
+	deadline int64
+	// groupTimes and commitCount are the time of each group and the number of commits at the start.
+	groupTimes  []int64
+	commitCount int
+
+	operations map[operationKey]issuedOperation
+	record     []byte
+	choices    []*programpb.Choice
+	// isFinished is set once the program has ended, and outcome once the history has the transaction.
+	isFinished bool
+	outcome    *historypb.Outcome
+	audit      *historypb.Audit
+
+	executions []execution
+	// hasAlteredExecution and hasExhaustedWorker record injected faults.
+	hasAlteredExecution, hasExhaustedWorker bool
+	isCancelled                             bool
+	overdueEntryCount                       int
+}
+
+type operationKey struct {
+	id     uint32
+	digest uint64
+}
+
+type issuedOperation struct {
+	*programpb.Operation
+	time int64
+}
+
+// execution is a step that ran with correct code on the machine in slot.
+type execution struct {
+	slot, recordLength int
+	recordHash         uint64
+}
+
+// ExecutionFault is a fault that was injected into one task.
+type ExecutionFault uint8
+
+// The faults of a task.
+const (
+	NoExecutionFault ExecutionFault = iota
+	AlteredExecution
+	ExhaustedWorker
+)
+
+func (c *Checker) getTransaction(id string) *transaction {
+	t := c.transactions[id]
+	if t == nil {
+		t = &transaction{id: strings.Clone(id), operations: map[operationKey]issuedOperation{}}
+		c.transactions[t.id] = t
+	}
+	return t
+}
+
+// ObserveExecution checks a step that a replica passes to its executor. Only a leader may execute anything
+// but the committed record of a finished transaction.
+func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, isLeader func() bool) {
+	t := c.getTransaction(task.TransactionId)
+	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !isLeader() {
+		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
+	}
+	switch fault {
+	case NoExecutionFault:
+		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
+	case AlteredExecution:
+		t.hasAlteredExecution = true
+	case ExhaustedWorker:
+		t.hasExhaustedWorker = true
+	}
+}
+
+func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, now int64) {
+	t := c.getTransaction(start.Id)
+	if t.start != nil {
+		Fail(CheckExactlyOnce, "index %d of group %d starts transaction %q a second time", g.lastIndex, g.group, t.id)
+	}
+	if slices.ContainsFunc(c.requestedStarts, func(effect *programpb.Effect) bool {
+		return effect.Id == t.id && effect.Duration == start.Duration && bytes.Equal(effect.Value, start.Input)
+	}) {
+		c.countEvent("start by a transaction")
+	} else {
+		write := c.getWrite(writeKey{id: t.id})
+		write.apply()
+		if start.Deployment < write.minimumDeployment {
+			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the activation of %d", t.id, start.Deployment, write.minimumDeployment)
+		}
+	}
+	t.start, t.deadline, t.commitCount = start, now+start.Duration, c.ledger.commitCount
+	if start.Duration == 0 {
+		t.deadline = now + limits.DefaultDeadline.Microseconds()
+	}
+	for _, other := range c.groups {
+		t.groupTimes = append(t.groupTimes, other.state.GetTime())
+	}
+	t.addOperations(start.Step, now)
+	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
+}
+
+// addOperations notes the operations of a step that may turn out to be void.
+func (t *transaction) addOperations(step *enginepb.Step, now int64) {
+	var progress programpb.Step
+	decodeMessage(step.Progress, &progress)
+	for _, operation := range progress.Operations {
+		if key := (operationKey{operation.Id, operation.Digest}); t.operations[key].Operation == nil {
+			t.operations[key] = issuedOperation{operation, now}
+		}
+	}
+}
+
+func (c *Checker) applyCancellation(id string, status engine.CancelStatus) {
+	c.getWrite(writeKey{id: id, isCancellation: true}).apply()
+	if status == engine.CancelAccepted {
+		c.transactions[id].isCancelled = true
+	}
+}
+
+// extendRecord checks the choices that have been added to the committed record.
+func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
+	if !bytes.HasPrefix(record, t.record) || (t.isFinished && len(record) > len(t.record)) {
+		Fail(CheckReplay, "the committed record of transaction %q has changed after %d choices", t.id, len(t.choices))
+	}
+	var added programpb.Record
+	decodeMessage(bytes.Clone(record[len(t.record):]), &added)
+	t.record = append(t.record, record[len(t.record):]...)
+	for _, choice := range added.Choices {
+		operation := t.operations[operationKey{choice.Operation, choice.Digest}]
+		isAnswered := slices.ContainsFunc(t.choices, func(other *programpb.Choice) bool { return other.Operation == choice.Operation })
+		if operation.Operation == nil || isAnswered {
+			Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered", t.id, choice.Operation)
+		}
+		t.choices = append(t.choices, choice)
+		switch {
+		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
+			c.countEvent("timeout of " + choice.Kind.String())
+			if operation.Timeout == 0 || now < operation.time+operation.Timeout {
+				Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs", choice.Operation, t.id, now-operation.time, operation.Timeout)
+			}
+		case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now:
+			Fail(CheckTime, "transaction %q reads the time %d in an entry with the time %d", t.id, choice.Number, now)
+		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
+			c.checkFetchChoice(t, operation.Operation, choice)
+		case choice.Kind == programpb.OperationKind_OPERATION_KIND_SELECT:
+			c.checkMessageChoice(t, operation.Operation, choice)
+		}
+	}
+}
+
+func (c *Checker) checkDeadlines(g *groupLog, now int64) {
+	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
+	for _, t := range g.openTransactions {
+		if now < t.deadline {
+			continue
+		}
+		number, _ := g.state.FindTransactionNumber(t.id)
+		if g.state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
+			continue
+		}
+		if t.overdueEntryCount++; t.overdueEntryCount > maxOverdueEntries {
+			Fail(CheckTime, "transaction %q is undecided %d entries and %d µs after its deadline", t.id, t.overdueEntryCount, now-t.deadline)
+		}
+	}
+}
+
+func (c *Checker) recordOutcomes(g *groupLog, encodedBlock []byte) {
+	var block historypb.Block
+	decodeMessage(encodedBlock, &block)
+	for i, outcome := range block.Outcomes {
+		t := c.transactions[outcome.Id]
+		if t.outcome != nil {
+			Fail(CheckExactlyOnce, "transaction %q has a second outcome", t.id)
+		}
+		t.outcome, t.audit = outcome, &historypb.Audit{}
+		decodeMessage(block.Audits[i], t.audit)
+		g.outcomes = append(g.outcomes, t)
+		if outcome.ErrorCode == "" {
+			c.addEmittedMessages(t.decodeCompletion())
+		}
+	}
+	g.blockEnds = append(g.blockEnds, len(g.outcomes))
+}
+
+func (t *transaction) decodeCompletion() *programpb.Completion {
+	completion := &programpb.Completion{}
+	decodeMessage(t.audit.Completion, completion)
+	return completion
+}
+
+func (c *Checker) checkOutcome(g *groupLog, t *transaction, now int64) {
+	c.extendRecord(t, t.audit.Record, now)
+	if expected := g.state.GetDeployment(t.start.Deployment).GetDigest(); !bytes.Equal(t.audit.Deployment, expected) || !bytes.Equal(t.audit.Input, t.start.Input) {
+		Fail(CheckOutcome, "transaction %q ends with another deployment or input than it started with", t.id)
+	}
+	if t.outcome.ErrorCode == "" {
+		c.checkCommit(t, now)
+	} else {
+		c.checkAbort(t, now)
+	}
+}
+
+func (c *Checker) checkCommit(t *transaction, now int64) {
+	c.countEvent("commit of " + t.start.Program)
+	if now >= t.deadline || t.isCancelled {
+		Fail(CheckOutcome, "transaction %q commits %d µs before its deadline, with cancelled = %t", t.id, t.deadline-now, t.isCancelled)
+	}
+	completion := c.checkCompletion(t)
+	if !bytes.Equal(t.outcome.Result, completion.Result) {
+		Fail(CheckOutcome, "the result of transaction %q is not that of its completion", t.id)
+	}
+	for _, e := range t.executions {
+		if e.recordLength > len(t.record) || xxh3.Hash(t.record[:e.recordLength]) != e.recordHash {
+			c.countEvent("mispredicted step")
+		}
+	}
+	var report script.Report
+	if t.start.Program == script.ProgramName {
+		if err := payload.Unmarshal(completion.Result, &report); err != nil {
+			Fail(CheckOutcome, "the result of transaction %q does not decode: %v", t.id, err)
+		}
+	}
+	c.consumeMessages(t, report.Receipts)
+	c.ledger.checkProgramReads(t, report)
+	c.ledger.applyCommit(t, completion.Effects)
+	for _, effect := range completion.Effects {
+		if effect.Kind == programpb.EffectKind_EFFECT_KIND_START {
+			c.requestedStarts = append(c.requestedStarts, effect)
+		}
+	}
+}
+
+// checkCompletion requires that correct code gives the logged completion, and that a majority has run it.
+func (c *Checker) checkCompletion(t *transaction) *programpb.Completion {
+	var step programpb.Step
+	decodeMessage(c.config.Execute(t.audit.Deployment, &programpb.Task{
+		TransactionId: t.id, Name: t.start.Program, Input: t.start.Input, Record: t.record,
+	}).Step, &step)
+	completion := t.decodeCompletion()
+	if !bytes.Equal(step.Completion, t.audit.Completion) || len(step.Completion) == 0 || completion.ErrorCode != t.outcome.ErrorCode {
+		Fail(CheckAttestation, "transaction %q ends with the code %q and a completion that its record does not give", t.id, t.outcome.ErrorCode)
+	}
+	var executors uint32
+	recordHash := xxh3.Hash(t.record)
+	for _, e := range t.executions {
+		if e.recordHash == recordHash {
+			executors |= 1 << e.slot
+		}
+	}
+	if attesters := t.audit.Attesters; bits.OnesCount32(attesters) < platform.Majority || attesters&^executors != 0 {
+		Fail(CheckAttestation, "transaction %q has the attesters %05b, and the slots %05b have executed its record; %d are required", t.id, attesters, executors, platform.Majority)
+	}
+	return completion
+}
+
+func (c *Checker) checkAbort(t *transaction, now int64) {
+	code := t.outcome.ErrorCode
+	c.countEvent("abort with " + code)
+	if t.outcome.ReleasePending {
+		c.countEvent("abort before release")
+	}
+	isJustified := true
+	switch code {
+	case abortcode.Deadline:
+		if now < t.deadline {
+			Fail(CheckTime, "transaction %q aborts %d µs before its deadline", t.id, t.deadline-now)
+		}
+	case abortcode.Cancelled:
+		isJustified = t.isCancelled && !t.disablesCancellation()
+	case abortcode.ReplayMismatch:
+		isJustified = t.hasAlteredExecution
+	case abortcode.CPULimit:
+		isJustified = t.hasExhaustedWorker
+	case abortcode.Overflow:
+		isJustified = t.hasLargeCredit()
+	default:
+		c.checkCompletion(t)
+	}
+	if !isJustified || (t.isCancelled && code != abortcode.Cancelled) {
+		Fail(CheckOutcome, "transaction %q aborts without that cause (cancelled = %t): %s: %s", t.id, t.isCancelled, code, t.outcome.ErrorMessage)
+	}
+}
+
+func (t *transaction) disablesCancellation() bool {
+	var input script.Script
+	return t.start.Program == script.ProgramName && payload.Unmarshal(t.start.Input, &input) == nil && input.DisablesCancellation
+}
+
+// LargeCredit is the least amount that workloads use to provoke an overflow.
+const LargeCredit = 1 << 61
+
+func (t *transaction) hasLargeCredit() bool {
+	completion := t.decodeCompletion()
+	return completion.ErrorCode == abortcode.Overflow ||
+		slices.ContainsFunc(completion.Effects, func(effect *programpb.Effect) bool { return effect.Delta >= LargeCredit })
+}

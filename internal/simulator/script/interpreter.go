@@ -1,0 +1,175 @@
+package script
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+)
+
+var (
+	tally     = reprise.NewCounter(TallyCounter)
+	writers   = reprise.NewMap[string, string](WritersMap)
+	jobs      = reprise.NewChannel[string](JobsChannel)
+	news      = reprise.NewTopic[string](NewsTopic)
+	endpoints = map[string]reprise.Endpoint[FetchRequest, settlement.Quote]{
+		IdempotentEndpoint: reprise.NewEndpoint[FetchRequest, settlement.Quote](IdempotentEndpoint),
+		OneShotEndpoint:    reprise.NewEndpoint[FetchRequest, settlement.Quote](OneShotEndpoint),
+	}
+)
+
+type interpreter struct {
+	tx          *reprise.Tx
+	report      Report
+	writtenKeys []string
+	fetchCount  int
+}
+
+func (i *interpreter) runAll(instructions []Instruction) error {
+	for _, instruction := range instructions {
+		if err := i.runInstruction(instruction); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *interpreter) runInstruction(instruction Instruction) error {
+	tx, key := i.tx, instruction.Key
+	switch instruction.Kind {
+	case KindTransfer:
+		reservation, err := settlement.Accounts.Reserve(tx, key, instruction.Amount)
+		if err != nil || instruction.Destination == "" {
+			return err
+		}
+		return reservation.Transfer(instruction.Destination, instruction.Amount)
+	case KindAddTally:
+		return tally.Add(tx, key, instruction.Amount)
+	case KindReadTally:
+		amount := tally.Get(tx, key)
+		i.report.TallyReads = append(i.report.TallyReads, TallyRead{key, amount})
+	case KindUpdate, KindUpgrade, KindDelete, KindReadLocked:
+		// The transaction continues after a lock timeout, so its withdrawn request must not be granted later.
+		if err := i.accessLockedEntry(instruction); err != nil {
+			i.reportValue(reprise.GetErrorCode(err))
+		}
+	case KindReadUnlocked:
+		writer, _, err := writers.GetUnlocked(tx, key)
+		i.report.UnlockedReads = append(i.report.UnlockedReads, EntryRead{key, writer})
+		return err
+	case KindSelect:
+		i.selectMessage(instruction)
+	case KindSend:
+		i.emitMessage(instruction)
+	case KindStart:
+		tx.Start(reprise.StartRequest{ID: key, Program: ProgramName, Input: instruction.Child, Timeout: instruction.Duration})
+	case KindFetch:
+		i.fetchCount++
+		quote, err := endpoints[key].Fetch(tx, FetchRequest{tx.ID(), i.fetchCount})
+		i.reportValue(quote.Price)
+		i.reportValue(reprise.GetErrorCode(err))
+	case KindNow:
+		i.reportValue(tx.Now().UnixMicro())
+	case KindRandom:
+		i.reportValue(tx.Random().Int64())
+	case KindParallel:
+		for _, branch := range instruction.Branches {
+			tx.Go(func() error { return i.runAll(branch) })
+		}
+		return tx.Wait()
+	case KindRace:
+		tx.Go(func() error { return i.raceBranches(instruction.Branches) })
+		return tx.Wait()
+	case KindFail:
+		return reprise.Errorf(CodeRequestedFailure, "the script requests a failure")
+	case KindHold:
+		tx.HoldOnPanic()
+		fallthrough
+	default:
+		panic(fmt.Sprintf("the script requests a panic with kind %d", instruction.Kind))
+	}
+	return nil
+}
+
+func (i *interpreter) reportValue(value any) { i.report.Values = append(i.report.Values, value) }
+
+func (i *interpreter) accessLockedEntry(instruction Instruction) error {
+	entries, key := writers.WithLockTimeout(instruction.Duration), instruction.Key
+	getEntry := entries.GetForUpdate
+	if instruction.Kind == KindUpgrade || instruction.Kind == KindReadLocked {
+		getEntry = entries.Get
+	}
+	writer, _, err := getEntry(i.tx, key)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(i.writtenKeys, key) {
+		i.report.LockedReads = append(i.report.LockedReads, EntryRead{key, writer})
+	}
+	switch instruction.Kind {
+	case KindReadLocked:
+		return nil
+	case KindDelete:
+		err = entries.Delete(i.tx, key)
+	default:
+		err = entries.Set(i.tx, key, i.tx.ID())
+	}
+	if err == nil {
+		i.writtenKeys = append(i.writtenKeys, key)
+	}
+	return err
+}
+
+func (i *interpreter) selectMessage(instruction Instruction) {
+	var message reprise.Message[string]
+	var cases []reprise.Case
+	for _, source := range instruction.Sources {
+		receiver := jobs.Key(source.Key).Receiver
+		if source.IsTopic {
+			receiver = news.Key(source.Key).Receiver
+		}
+		if source.Sender != "" {
+			receiver = receiver.From(source.Sender)
+		}
+		if source.Label != "" {
+			receiver = receiver.Where(LabelAttribute, source.Label)
+		}
+		cases = append(cases, receiver.Into(&message))
+	}
+	if len(cases) == 0 {
+		i.tx.Sleep(instruction.Duration)
+		return
+	}
+	if instruction.Duration > 0 {
+		cases = append(cases, reprise.After(instruction.Duration))
+	}
+	if index := i.tx.Select(cases...); index < len(instruction.Sources) {
+		i.report.Receipts = append(i.report.Receipts, Receipt{instruction.Sources[index], message.ID, message.Sender})
+	}
+}
+
+func (i *interpreter) emitMessage(instruction Instruction) {
+	source := instruction.Sources[0]
+	options := []reprise.MessageOption{reprise.WithSender(source.Sender), reprise.WithAttribute(LabelAttribute, source.Label)}
+	if instruction.Duration > 0 {
+		options = append(options, reprise.WithTTL(instruction.Duration))
+	}
+	if source.IsTopic {
+		news.Key(source.Key).Publish(i.tx, i.tx.ID(), options...)
+	} else {
+		jobs.Key(source.Key).Send(i.tx, i.tx.ID(), append(options, reprise.WithConsumers(int(instruction.Amount)))...)
+	}
+}
+
+// raceBranches returns when the first branch has ended, which cancels the others.
+func (i *interpreter) raceBranches(branches [][]Instruction) error {
+	results := reprise.NewPrivateChannel[error](i.tx)
+	for _, branch := range branches {
+		i.tx.Go(func() error {
+			results.Send(i.runAll(branch))
+			return nil
+		})
+	}
+	return results.Receive()
+}
