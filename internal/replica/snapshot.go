@@ -47,8 +47,9 @@ func (r *Replica) dumpMemory(frozen *engine.Snapshot, path string) error {
 	if err != nil {
 		return err
 	}
-	if err = frozen.Dump(disk.NewWriter(file)); err == nil {
-		err = file.Sync()
+	writer := disk.NewWriter(file)
+	if err = frozen.Dump(writer); err == nil {
+		err = writer.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
