@@ -93,9 +93,10 @@ func (n *Node) readByte(path string, offset int64) (value byte, exists bool) {
 
 // AlterState credits an account in the memory of the running replica, as a hardware fault might.
 func (n *Node) AlterState() {
+	n.recordLoss("fault: altered state")
 	n.Post(0, func() {
 		if n.data != nil {
-			n.recordLoss("fault: altered state")
+			n.recordLoss("state altered")
 			n.loss.isAltered = true
 			n.data.Put(alteredAddress, engine.Change{Address: alteredAddress, Delta: 1}.ApplyTo(nil))
 		}
@@ -105,7 +106,7 @@ func (n *Node) AlterState() {
 // noticeRecovery applies the operator's criterion: the node is a voter again and has its whole history.
 func (n *Node) noticeRecovery() {
 	loss := &n.loss
-	if !loss.isUnrecovered || loss.isAltered {
+	if !loss.isUnrecovered || loss.isAltered || n.IsPaused() {
 		return
 	}
 	if status := n.GetStatus(); !isHealthy(status) || status.AppliedIndex <= loss.index || n.hasFlippedByte() {

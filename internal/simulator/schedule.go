@@ -1,0 +1,67 @@
+package simulator
+
+import (
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// One schedule in longScheduleRate is long, and one in faultFreeRate has no faults.
+const (
+	longScheduleRate = 100
+	faultFreeRate    = 50
+)
+
+// RunSchedule runs the random schedule of a seed. logOutput may be nil.
+//
+// The seed selects the topology, the settings, and a subset of the actions and faults with their rates. A run
+// that omits most kinds reaches states that a uniform mix of all kinds would almost never reach.
+func RunSchedule(seed uint64, logOutput io.Writer) Result {
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := Options{
+		Seed: seed, LogOutput: logOutput,
+		GroupCount:   drawElement(random, 1, 1, 2, 2, 2, 3),
+		SegmentBytes: drawElement[int64](random, 8<<10, 16<<10, 32<<10),
+		Settings: topology.Settings{
+			AttestationWait:  topology.Duration(drawElement(random, 0, time.Millisecond, 10*time.Millisecond, 200*time.Millisecond)),
+			BatchInterval:    topology.Duration(drawElement(random, 0, 500*time.Microsecond, 10*time.Millisecond, 30*time.Millisecond)),
+			SnapshotLogBytes: drawElement[int64](random, 0, 512, 512, 2<<10, 8<<10),
+		},
+	}
+	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
+	if random.IntN(longScheduleRate) == 0 {
+		duration, actionCount = longRunDuration+10*duration, 10*actionCount
+	}
+	hasFaults := random.IntN(faultFreeRate) != 0
+	return Run(options, func(c *Cluster) {
+		c.logDetail("schedule", "groups", options.GroupCount, "settings", options.Settings, "duration", duration, "actions", actionCount)
+		startWorkload(c, duration, actionCount)
+		if hasFaults {
+			startFaults(c, duration)
+		}
+		c.World.RunFor(duration)
+	})
+}
+
+// weighted is a choice with its relative frequency.
+type weighted[T any] struct {
+	value  T
+	weight int
+}
+
+// drawSubset keeps each choice with the given probability, but at least one, and repeats it by its weight.
+func drawSubset[T any](random *rand.Rand, probability float64, choices []weighted[T]) (subset []T) {
+	for len(subset) == 0 {
+		for _, choice := range choices {
+			if random.Float64() >= probability {
+				continue
+			}
+			for range choice.weight {
+				subset = append(subset, choice.value)
+			}
+		}
+	}
+	return subset
+}
