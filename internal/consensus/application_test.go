@@ -53,6 +53,15 @@ func (p *testProcess) Flush() {
 	if status.Role != reported.Role || status.Term != reported.Term || status.LeaderSlot != reported.LeaderSlot || status.Serving != reported.Serving {
 		p.cluster.fail("slot %d has status %+v after Flush, but ChangeRole last saw %+v", p.slot, status, reported)
 	}
+	// An idle writer lets the node acknowledge its whole log, so the marker must cover all of it.
+	if n, w := p.node, &p.node.writer; n.diskState == diskCurrent && w.isIdle() && n.haltReason == "" {
+		if expected := buildMarkerRecord(n.getMarkerKind(), n.identity.RaftId, w.durableState, w.durableLast); w.marker.stored != expected {
+			p.cluster.fail("slot %d has marker %+v, expected %+v", p.slot, w.marker.stored, expected)
+		}
+	}
+	if p.node.diskState < diskUnverified && p.cluster.isDiskIntact != nil && p.cluster.isDiskIntact(p.slot) {
+		p.cluster.fail("slot %d considers its intact disk lost", p.slot)
+	}
 }
 
 func (p *testProcess) Apply(index, term uint64, data []byte) {
@@ -121,7 +130,7 @@ func (p *testProcess) WriteSnapshot(directory string, done func(error)) {
 	state, _ := binary.Append(nil, binary.LittleEndian, p.state)
 	p.loop.Submit(platform.QueueSnapshot, func() func() {
 		err := errors.Join(
-			writeUnsyncedFile(p.fileSystem, path.Join(directory, stateFileName), state),
+			writeUnsyncedFile(p.fileSystem, path.Join(directory, stateFileName), disk.EncodeChecksummed(1, state)),
 			p.fileSystem.MakeDirectories(path.Join(directory, path.Dir(tableFileName))),
 		)
 		if err == nil {
@@ -169,7 +178,7 @@ func (p *testProcess) readSnapshot(directory string) (state testState, err error
 	if directory == "" {
 		return state, nil
 	}
-	data, stateErr := disk.ReadFile(p.fileSystem, path.Join(directory, stateFileName))
+	data, _, stateErr := disk.ReadChecksummedFile(p.fileSystem, path.Join(directory, stateFileName), 1)
 	table, tableErr := disk.ReadFile(p.fileSystem, path.Join(directory, tableFileName))
 	if err := errors.Join(stateErr, tableErr); err != nil {
 		return state, err

@@ -105,5 +105,9 @@ func (n *Node) applyMembershipChange(entry *raftpb.Entry) {
 	n.callRaft(func(r *raft.RawNode) { r.ApplyConfChange(change) })
 	n.logger.Info("membership changed", "index", entry.GetIndex(), "voters", fmt.Sprintf("%x", n.membership.voterIDs),
 		"learners", fmt.Sprintf("%x", n.membership.listLearnerIDs()), "outgoing_voter", formatID(n.membership.outgoingID))
+	if n.writer.durableState.commit < entry.GetIndex() {
+		// Without the commit index, a restart would bring back a configuration with a dead voter.
+		n.forceWrite()
+	}
 	n.proposeMembershipChange()
 }

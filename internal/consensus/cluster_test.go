@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path"
 	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
@@ -40,6 +42,8 @@ type testCluster struct {
 	tableBytes             int
 	cannotLead, cannotVote [platform.GroupSize]bool
 	loadDelays             [platform.GroupSize]time.Duration
+	// isDiskIntact, if not nil, names the nodes that must not find their disk empty or old.
+	isDiskIntact func(slot int) bool
 
 	// digests[i] is the state after index i. An entry that any node has applied counts as acknowledged.
 	digests        []uint64
@@ -338,6 +342,37 @@ func (c *testCluster) requireOriginalIDs(slots ...int) {
 	if actual != expected {
 		c.fail("the slots with original IDs are %v, expected %v", actual, expected)
 	}
+}
+
+// dropMessages replaces the message filter. Nil drops nothing.
+func (c *testCluster) dropMessages(isDropped func(simulation.Message) bool) {
+	c.world.SetMessageFilter(func(message simulation.Message) bool { return isDropped == nil || !isDropped(message) })
+}
+
+func (c *testCluster) saveImage(slot int) *simulation.Image {
+	return c.getMachine(slot).GetDisk().SaveImage()
+}
+
+func (c *testCluster) restoreImage(slot int, image *simulation.Image) {
+	c.getMachine(slot).GetDisk().RestoreImage(image)
+}
+
+func (c *testCluster) hasFile(slot int, relativePath string) bool {
+	exists, err := disk.Exists(c.getMachine(slot).GetFileSystem(), path.Join(testDirectory, relativePath))
+	c.requireNoError(err)
+	return exists
+}
+
+// flipByte damages the first file of a slot whose path contains pathPart.
+func (c *testCluster) flipByte(slot int, pathPart string, offset int64) {
+	c.t.Helper()
+	for _, file := range c.getMachine(slot).GetDisk().ListFiles() {
+		if strings.Contains(file.Path, pathPart) {
+			c.requireNoError(c.getMachine(slot).GetDisk().FlipByte(file.Path, offset))
+			return
+		}
+	}
+	c.fail("slot %d has no file whose path contains %q", slot, pathPart)
 }
 
 // decodeEnvelope returns nil for a message of another channel.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -132,6 +133,10 @@ func (n *Node) tickElection() {
 func (n *Node) tickLeader() {
 	e := &n.election
 	n.callRaft(func(r *raft.RawNode) {
+		if aliasID := n.getAliasID(); aliasID != raft.None {
+			// The alias counts toward the quorum check.
+			_ = r.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(aliasID)})
+		}
 		r.Tick()
 		e.isTransferring = r.BasicStatus().LeadTransferee != raft.None
 	})

@@ -35,6 +35,13 @@ type markerRecord struct {
 	LastTerm, LastIndex uint64
 }
 
+func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last position) markerRecord {
+	if kind == markerAbsent || kind == markerStale {
+		return markerRecord{Kind: kind}
+	}
+	return markerRecord{Kind: kind, RaftID: raftID, Term: state.term, Vote: state.vote, LastTerm: last.term, LastIndex: last.index}
+}
+
 // marker is a file outside the data directory that records how far the disk has got. It lets a
 // restarted process tell its own disk from an older copy. It is never synced: it counts only during
 // the boot that wrote it.

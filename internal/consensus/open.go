@@ -112,10 +112,15 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 	s.hardState = decodeHardState(s.log.GetHardState())
 	if s.diskState = s.compareWithMarker(); s.diskState == diskStale {
 		// The evidence must not depend on the log, which reconcileLog may change.
-		err = s.marker.write(markerRecord{Kind: markerStale})
+		err = s.writeMarker(markerStale)
 	}
 	if err == nil {
 		err = s.reconcileLog()
+	}
+	if err == nil && s.diskState == diskCurrent {
+		// A crash may have come between a sync and the marker. Raft acknowledges what it finds on the
+		// disk without another write.
+		err = s.writeMarker(s.marker.stored.Kind)
 	}
 	if err != nil {
 		_ = s.close()
@@ -125,6 +130,10 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 }
 
 func (s *durableState) close() error { return errors.Join(s.log.Close(), s.marker.close()) }
+
+func (s *durableState) writeMarker(kind markerKind) error {
+	return s.marker.write(buildMarkerRecord(kind, s.identity.RaftId, decodeHardState(s.log.GetHardState()), getLastPosition(s.log)))
+}
 
 func (s *durableState) compareWithMarker() consensuspb.DiskState {
 	record := s.marker.stored
@@ -235,13 +244,5 @@ func Vouch(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	record := buildMarkerRecord(markerVouched, identity.RaftId, decodeHardState(state.log.GetHardState()), getLastPosition(state.log))
-	return errors.Join(state.marker.write(record), state.close())
-}
-
-func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last position) markerRecord {
-	if kind == markerAbsent || kind == markerStale {
-		return markerRecord{Kind: kind}
-	}
-	return markerRecord{Kind: kind, RaftID: raftID, Term: state.term, Vote: state.vote, LastTerm: last.term, LastIndex: last.index}
+	return errors.Join(state.writeMarker(markerVouched), state.close())
 }

@@ -104,6 +104,9 @@ func (n *Node) sendOutbox() {
 			}
 			recipientSlots |= slotBit
 		}
+		if duplicate := n.copyForAlias(message); duplicate != nil {
+			n.sendRaftMessage(duplicate, recipientIDs)
+		}
 		n.sendRaftMessage(message, recipientIDs)
 	}
 	clear(messages)

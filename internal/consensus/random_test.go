@@ -19,9 +19,9 @@ var (
 )
 
 const (
-	faultPeriod   = 25 * time.Second
-	maxLostDisks  = 2
-	keptImageSize = 4
+	faultPeriod    = 25 * time.Second
+	maxLostDisks   = 2
+	keptImageCount = 4
 )
 
 // randomSchedule injects faults whose kinds and rates depend on the seed.
@@ -63,6 +63,7 @@ func TestSeedReproducesRun(t *testing.T) {
 func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 	s := &randomSchedule{testCluster: newStoppedCluster(t, seed)}
 	s.random = s.world.Random()
+	s.isDiskIntact = func(slot int) bool { return !s.isLost[slot] }
 	defer func() {
 		if value := recover(); value != nil {
 			t.Errorf("seed %d panicked", seed)
@@ -77,7 +78,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 	s.world.SetTiming(timing)
 	s.changeNetwork()
 	for _, slot := range allSlots {
-		s.saveImage(slot)
+		s.keepImage(slot)
 	}
 	s.start(allSlots...)
 	s.sendRequests(10 * time.Millisecond << s.random.IntN(4))
@@ -92,7 +93,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 	for len(faults) > 0 && s.world.Now() < faultPeriod {
 		s.waitForFaultTime(s.drawDuration(2 * meanGap))
 		s.updateLostDisks()
-		s.saveImage(s.drawSlot())
+		s.keepImage(s.drawSlot())
 		faults[s.random.IntN(len(faults))](s.drawSlot())
 		s.startStoppedMachines()
 	}
@@ -229,15 +230,15 @@ func (s *randomSchedule) changeNetwork() {
 	s.world.SetNetworkConditions(conditions)
 }
 
-func (s *randomSchedule) saveImage(slot int) {
+func (s *randomSchedule) keepImage(slot int) {
 	if s.isFlipped[slot] {
 		return
 	}
-	image := s.getMachine(slot).GetDisk().SaveImage()
-	if len(s.images[slot]) < keptImageSize {
+	image := s.saveImage(slot)
+	if len(s.images[slot]) < keptImageCount {
 		s.images[slot] = append(s.images[slot], image)
 	} else {
-		s.images[slot][s.random.IntN(keptImageSize)] = image
+		s.images[slot][s.random.IntN(keptImageCount)] = image
 	}
 }
 
@@ -272,7 +273,7 @@ func (s *randomSchedule) updateLostDisks() {
 
 func (s *randomSchedule) rollBack(slot int) {
 	if s.reserveLoss(slot) {
-		s.getMachine(slot).GetDisk().RestoreImage(s.images[slot][s.random.IntN(len(s.images[slot]))])
+		s.restoreImage(slot, s.images[slot][s.random.IntN(len(s.images[slot]))])
 		s.isFlipped[slot] = false
 	}
 }
@@ -291,12 +292,13 @@ func (s *randomSchedule) loseDisk(slot int) {
 		_ = Initialize(machine.GetFileSystem(), testDirectory, testClusterID, getNodeID(slot))
 	case 2:
 		s.call(slot, func(p *testProcess) { p.node.Rebuild(errors.New("injected divergence")) })
-		return
+		return // A power loss could undo the fault.
 	case 3:
 		if files := machine.GetDisk().ListFiles(); len(files) > 0 {
 			if file := files[s.random.IntN(len(files))]; file.Size > 0 {
 				s.requireNoError(machine.GetDisk().FlipByte(file.Path, s.random.Int64N(file.Size)))
 				s.isFlipped[slot] = true
+				s.t.Logf("at %v: flipped a byte of %s in slot %d", s.world.Now(), file.Path, slot)
 			}
 		}
 	default:
@@ -359,12 +361,6 @@ func (s *randomSchedule) heal() {
 func (s *randomSchedule) vouchIfNecessary() {
 	var waitingSlots []int
 	for _, slot := range allSlots {
-		if s.getProcess(slot) == nil {
-			continue
-		}
-		if s.getProcess(slot).node.diskState < diskUnverified && !s.isLost[slot] {
-			s.fail("slot %d considers its intact disk lost", slot)
-		}
 		if strings.Contains(s.getStatus(slot).Reason, "are empty or old") && !s.isLost[slot] {
 			waitingSlots = append(waitingSlots, slot)
 		}

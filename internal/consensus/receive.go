@@ -48,7 +48,10 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 	if joinID := n.recovery.joinID; joinID != raft.None && slices.Contains(message.To, joinID) {
 		n.adoptJoinID(message.Term)
 	}
-	if n.raft == nil || !slices.Contains(message.To, n.identity.RaftId) {
+	isRecipient := func(raftID uint64) bool {
+		return raftID != raft.None && (raftID == n.identity.RaftId || raftID == n.getAliasID())
+	}
+	if n.raft == nil || !slices.ContainsFunc(message.To, isRecipient) {
 		return
 	}
 	n.peers[slot].recordMessage(message, n.tickCount)

@@ -28,7 +28,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -48,7 +47,6 @@ const (
 const (
 	requiredRounds        = 2
 	requiredPeersWithData = 3
-	maxPreviousIDs        = 8
 )
 
 // probeRound is one reply from each peer, all of them generated after the round began.
@@ -72,6 +70,8 @@ type recoveryState struct {
 	// joinID, unless raft.None, is the ID that the leader is asked to add. It is not stored until then,
 	// and is dropped if the old ID becomes usable first.
 	joinID uint64
+	// aliasID is read through getAliasID.
+	aliasID uint64
 	// isVouched means that the operator has vouched for this disk.
 	isVouched bool
 	reason    string
@@ -129,7 +129,8 @@ func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 		DiskState: n.diskState, RaftId: n.identity.RaftId, Term: n.hardState.term,
 		LastTerm: n.writer.durableLast.term, LastIndex: n.writer.durableLast.index,
 		// Entries that are not applied yet may promote this node.
-		MayBeVoter: n.membership.isVoter(n.identity.RaftId) || n.applied.index < n.hardState.commit,
+		MayBeVoter:  n.membership.isVoter(n.identity.RaftId) || n.applied.index < n.hardState.commit || n.membership.index < n.identity.ClaimIndex,
+		AppliedTerm: n.applied.term, AppliedIndex: n.applied.index,
 		Membership: n.membership.encode(),
 	}
 	if n.raft != nil {
@@ -153,6 +154,7 @@ func (n *Node) receiveProbeReply(slot int, reply *consensuspb.ProbeReply) {
 		n.handleLeaderReply(reply, &peerMembership)
 		return
 	}
+	n.learnCommitIndex(reply)
 	if len(n.listSilentSlots()) == 0 {
 		n.finishProbeRound()
 	}
@@ -219,7 +221,7 @@ func (n *Node) handleLeaderReply(reply *consensuspb.ProbeReply, leaderMembership
 // finishProbeRound evaluates a complete round in which no peer was leader.
 func (n *Node) finishProbeRound() {
 	r := &n.recovery
-	if n.resumePreviousID() {
+	if n.claimVoterIDs() {
 		return
 	}
 	if len(n.listPeerSlots(func(reply *consensuspb.ProbeReply) bool { return reply.DiskState == diskUnverified })) == 0 {
@@ -290,42 +292,8 @@ func (n *Node) leaveRaft(state consensuspb.DiskState) {
 func (n *Node) adoptJoinID(leaderTerm uint64) {
 	identity := newIdentity(n.config.ClusterID, n.config.Self, n.recovery.joinID)
 	identity.JoinTerm = leaderTerm
-	if n.diskState == diskUnverified {
-		previousIDs := append(slices.Clone(n.identity.PreviousIds), n.identity.RaftId)
-		identity.PreviousIds = previousIDs[max(0, len(previousIDs)-maxPreviousIDs):]
-	}
 	n.logger.Info("joined as a learner", "raft_id", formatID(identity.RaftId), "previous_raft_id", formatID(n.identity.RaftId))
 	n.identity, n.writer.next.identity, n.diskState, n.recovery = identity, identity, diskCurrent, recoveryState{}
 	n.restartProbes()
 	n.forceWrite()
-}
-
-// resumePreviousID lets a learner with an intact disk return to its slot's voter ID if the group cannot
-// elect a leader otherwise, and reports whether it did. Without this, two reboots and one lost disk in
-// quick succession would stop the group for good. It is equivalent to a rollback of the identity file,
-// so the disk is unverified afterwards.
-func (n *Node) resumePreviousID() bool {
-	latest := n.membership
-	var availableIDs [platform.GroupSize]uint64
-	for slot, reply := range n.recovery.round.replies {
-		if reply.GetDiskState() >= diskUnverified {
-			availableIDs[slot] = reply.RaftId
-		}
-		if reply.GetMembership().GetIndex() > latest.index {
-			latest, _ = decodeMembership(reply.Membership)
-		}
-	}
-	voterID := latest.voterIDs[n.config.Self.Slot]
-	if n.diskState < diskUnverified || !n.isLoaded || n.applied.index < n.hardState.commit ||
-		latest.isVoter(n.identity.RaftId) || latest.hasQuorum(availableIDs) || !slices.Contains(n.identity.PreviousIds, voterID) {
-		return false
-	}
-	n.logger.Warn("the group lacks a quorum; resuming the previous Raft ID", "raft_id", formatID(voterID), "learner_id", formatID(n.identity.RaftId))
-	identity := newIdentity(n.config.ClusterID, n.config.Self, voterID)
-	identity.JoinTerm = n.identity.JoinTerm
-	identity.PreviousIds = append(slices.DeleteFunc(slices.Clone(n.identity.PreviousIds), func(raftID uint64) bool { return raftID == voterID }), n.identity.RaftId)
-	n.stopRaft()
-	n.identity, n.writer.next.identity = identity, identity
-	n.leaveRaft(diskUnverified)
-	return true
 }

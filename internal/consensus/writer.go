@@ -171,6 +171,9 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() == n.identity.RaftId {
 			n.stepRaft(response)
+			if duplicate := n.copyForAlias(response); duplicate != nil {
+				n.stepRaft(duplicate)
+			}
 		} else if n.raft != nil {
 			n.outbox.add(response)
 		}

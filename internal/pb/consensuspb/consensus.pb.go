@@ -526,8 +526,10 @@ type ProbeReply struct {
 	IsLeader   bool `protobuf:"varint,8,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The sender is a leader that has applied an entry of its own term.
 	IsEstablishedLeader bool `protobuf:"varint,9,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
-	// The membership as of the sender's applied index.
-	Membership    *Membership `protobuf:"bytes,10,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The last applied entry, and the membership as of it.
+	AppliedTerm   uint64      `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64      `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Membership    *Membership `protobuf:"bytes,12,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,20 @@ func (x *ProbeReply) GetIsEstablishedLeader() bool {
 		return x.IsEstablishedLeader
 	}
 	return false
+}
+
+func (x *ProbeReply) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 func (x *ProbeReply) GetMembership() *Membership {
@@ -772,10 +788,10 @@ type Identity struct {
 	Slot      uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// 0 until an empty replica has been added to its group.
 	RaftId uint64 `protobuf:"fixed64,4,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	// The term of a leader that had applied the addition of raft_id.
+	// A term that is not below that of the entry which added raft_id.
 	JoinTerm uint64 `protobuf:"varint,5,opt,name=join_term,json=joinTerm,proto3" json:"join_term,omitempty"`
-	// The IDs that this disk had before, oldest first, unless it was known to be stale.
-	PreviousIds   []uint64 `protobuf:"fixed64,6,rep,packed,name=previous_ids,json=previousIds,proto3" json:"previous_ids,omitempty"`
+	// If raft_id was claimed: the index of the membership in which it was this slot's voter.
+	ClaimIndex    uint64 `protobuf:"varint,6,opt,name=claim_index,json=claimIndex,proto3" json:"claim_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,11 +861,11 @@ func (x *Identity) GetJoinTerm() uint64 {
 	return 0
 }
 
-func (x *Identity) GetPreviousIds() []uint64 {
+func (x *Identity) GetClaimIndex() uint64 {
 	if x != nil {
-		return x.PreviousIds
+		return x.ClaimIndex
 	}
-	return nil
+	return 0
 }
 
 type SnapshotManifest struct {
@@ -1038,7 +1054,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\n" +
 	"disk_state\x18\x02 \x01(\x0e2\x1f.reprise.consensus.v1.DiskStateR\tdiskState\x12\x17\n" +
-	"\ajoin_id\x18\x03 \x01(\x06R\x06joinId\"\x80\x03\n" +
+	"\ajoin_id\x18\x03 \x01(\x06R\x06joinId\"\xc8\x03\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
@@ -1052,10 +1068,12 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\fmay_be_voter\x18\a \x01(\bR\n" +
 	"mayBeVoter\x12\x1b\n" +
 	"\tis_leader\x18\b \x01(\bR\bisLeader\x122\n" +
-	"\x15is_established_leader\x18\t \x01(\bR\x13isEstablishedLeader\x12@\n" +
+	"\x15is_established_leader\x18\t \x01(\bR\x13isEstablishedLeader\x12!\n" +
+	"\fapplied_term\x18\n" +
+	" \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12@\n" +
 	"\n" +
-	"membership\x18\n" +
-	" \x01(\v2 .reprise.consensus.v1.MembershipR\n" +
+	"membership\x18\f \x01(\v2 .reprise.consensus.v1.MembershipR\n" +
 	"membership\"\xd8\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
@@ -1073,15 +1091,16 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\vlearner_ids\x18\x03 \x03(\x06R\n" +
 	"learnerIds\x12\x1f\n" +
 	"\voutgoing_id\x18\x04 \x01(\x06R\n" +
-	"outgoingId\"\xac\x01\n" +
+	"outgoingId\"\xaa\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x17\n" +
 	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12\x1b\n" +
-	"\tjoin_term\x18\x05 \x01(\x04R\bjoinTerm\x12!\n" +
-	"\fprevious_ids\x18\x06 \x03(\x06R\vpreviousIds\"\xee\x01\n" +
+	"\tjoin_term\x18\x05 \x01(\x04R\bjoinTerm\x12\x1f\n" +
+	"\vclaim_index\x18\x06 \x01(\x04R\n" +
+	"claimIndex\"\xee\x01\n" +
 	"\x10SnapshotManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
