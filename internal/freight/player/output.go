@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
@@ -13,18 +14,27 @@ import (
 	"github.com/gendry-freight/reprise/internal/keyspace"
 )
 
-const contractsPerPart = 8000
+const (
+	contractsPerPart = 8000
+	// timeoutAfterFailure keeps a run that has failed already from waiting for every group in turn.
+	timeoutAfterFailure = 3 * time.Second
+)
 
 // queryGroup runs a query with a timeout, unless an earlier one has failed in that group.
 func (p *Player) queryGroup(ctx context.Context, group int, query func(context.Context) error) error {
 	if earlier := p.groupErrors[group].Load(); earlier != nil {
 		return *earlier
 	}
-	ctx, cancel := context.WithTimeout(ctx, p.QueryTimeout)
+	timeout := p.QueryTimeout
+	if p.hasFailedQuery.Load() {
+		timeout = min(timeout, timeoutAfterFailure)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := query(ctx)
 	if err != nil {
 		p.groupErrors[group].Store(&err)
+		p.hasFailedQuery.Store(true)
 	}
 	return err
 }

@@ -50,7 +50,8 @@ type Player struct {
 	sentCount, answeredCount atomic.Int64
 	unansweredWriteCount     int
 	// groupErrors holds, by group, the first final query that failed. Later ones fail at once.
-	groupErrors []atomic.Pointer[error]
+	groupErrors    []atomic.Pointer[error]
+	hasFailedQuery atomic.Bool
 }
 
 // New returns a player that has sent nothing.

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -93,7 +94,8 @@ type indexBuilder struct {
 	arrivalTimes compact.Vector[Time]
 }
 
-// BuildIndex scans source once. It refuses events that are out of order and repeated accounts.
+// BuildIndex scans source once. It refuses events that are out of order, repeated accounts, and an
+// empty trace, which is what a failed generator leaves.
 func BuildIndex(ctx context.Context, source Source, options IndexOptions) (*Index, error) {
 	builder := indexBuilder{
 		Index: &Index{Shard: options.Shard}, validateFault: options.ValidateFault,
@@ -107,6 +109,9 @@ func BuildIndex(ctx context.Context, source Source, options IndexOptions) (*Inde
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !builder.hasEvents && len(builder.Balances) == 0 {
+		return nil, errors.New("the trace is empty")
 	}
 	for index := range builder.Contracts.Len() {
 		if contract := builder.Contracts.Get(index); contract.voyage != noVoyage {

@@ -80,6 +80,12 @@ func TestBuildIndexRefusesMalformedLines(t *testing.T) {
 	}
 }
 
+func TestBuildIndexRefusesEmptyTrace(t *testing.T) {
+	if _, err := BuildIndex(t.Context(), newTextSource("\n"), IndexOptions{}); err == nil {
+		t.Error("an empty trace was accepted")
+	}
+}
+
 func TestBuildIndexMatchesEventsToContracts(t *testing.T) {
 	text := `{"at_ms":1,"op":"proof","id":"p","contract":"early","carrier":"other"}
 {"at_ms":2,"op":"proof","id":"p","contract":"early","carrier":"k"}
