@@ -17,6 +17,9 @@ import (
 // It blocks while it reads all data to compute the hash, and does not use config.Loop. It never modifies
 // the checkpoint, which may be removed afterwards. Other stores of config.Directory may be open, but
 // only one Load may run at a time.
+//
+// The caller must compare GetHash with the hash that it recorded for the checkpoint: some damage to a
+// database's metadata makes it open in an earlier state without an error.
 func Load(config Config, checkpointDirectory string) (*Store, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	directory, err := allocateDirectory(config)

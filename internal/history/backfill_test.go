@@ -87,7 +87,7 @@ func TestReplicasWithGapsCompleteEachOther(t *testing.T) {
 func TestBackfillRefusesAnotherChain(t *testing.T) {
 	g := newGroup(t, 1)
 	g.addLargeBlocks(5)
-	diverged := &group{T: t, world: g.world, time: g.time, blocks: g.blocks[:2:2]}
+	diverged := &group{TB: t, world: g.world, time: g.time, blocks: g.blocks[:2:2]}
 	diverged.addLargeBlocks(3)
 	diverged.startSyncedReplica(1)
 	r := g.startReplica(0, 5)
@@ -103,7 +103,7 @@ func TestBackfillExposesDivergedLocalBlocks(t *testing.T) {
 	g := newGroup(t, 1)
 	g.addBlocks(10)
 	g.startSyncedReplica(1)
-	diverged := &group{T: t, world: g.world}
+	diverged := &group{TB: t, world: g.world}
 	diverged.addBlocks(5)
 	r := diverged.startSyncedReplica(0)
 	r.group = g

@@ -74,3 +74,11 @@ func FuzzParseBlock(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkHashBlock(b *testing.B) {
+	block := (&group{}).addBlock(100)
+	b.ReportAllocs()
+	for b.Loop() {
+		HashBlock(block)
+	}
+}

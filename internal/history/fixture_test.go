@@ -23,7 +23,7 @@ const (
 
 // group is a simulated group and the chain of blocks that its state machines produce.
 type group struct {
-	*testing.T
+	testing.TB
 	world      *simulation.World
 	usesPebble bool
 	retention  time.Duration
@@ -32,8 +32,8 @@ type group struct {
 	time   int64
 }
 
-func newGroup(t *testing.T, seed uint64) *group {
-	return &group{T: t, world: simulation.NewWorld(seed), time: simulation.StartTime.UnixMicro()}
+func newGroup(t testing.TB, seed uint64) *group {
+	return &group{TB: t, world: simulation.NewWorld(seed), time: simulation.StartTime.UnixMicro()}
 }
 
 // runWithEachEngine runs test on the simulated disk, and on Pebble with the simulated loop and network.

@@ -66,10 +66,6 @@ func (r *retentionStep) expireReceipts() error {
 		}
 		r.expiryStartKey = slices.Clone(key)
 		r.mutations = append(r.mutations, kv.Mutation{Key: r.expiryStartKey})
-		// After a crash the database can be ahead of the cursor. expireBlocks then reaches the block again.
-		if sequence > r.sequence {
-			return true
-		}
 		var block *historypb.Block
 		if block, blockError = r.readSummary(sequence); blockError == nil {
 			blockError = r.rewriteBlock(block)

@@ -15,14 +15,14 @@ func (s *storage) scrubBlocks(ranges rangeSet, afterSequence uint64) (uint64, er
 	for _, r := range ranges[ranges.searchRange(afterSequence+1):] {
 		previousHash := r.PreviousHash
 		if afterSequence >= r.First {
-			previous, err := s.readParsedBlock(afterSequence, false)
+			previous, err := s.readParsedBlock(afterSequence)
 			if err != nil {
 				return 0, err
 			}
 			previousHash = previous.hash
 		}
 		for sequence := max(r.First, afterSequence+1); sequence <= r.Last; sequence++ {
-			block, err := s.readParsedBlock(sequence, true)
+			block, err := s.readParsedBlock(sequence)
 			if err != nil {
 				return 0, err
 			}

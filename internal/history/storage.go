@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -32,6 +33,9 @@ const (
 	expiryPrefix = 1
 	blockPrefix  = 2
 )
+
+// noAudits is stored for a block without audits, so that lost audits are detected. It is no valid encoding.
+var noAudits = []byte{0}
 
 // manifest is the only record of what the store has after a restart. It is written after the databases and
 // the index have been made durable, so every block in Ranges is stored and indexed. Blocks that the databases
@@ -161,9 +165,10 @@ func (s *storage) writeBlocks(blocks []encodedBlock) error {
 		latestTime = max(latestTime, block.time)
 		key := newBlockKey(block.sequence)
 		summaries = append(summaries, kv.Mutation{Key: key, Value: block.summary})
-		if len(block.audits) > 0 {
-			audits = append(audits, kv.Mutation{Key: key, Value: block.audits})
+		if len(block.audits) == 0 {
+			block.audits = noAudits
 		}
+		audits = append(audits, kv.Mutation{Key: key, Value: block.audits})
 	}
 	if len(summaries) == 0 {
 		return nil
@@ -205,22 +210,29 @@ func (s *storage) commitManifest(progress cursors) error {
 
 // readBlock returns the encoding of a block that has been written.
 func (s *storage) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
-	summary, err := s.summaries.Get(newBlockKey(sequence))
-	if err == nil && summary == nil { // The tombstones are written before the summary is dropped.
-		if summary, err = s.tombstones.Get(newBlockKey(sequence)); err == nil && summary == nil {
-			err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
-		}
-		return summary, err
+	key := newBlockKey(sequence)
+	summary, err := s.summaries.Get(key)
+	audits := noAudits
+	if err == nil && includeAudit {
+		audits, err = s.audits.Get(key)
 	}
-	if err != nil || !includeAudit {
-		return summary, err
+	switch {
+	case err != nil:
+		return nil, err
+	case summary != nil && bytes.Equal(audits, noAudits):
+		return summary, nil
+	case summary != nil && audits != nil:
+		return append(summary, audits...), nil
 	}
-	audits, err := s.audits.Get(newBlockKey(sequence))
-	return append(summary, audits...), err
+	// The tombstones are written before either part is dropped.
+	if summary, err = s.tombstones.Get(key); err == nil && summary == nil {
+		err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
+	}
+	return summary, err
 }
 
-func (s *storage) readParsedBlock(sequence uint64, includeAudit bool) (parsedBlock, error) {
-	encoded, err := s.readBlock(sequence, includeAudit)
+func (s *storage) readParsedBlock(sequence uint64) (parsedBlock, error) {
+	encoded, err := s.readBlock(sequence, true)
 	if err != nil {
 		return parsedBlock{}, err
 	}
@@ -228,7 +240,7 @@ func (s *storage) readParsedBlock(sequence uint64, includeAudit bool) (parsedBlo
 }
 
 func (s *storage) verifyHash(sequence, expectedHash uint64) error {
-	block, err := s.readParsedBlock(sequence, false)
+	block, err := s.readParsedBlock(sequence)
 	if err == nil && block.hash != expectedHash {
 		return newHashError(sequence, block.hash, expectedHash)
 	}

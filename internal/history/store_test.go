@@ -187,6 +187,28 @@ func TestCrashLeavesEveryClaimedBlockIndexed(t *testing.T) {
 	}
 }
 
+// A crash can leave a manifest that is renamed but not durable. Open removes the runs that only its predecessor
+// references, so the power loss must not bring the predecessor back.
+func TestPowerLossAfterCrashDuringCommit(t *testing.T) {
+	for seed := range uint64(400) {
+		g := newGroup(t, seed)
+		r := g.startReplica(0, 0)
+		for range 4 { // The fourth run causes a merge, whose inputs the next commit removes.
+			g.addBlock(1)
+			r.applyBlocks()
+			g.checkError(r.syncStore())
+		}
+		g.world.RunFor(tickInterval)
+		r.machine.CrashAfter(int(seed % 8))
+		r.machine.Call(func() { r.store.Sync(func(error) {}) })
+		g.world.RunFor(tickInterval)
+		g.checkError(r.machine.Restart())
+		g.checkError(r.machine.GetFileSystem().SyncDirectory("/node/history/index"))
+		r.restartAt(4)
+		r.checkContents(g.blocks)
+	}
+}
+
 func TestFullDiskFailsSyncAndLosesNothing(t *testing.T) {
 	g := newGroup(t, 1)
 	r := g.startReplica(0, 0)
@@ -264,7 +286,7 @@ func TestCorruptionIsReported(t *testing.T) {
 }
 
 func TestOpenRefusesDamagedDirectory(t *testing.T) {
-	for _, path := range []string{"summaries", "index", "manifest"} {
+	for _, path := range []string{"summaries", "audits", "index", "manifest"} {
 		g := newGroup(t, 1)
 		g.addBlocks(10)
 		r := g.startSyncedReplica(0)
@@ -292,5 +314,16 @@ func TestFailedDatabaseRestartsReplica(t *testing.T) {
 	g.waitUntil("the replica restarts", func() bool { return r.machine.GetStartCount() == 2 })
 	if err := r.machine.GetLastError(); !errors.Is(err, kv.ErrFailed) || len(r.corruptions) > 0 {
 		t.Fatalf("the restart's cause is %v, and corruptions are %v", err, r.corruptions)
+	}
+}
+
+// BenchmarkAppend measures the work on the loop. No job runs.
+func BenchmarkAppend(b *testing.B) {
+	store := newGroup(b, 1).startReplica(0, 0).store
+	encoded := make([]byte, 5000)
+	for sequence := uint64(1); b.Loop(); sequence++ {
+		if store.Append(sequence, encoded); sequence%100 == 0 {
+			store.tail.markWritten(100)
+		}
 	}
 }
