@@ -21,7 +21,7 @@ const (
 	entryBurstCount = 16
 	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
 	idleEntryInterval = time.Second
-	auditInterval     = 500 * time.Millisecond
+	auditInterval     = 100 * time.Millisecond
 
 	timerBudget = 256
 	// The wake budget shrinks from the maximum as transactions pile up between their match and their

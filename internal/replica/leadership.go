@@ -124,6 +124,9 @@ func (r *Replica) isExcluded() bool {
 // StepDown hands leadership to another replica, if this one has it.
 func (r *Replica) StepDown() { r.consensus.StepDown() }
 
+// IsLeading reports whether this replica does the work of a leader. It may not know yet that it was deposed.
+func (r *Replica) IsLeading() bool { return r.leader != nil }
+
 // IsServing reports whether this replica leads its group and accepts requests.
 func (r *Replica) IsServing() bool {
 	return r.leader != nil && r.consensus.GetStatus().Serving && r.history.IsComplete()

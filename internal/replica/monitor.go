@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ const (
 	statusLifetime = 2 * time.Second
 	// reportedHashCount state hashes travel in each status, and retainedHashCount are kept of each replica.
 	reportedHashCount = 4
-	retainedHashCount = 64
+	retainedHashCount = 1024
 )
 
 // groupMonitor exchanges statuses with the other replicas of the group. From them it learns their clocks,
@@ -24,7 +25,8 @@ type groupMonitor struct {
 	*Replica
 	members [platform.GroupSize]member
 	// isDiverged is final: the replica no longer serves, and waits for its turn to be rebuilt.
-	isDiverged bool
+	isDiverged   bool
+	confirmation snapshotConfirmation
 }
 
 type member struct {
@@ -40,6 +42,16 @@ func (m *member) addStateHash(hash *peerpb.StateHash) {
 	}
 }
 
+func (m *member) findStateHash(index uint64) (hash uint64, exists bool) {
+	position, exists := slices.BinarySearchFunc(m.stateHashes, index, func(hash *peerpb.StateHash, index uint64) int {
+		return cmp.Compare(hash.Index, index)
+	})
+	if !exists {
+		return 0, false
+	}
+	return m.stateHashes[position].Hash, true
+}
+
 func (g *groupMonitor) initialize(r *Replica) {
 	g.Replica = r
 	r.config.Loop.After(0, g.tick)
@@ -52,6 +64,7 @@ func (g *groupMonitor) tick() {
 	if g.stopped {
 		return
 	}
+	g.checkConfirmation()
 	g.updateLeadership()
 	for slot := range platform.GroupSize {
 		if slot != g.config.Self.Slot {
@@ -85,6 +98,7 @@ func (g *groupMonitor) receiveStatus(slot int, status *peerpb.Status) {
 		m.addStateHash(hash)
 	}
 	g.clock.ReceiveStatus(slot, status)
+	g.checkConfirmation()
 	if g.leader == nil {
 		g.updateLeadership()
 	}
@@ -120,10 +134,8 @@ func (g *groupMonitor) recordStateHash(index, hash uint64) {
 func (g *groupMonitor) findMajorityHash(index uint64) (uint64, bool) {
 	var hashes []uint64
 	for _, m := range g.members {
-		if position, exists := slices.BinarySearchFunc(m.stateHashes, index, func(hash *peerpb.StateHash, index uint64) int {
-			return int(int64(hash.Index - index))
-		}); exists {
-			hashes = append(hashes, m.stateHashes[position].Hash)
+		if hash, exists := m.findStateHash(index); exists {
+			hashes = append(hashes, hash)
 		}
 	}
 	slices.Sort(hashes)

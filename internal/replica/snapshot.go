@@ -23,7 +23,7 @@ const (
 // durable, because the log that could recreate it is about to be compacted.
 func (a application) WriteSnapshot(directory string, done func(error)) {
 	var failure error
-	remainingCount := 3
+	remainingCount := 4
 	finishPart := func(err error) {
 		failure = errors.Join(failure, err)
 		if remainingCount--; remainingCount == 0 {
@@ -33,6 +33,7 @@ func (a application) WriteSnapshot(directory string, done func(error)) {
 	frozen := a.state.Freeze()
 	a.data.Checkpoint(filepath.Join(directory, checkpointDirectoryName), finishPart)
 	a.history.Sync(finishPart)
+	a.monitor.confirmSnapshot(finishPart)
 	a.config.Loop.Submit(platform.QueueSnapshot, func() func() {
 		err := a.dumpMemory(frozen, filepath.Join(directory, memoryFileName))
 		return func() {

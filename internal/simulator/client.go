@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -171,7 +172,12 @@ func (c *Cluster) Deploy(version int) {
 			r.StageDeployment(getExecutable(version), reply)
 		}, func(staged *reprisev1.Deployment) {
 			callUntilSuccess(c, drawNode, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
-				r.ActivateDeployment(staged.Id, reply)
+				r.ActivateDeployment(staged.Id, func(active *reprisev1.Deployment, err *reprisev1.Error) {
+					if digest := sha256.Sum256(getExecutable(version)); err == nil {
+						c.Checker.ObserveActivation(group, digest[:])
+					}
+					reply(active, err)
+				})
 			}, nil)
 		})
 	}

@@ -98,7 +98,8 @@ func (n *Node) AlterState() {
 		if n.data != nil {
 			n.recordLoss("state altered")
 			n.loss.isAltered = true
-			n.data.Put(alteredAddress, engine.Change{Address: alteredAddress, Delta: 1}.ApplyTo(nil))
+			change := engine.Change{Address: alteredAddress, Delta: 1 + n.cluster.random.Int64N(1<<60)}
+			n.data.Put(alteredAddress, change.ApplyTo(nil))
 		}
 	})
 }

@@ -169,14 +169,14 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 	}
 	result, fault := c.runtimes.getRuntime(version).Execute(task), checker.NoExecutionFault
 	removeStack(result)
-	if c.drawChance(c.WorkerFaults.ExhaustionProbability) {
+	if result.Rejection == "" && c.drawChance(c.WorkerFaults.ExhaustionProbability) {
 		result, fault = &programpb.TaskResult{FailureCode: abortcode.CPULimit, FailureMessage: "simulated"}, checker.ExhaustedWorker
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
 			result, fault = altered, checker.AlteredExecution
 		}
 	}
-	c.Checker.ObserveExecution(node.ID, task, fault, func() bool { return node.GetStatus().Role == "leader" })
+	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading())
 	return result
 }
 

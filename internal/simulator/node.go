@@ -116,11 +116,8 @@ type observer struct{ *Node }
 
 func (o observer) ObserveState(state *engine.State, data engine.Data) {
 	o.state, o.data = state, data
-	if o.loss.isAltered = data.Get(alteredAddress) != nil; o.loss.isAltered {
-		o.recordLoss("altered state loaded")
-	} else {
-		o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
-	}
+	o.loss.isAltered = false
+	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
 }
 
 func (o observer) ObserveProposal(data []byte) {

@@ -97,6 +97,14 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 	}
 }
 
+// ObserveActivation records that a replica acknowledges the activation of the executable with the given digest.
+func (c *Checker) ObserveActivation(group int, digest []byte) {
+	g := c.groups[group]
+	if g.activeDeployment = g.state.FindDeployment(digest); g.state.GetDeployment(g.activeDeployment).GetActivation() == 0 {
+		Fail(CheckDurability, "group %d acknowledges the activation of %x, which is not committed", group, digest)
+	}
+}
+
 // ListResults returns the results of a request's writeCount writes in the order of its fields.
 func ListResults(response *reprisev1.SubmitResponse, err *reprisev1.Error, writeCount int) (results []*reprisev1.WriteResult) {
 	if err == nil {

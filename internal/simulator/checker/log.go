@@ -39,7 +39,7 @@ type groupLog struct {
 	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
 	outcomes  []*transaction
 	blockEnds []int
-	// activeDeployment is the number of the deployment that was activated last.
+	// activeDeployment is the number of the deployment whose activation was acknowledged last.
 	activeDeployment uint32
 }
 
@@ -188,11 +188,6 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 
 	result := g.state.Apply(entry)
 
-	for _, change := range entry.DeploymentChanges {
-		if change.Manifest == nil {
-			g.activeDeployment = g.state.FindDeployment(change.Digest)
-		}
-	}
 	if g.state.HasWakeUps() {
 		c.countEvent("wake-up spans entries")
 	}

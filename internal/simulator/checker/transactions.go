@@ -84,9 +84,9 @@ func (c *Checker) getTransaction(id string) *transaction {
 
 // ObserveExecution checks a step that a replica passes to its executor. Only a leader may execute anything
 // but the committed record of a finished transaction.
-func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, isLeader func() bool) {
+func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, isLeader bool) {
 	t := c.getTransaction(task.TransactionId)
-	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !isLeader() {
+	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !isLeader {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
 	}
 	switch fault {
