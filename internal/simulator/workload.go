@@ -131,18 +131,19 @@ func (w *workload) startContract() {
 	}
 }
 
-// startVoyage lets one arrival wake a few contracts or, once per schedule, more in one group than an entry visits.
+// startVoyage lets one arrival wake a few contracts or, once per schedule, many in one group.
 func (w *workload) startVoyage() {
 	voyage, carrier, contractCount := w.newID("voyage"), drawElement(w.random, accounts...), 3
 	if !w.hasVoyage && w.drawChance(0.15) {
-		w.hasVoyage, contractCount = true, 100
+		// A wake-up visits 32 waiters in one turn, and 544 in its first entry.
+		w.hasVoyage, contractCount = true, drawElement(w.random, 40, 40, 40, 40, 40, 70, 70, 640)
 	}
 	home := w.random.IntN(len(w.groups))
 	for i := range contractCount {
 		id, contract := w.newID("contract"), w.drawContract()
 		if i >= 3 {
-			id, contract.Escrow = w.FindTransactionID(id, home), MaxPrice/2
-			contract.Base, contract.FuelLitres = contract.Base/2, 0
+			id, contract.Escrow = w.FindTransactionID(id, home), 50
+			contract.Base, contract.FuelLitres = contract.Base/10, 0
 		}
 		contract.Carrier, contract.Voyage = carrier, voyage
 		w.Start(id, settlement.SettleProgram, contract, 0)

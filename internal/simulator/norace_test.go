@@ -1,0 +1,5 @@
+//go:build !race
+
+package simulator_test
+
+const isRaceEnabled = false
