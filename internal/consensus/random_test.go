@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -354,6 +355,13 @@ func (s *randomSchedule) heal() {
 		s.world.RunFor(time.Second)
 	}
 	s.requireRecovery()
+	if !slices.Contains(s.isFlipped[:], true) {
+		// Any three of the five voters must work by themselves.
+		s.world.RunFor(time.Second)
+		s.crash(allSlots...)
+		s.start(s.random.Perm(platform.GroupSize)[:platform.Majority]...)
+		s.commit(1)
+	}
 }
 
 // vouchIfNecessary is the operator. A node cannot verify its intact disk while two others are known to
