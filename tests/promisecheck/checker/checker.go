@@ -1,0 +1,146 @@
+// Package checker judges a recorded history against the documented claims. It knows the semantics of
+// the deployed programs and nothing about the implementation.
+package checker
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+)
+
+const maxExampleCount = 5
+
+// claim is a statement from the documentation. The number in its name is that of the promise.
+type claim struct {
+	name  string
+	check func(*index, *Verdict)
+}
+
+var claims = []claim{
+	{"1.starts-survive", checkStartsSurvive},
+	{"1.outcomes-stable", checkOutcomesStable},
+	{"1.messages-survive", checkMessagesSurvive},
+	{"1.cancellations-survive", checkCancellationsSurvive},
+	{"1.ids-deduplicated", checkIDsDeduplicated},
+	{"1.messages-consumed-once", checkMessagesConsumedOnce},
+	{"1.refusals-have-no-effect", checkRefusals},
+	{"1.lookups-linearizable", checkLookupsLinearizable},
+	{"1.stream-exactly-once", checkStream},
+	{"1.nodes-recover", checkRecoveries},
+	{"2.reads-are-snapshots", checkSnapshots},
+	{"2.uncommitted-invisible", checkUncommittedInvisible},
+	{"2.reads-are-fresh", checkFreshness},
+	{"2.money-conserved", checkConservation},
+	{"2.locks-serialize", checkLocks},
+	{"2.reservations-released", checkReservations},
+	{"3.majority-attests", checkAttesters},
+	{"3.divergence-refused", checkDivergence},
+	{"3.state-hashes-agree", checkStateHashes},
+	{"3.one-leader-per-term", checkLeaders},
+	{"4.at-most-once", checkAtMostOnce},
+	{"4.same-idempotency-key", checkIdempotencyKeys},
+	{"4.one-reply-seen", checkOneReply},
+	{"4.no-request-after-reply", checkNoRequestAfterReply},
+	{"4.bad-signatures-rejected", checkSignatures},
+	{"5.no-acknowledgment", checkNoAcknowledgment},
+	{"5.no-read", checkNoRead},
+	{"5.no-progress", checkNoProgress},
+	{"5.minority-refuses", checkMinority},
+	{"5.deadline-in-outage", checkDeadlinesInOutages},
+	{"5.other-groups-commit", checkOtherGroups},
+	{"6.choices-never-change", checkChoicesStable},
+	{"6.records-only-grow", checkRecordsGrow},
+	{"6.choices-valid", checkChoicesValid},
+	{"aborts-justified", checkAborts},
+	{"time-accurate", checkTime},
+	{"malformed-refused", checkMalformedMessages},
+	{"programs-abort-alone", checkMisbehavingPrograms},
+	{"full-disk-named", checkFullDisks},
+}
+
+// Verdict is the result for one claim or one measurement.
+type Verdict struct {
+	Name string
+	// EvidenceCount is the number of cases in which the history could have contradicted the claim.
+	EvidenceCount  int
+	ViolationCount int
+	// Examples describes the first violations.
+	Examples []string
+	// Summary holds the figures of a measurement.
+	Summary string
+}
+
+// require counts one piece of evidence, and a violation unless condition holds.
+func (v *Verdict) require(condition bool, format string, arguments ...any) {
+	v.EvidenceCount++
+	if !condition {
+		v.addViolation(format, arguments...)
+	}
+}
+
+func (v *Verdict) addViolation(format string, arguments ...any) {
+	v.ViolationCount++
+	if len(v.Examples) < maxExampleCount {
+		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Report holds the verdicts on a history. Claims hold on any machine. Measurements have time limits,
+// which an overloaded machine can miss.
+type Report struct {
+	Claims       []*Verdict
+	Measurements []*Verdict
+}
+
+// CheckHistory judges history.
+func CheckHistory(history *record.History) Report {
+	x := buildIndex(history)
+	return Report{Claims: evaluateClaims(x, claims), Measurements: evaluateClaims(x, measurements)}
+}
+
+func evaluateClaims(x *index, list []claim) []*Verdict {
+	var verdicts []*Verdict
+	for _, claim := range list {
+		verdict := &Verdict{Name: claim.name}
+		claim.check(x, verdict)
+		verdicts = append(verdicts, verdict)
+	}
+	return verdicts
+}
+
+// GetFailures returns the names of the verdicts that have a violation or, unless their name is in
+// optionalNames, no evidence.
+func GetFailures(verdicts []*Verdict, optionalNames []string) []string {
+	var names []string
+	for _, verdict := range verdicts {
+		if verdict.ViolationCount > 0 || verdict.EvidenceCount == 0 && !slices.Contains(optionalNames, verdict.Name) {
+			names = append(names, verdict.Name)
+		}
+	}
+	return names
+}
+
+// Print writes a table of all verdicts, followed by examples of violations.
+func (r Report) Print(output io.Writer) {
+	verdicts := slices.Concat(r.Claims, r.Measurements)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CLAIM\tEVIDENCE\tVIOLATIONS\tRESULT")
+	for _, verdict := range verdicts {
+		result := "ok"
+		if verdict.ViolationCount > 0 {
+			result = "VIOLATED"
+		} else if verdict.EvidenceCount == 0 {
+			result = "NO EVIDENCE"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s%s\n", verdict.Name, verdict.EvidenceCount, verdict.ViolationCount, result, verdict.Summary)
+	}
+	table.Flush()
+	for _, verdict := range verdicts {
+		for _, example := range verdict.Examples {
+			fmt.Fprintf(output, "%s: %s\n", verdict.Name, example)
+		}
+	}
+}

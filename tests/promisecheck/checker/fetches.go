@@ -1,0 +1,103 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// inFlightTolerance bounds how long a request of a crashed or deposed leader may take to reach the feed.
+const inFlightTolerance = time.Second
+
+func checkAtMostOnce(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if fetches := t.getFetches(schema.AtMostOnceFeed); len(fetches) > 0 {
+			v.require(len(fetches) == 1, "%s sent %d requests, from %v to %v", t.id, len(fetches), fetches[0].Received, fetches[len(fetches)-1].Received)
+		}
+	}
+}
+
+// checkIdempotencyKeys requires a one-to-one relation of fetches and keys. Only resent requests count as evidence.
+func checkIdempotencyKeys(x *index, v *Verdict) {
+	type operation struct{ contract, endpoint string }
+	keys, operations := map[operation]string{}, map[string]operation{}
+	for _, fetch := range x.Fetches {
+		current := operation{fetch.Request.Contract, fetch.Endpoint}
+		if key, found := keys[current]; found {
+			v.require(key == fetch.IdempotencyKey, "%v was sent with the keys %q and %q", current, key, fetch.IdempotencyKey)
+		}
+		if other, found := operations[fetch.IdempotencyKey]; found && other != current || fetch.IdempotencyKey == "" {
+			v.addViolation("%v and %v share the key %q", other, current, fetch.IdempotencyKey)
+		}
+		keys[current], operations[fetch.IdempotencyKey] = fetch.IdempotencyKey, current
+	}
+}
+
+// getReceivedQuote returns the quote that the transaction first confirmed, or nil.
+func (t *transaction) getReceivedQuote() *schema.Quote {
+	confirmations := t.getFetches(schema.ConfirmFeed)
+	for _, fetch := range t.getFetches(t.start.Input.Endpoint) {
+		if len(confirmations) > 0 && fetch.Quote != nil && fetch.Quote.Serial == confirmations[0].Request.Serial {
+			return fetch.Quote
+		}
+	}
+	return nil
+}
+
+// checkOneReply requires that all confirmations and the result name one reply to the transaction's own
+// request, and that the payout follows from its price.
+func checkOneReply(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		confirmations := t.getFetches(schema.ConfirmFeed)
+		if t.start.Program != schema.SettleProgram || len(confirmations) == 0 && !t.isCommitted() {
+			continue
+		}
+		quote := t.getReceivedQuote()
+		v.require(quote != nil, "%s used a quote that the feed did not send for it", t.id)
+		if quote == nil {
+			continue
+		}
+		for _, confirmation := range confirmations {
+			if confirmation.Request.Serial != quote.Serial {
+				v.addViolation("%s confirmed the quotes %d and %d", t.id, quote.Serial, confirmation.Request.Serial)
+			}
+		}
+		payout := t.start.Input.Litres * quote.Price
+		if t.isCommitted() && (t.outcome.Result.Serial != quote.Serial || t.outcome.Result.Payout != payout || payout > t.start.Input.Amount) {
+			v.addViolation("%s confirmed %+v, and committed %+v for %+v", t.id, *quote, t.outcome.Result, t.start.Input)
+		}
+	}
+}
+
+// checkNoRequestAfterReply requires that a request is not sent again once its reply is known to be
+// committed: a confirmation proves that for the quote, and a commit for the confirmation. A paused or
+// isolated leader may still send a request that it had been cleared to send.
+func checkNoRequestAfterReply(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		checkFetches := func(fetches []*record.Fetch, replyCommitted record.Time) {
+			for _, fetch := range fetches {
+				isLate := fetch.Received > replyCommitted.Add(inFlightTolerance)
+				v.require(!isLate || slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
+					return fault.Kind == record.Silence && x.isHomeGroup(t.id, fault.Group) &&
+						t.start.Sent < fault.From.Add(inFlightTolerance) && fault.Began < fetch.Received && fetch.Received < fault.To.Add(2*inFlightTolerance)
+				}), "%s sent a request to %s at %v, but its reply was committed by %v", t.id, fetch.Endpoint, fetch.Received, replyCommitted)
+			}
+		}
+		if confirmations := t.getFetches(schema.ConfirmFeed); len(confirmations) > 0 {
+			checkFetches(t.getFetches(t.start.Input.Endpoint), confirmations[0].Received)
+			if t.isCommitted() {
+				checkFetches(confirmations, t.outcome.Received)
+			}
+		}
+	}
+}
+
+func checkSignatures(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if behavior := t.start.Input.Behavior; behavior.HasInvalidSignature() && len(t.fetches) > 0 {
+			v.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was %s", t.id, behavior)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// isWriteForGroup reports whether write is known to belong to group. The owners of topic and queue keys
+// are not observable.
+func (x *index) isWriteForGroup(write *record.Write, group int) bool {
+	if write.Name == "" {
+		return x.isHomeGroup(write.ID, group)
+	}
+	return write.Name == schema.ProofsChannel && x.isHomeGroup(write.Key, group)
+}
+
+// requireNoAcknowledgment judges the selected writes for the fault's group that were sent during it.
+func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault, isSelected func(record.Call) bool) {
+	for _, write := range x.Writes {
+		if fault.Contains(write.Sent, write.Sent) && isSelected(write.Call) && x.isWriteForGroup(write, fault.Group) {
+			v.require(!write.IsAcknowledged() || write.Received > fault.To, "%+v was acknowledged during %+v", write, fault)
+		}
+	}
+}
+
+// requireNoRead judges the selected reads of the fault's group that were sent during it.
+func requireNoRead(x *index, v *Verdict, fault *record.Fault, isSelected func(record.Call) bool) {
+	isOwned := func(key schema.Key) bool {
+		owner, known := x.owners[key]
+		return known && owner == fault.Group
+	}
+	for _, read := range x.Reads {
+		if fault.Contains(read.Sent, read.Sent) && isSelected(read.Call) && slices.ContainsFunc(read.Keys, isOwned) {
+			v.require(read.Error != "" || read.Received > fault.To, "read %+v succeeded during %+v", read.Call, fault)
+		}
+	}
+}
+
+func selectAllCalls(record.Call) bool { return true }
+
+func checkNoAcknowledgment(x *index, v *Verdict) {
+	for _, outage := range x.getOutages() {
+		requireNoAcknowledgment(x, v, outage, selectAllCalls)
+	}
+}
+
+func checkNoRead(x *index, v *Verdict) {
+	for _, outage := range x.getOutages() {
+		requireNoRead(x, v, outage, selectAllCalls)
+	}
+}
+
+// checkMinority requires that a node that is cut off from its group's majority serves no write and no
+// read by itself.
+func checkMinority(x *index, v *Verdict) {
+	for _, fault := range x.Faults {
+		if fault.Kind == record.Silence && !fault.RemovesMajority() {
+			isDirect := func(call record.Call) bool { return call.NoForward && fault.Affects(*call.Node) }
+			requireNoAcknowledgment(x, v, fault, isDirect)
+			requireNoRead(x, v, fault, isDirect)
+		}
+	}
+}
+
+// checkNoProgress requires that a transaction that became runnable during an outage neither resumes in
+// that group nor commits a change to it before the outage ends.
+func checkNoProgress(x *index, v *Verdict) {
+	for _, outage := range x.getOutages() {
+		for _, t := range x.transactions {
+			if runnable := t.getEarliestResumption(); !outage.Contains(runnable, runnable) {
+				continue
+			}
+			if len(t.fetches) > 0 && x.isHomeGroup(t.id, outage.Group) {
+				v.require(t.fetches[0].Received > outage.To, "%s resumed at %v during %+v", t.id, t.fetches[0].Received, outage)
+			}
+			if t.isCommitted() && x.involvesGroup(t, outage.Group) {
+				v.require(t.outcome.Received > outage.To, "%s committed at %v during %+v", t.id, t.outcome.Received, outage)
+			}
+		}
+	}
+}
+
+// checkDeadlinesInOutages requires that a transaction whose deadline passed during an outage of its home
+// group, and that could not have finished before the outage, aborts with deadline.
+func checkDeadlinesInOutages(x *index, v *Verdict) {
+	for _, outage := range x.getOutages() {
+		for _, t := range x.transactions {
+			earliest, latest := t.getDeadlineRange()
+			if t.outcome == nil || !x.isHomeGroup(t.id, outage.Group) || !outage.Contains(earliest, latest.Add(clockTolerance)) {
+				continue
+			}
+			if t.start.Program == schema.ExpireProgram || t.getCode() == "deadline" || t.getEarliestResumption() > outage.From {
+				v.require(t.getCode() == "deadline" || t.getCode() == "cancelled",
+					"the deadline of %s passed by %v during %+v, and it ended as %+v", t.id, latest, outage, t.outcome)
+			}
+		}
+	}
+}
+
+// checkOtherGroups requires that transactions elsewhere start and commit in the second half of an outage.
+func checkOtherGroups(x *index, v *Verdict) {
+	for _, outage := range x.getOutages() {
+		hasOtherGroup := slices.ContainsFunc(x.Statuses, func(status *record.Status) bool { return status.Node.Group != outage.Group })
+		if !hasOtherGroup || slices.ContainsFunc(x.Faults, func(other *record.Fault) bool {
+			return other.Group != outage.Group && other.Began < outage.To && outage.Began < other.To
+		}) {
+			continue
+		}
+		commitCount := 0
+		for _, t := range x.transactions {
+			if t.isCommitted() && t.start.Sent > (outage.From+outage.To)/2 && t.outcome.Received < outage.To {
+				commitCount++
+			}
+		}
+		v.EvidenceCount += commitCount
+		if commitCount == 0 {
+			v.addViolation("no other group committed in the second half of %+v", outage)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// checkAborts requires a cause in the history for each abort, and that no transaction commits that must abort.
+func checkAborts(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if t.isCommitted() && t.start.Input.ExpectedCode != "" {
+			v.addViolation("%s committed, expected the code %s", t.id, t.start.Input.ExpectedCode)
+		}
+		if t.outcome != nil && !t.isCommitted() {
+			v.require(x.isAbortJustified(t), "%s with input %+v aborted without cause: %+v", t.id, t.start.Input, t.outcome)
+		}
+	}
+}
+
+func (x *index) isAbortJustified(t *transaction) bool {
+	input := t.start.Input
+	switch t.getCode() {
+	case "deadline":
+		earliest, _ := t.getDeadlineRange()
+		return earliest.Add(-clockTolerance) < t.outcome.Received
+	case "cancelled":
+		return t.cancels.getEarliestEffect() < t.outcome.Received
+	case "insufficient_funds":
+		return x.mayLackFunds(t)
+	case "invalid_signature":
+		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0
+	case "outcome_unknown":
+		// A leader can also change without an injected fault, so the history cannot show more.
+		return input.Endpoint == schema.AtMostOnceFeed && len(t.getFetches(schema.ConfirmFeed)) == 0
+	case "fetch_failed":
+		hasQuote := slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.Quote != nil })
+		return input.Endpoint == schema.AtMostOnceFeed && !hasQuote && (input.Behavior == schema.Unavailable || len(t.fetches) == 0)
+	case schema.CodeOverEscrow:
+		quote := t.getReceivedQuote()
+		return quote != nil && input.Litres*quote.Price > input.Amount
+	case "lock_timeout":
+		return t.start.Program == schema.IncrementProgram
+	case "replay_mismatch":
+		return len(input.DivergingSlots) > 0
+	default:
+		return t.getCode() != "" && t.getCode() == input.ExpectedCode
+	}
+}
+
+// mayLackFunds reports whether the payer's final balance could be below t's reservation plus all others.
+// It is true for the probes, and for a payer whose deposits do not cover all escrows of the run.
+func (x *index) mayLackFunds(t *transaction) bool {
+	input := t.start.Input
+	balance := getLastValue(x.versions[schema.Key{Object: schema.AccountsCounter, Name: input.Payer}])
+	return input.Payer != "" && balance < input.Amount*int64(len(x.transactions))
+}
+
+// checkTime requires that the recorded time lies between a transaction's resumption and its request, and
+// that no transaction commits that resumed after its deadline.
+func checkTime(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		resumed := t.getEarliestResumption()
+		if len(t.fetches) > 0 {
+			now := record.Time(t.fetches[0].Request.NowMicros)
+			v.require(resumed.Add(-clockTolerance) < now && now < t.fetches[0].Received.Add(clockTolerance),
+				"%s got the time %v between %v and %v", t.id, now, resumed, t.fetches[0].Received)
+		}
+		if _, deadline := t.getDeadlineRange(); t.isCommitted() && resumed > deadline.Add(clockTolerance) {
+			v.addViolation("%s committed, but resumed after %v with a deadline before %v", t.id, resumed, deadline)
+		}
+	}
+}
+
+func checkMalformedMessages(x *index, v *Verdict) {
+	for _, write := range x.Writes {
+		if write.Malformed && (write.IsAcknowledged() || write.Code == "invalid_argument") {
+			v.require(!write.IsAcknowledged(), "the malformed %s was acknowledged", write.ID)
+		} else if write.Code == "invalid_argument" {
+			v.addViolation("the valid %s %s was refused at %v: %s", write.Kind, write.ID, write.Received, write.Error)
+		}
+	}
+}

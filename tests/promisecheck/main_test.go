@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/checker"
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+)
+
+// TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not judge them.
+func TestShortCheck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the check starts ten node processes and takes about a minute")
+	}
+	directory, err := os.MkdirTemp("", "promise-check-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the record and the nodes' logs and data are in %s", directory)
+		} else if err := os.RemoveAll(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	scenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !s.isShort })
+	if _, err := runLocalCluster(t.Context(), localOptions{directory: directory, rate: 200, seed: 1, scenarios: scenarios}, t.Output()); err != nil {
+		t.Fatal(err)
+	}
+	history, err := record.Load(filepath.Join(directory, recordFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := checker.CheckHistory(history)
+	report.Print(t.Output())
+	if failures := checker.GetFailures(report.Claims, []string{fullDiskClaim}); len(failures) > 0 {
+		t.Errorf("violated or without evidence: %v", failures)
+	}
+}
