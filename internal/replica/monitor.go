@@ -25,8 +25,9 @@ type groupMonitor struct {
 	*Replica
 	members [platform.GroupSize]member
 	// isDiverged is final: the replica no longer serves, and waits for its turn to be rebuilt.
-	isDiverged   bool
-	confirmation snapshotConfirmation
+	isDiverged     bool
+	divergenceTime time.Duration
+	confirmation   snapshotConfirmation
 }
 
 type member struct {
@@ -154,7 +155,7 @@ func (g *groupMonitor) checkStateHashes() {
 			continue
 		}
 		if majorityHash != own.Hash && !g.isDiverged {
-			g.isDiverged = true
+			g.isDiverged, g.divergenceTime = true, g.config.Loop.Now()
 			g.raiseAlarm(alarmDiverged, permanent,
 				fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x", own.Index, own.Hash, majorityHash))
 			g.stopLeading()
@@ -168,9 +169,17 @@ func (g *groupMonitor) checkStateHashes() {
 }
 
 // mayRebuild lets one replica at a time give up its vote, and only while a majority of sound voters is up.
+// Each peer must have echoed a status that reports this divergence. Of two replicas that diverge at the same
+// time, each therefore knows of the other before it acts, and the lower slot is rebuilt first.
 func (g *groupMonitor) mayRebuild() bool {
 	for slot := range g.members {
-		if status := g.getStatus(slot); status != nil && (!status.Voter || (status.Diverged && slot < g.config.Self.Slot)) {
+		status := g.getStatus(slot)
+		if status == nil {
+			continue
+		}
+		// A peer that does not receive this replica's statuses delays the rebuild by at most statusLifetime.
+		isInformed := time.Duration(status.EchoedMonotonicTime) >= g.divergenceTime || g.config.Loop.Now()-g.divergenceTime > statusLifetime
+		if !isInformed || !status.Voter || (status.Diverged && slot < g.config.Self.Slot) {
 			return false
 		}
 	}
