@@ -38,10 +38,7 @@ func (s *State) finish(t *Transaction, progress *programpb.Step) {
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]
 	for _, effect := range completion.Effects {
-		owner := keyspace.GetOwner(effect.Address, s.groupCount)
-		if effect.Kind == effectStart {
-			owner = keyspace.GetHome(effect.Id, s.groupCount)
-		}
+		owner := GetEffectOwner(effect, s.groupCount)
 		owners = append(owners, owner)
 		t.addParticipant(owner)
 	}
@@ -55,6 +52,14 @@ func (s *State) finish(t *Transaction, progress *programpb.Step) {
 		}
 		s.send(int(group), prepare)
 	}
+}
+
+// GetEffectOwner returns the group that prepares and applies an effect.
+func GetEffectOwner(effect *programpb.Effect, groupCount int) int {
+	if effect.Kind == effectStart {
+		return keyspace.GetHome(effect.Id, groupCount)
+	}
+	return keyspace.GetOwner(effect.Address, groupCount)
 }
 
 func (s *State) requestReplay(number uint64) {

@@ -103,6 +103,9 @@ func (a *admission) admitStart(w *write) {
 			w.reject("%s", result.Rejection)
 		}
 		start.Step = newStep(result)
+		if w.request != nil && w.refusal == nil {
+			w.refusal = a.congestion.checkStart(start.Step)
+		}
 		a.completeCheck(w)
 	})
 }

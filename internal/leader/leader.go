@@ -37,6 +37,8 @@ type Settings struct {
 	AttestationWait     time.Duration
 	BatchInterval       time.Duration
 	MaxOpenTransactions int
+	MaxBacklog          int
+	MaxOutboxBytes      int
 }
 
 // Config holds the dependencies of a Leader.
@@ -64,13 +66,14 @@ type Leader struct {
 	Config
 	closed bool
 
-	proposer  proposer
-	admission admission
-	steps     stepScheduler
-	fetches   fetchScheduler
-	verdicts  verdictCollector
-	streams   streamManager
-	reads     readServer
+	proposer   proposer
+	admission  admission
+	steps      stepScheduler
+	fetches    fetchScheduler
+	verdicts   verdictCollector
+	streams    streamManager
+	reads      readServer
+	congestion congestionControl
 }
 
 // New starts leading, and resumes whatever the previous leader left unfinished.
@@ -83,6 +86,7 @@ func New(config Config) *Leader {
 	l.verdicts.initialize(l)
 	l.streams.initialize(l)
 	l.reads.initialize(l)
+	l.congestion.initialize(l)
 
 	transactions, scheduledStarts := l.State.ListLeaderWork()
 	for _, number := range transactions {
@@ -113,12 +117,14 @@ func (l *Leader) tick() {
 	l.verdicts.tick(now)
 	l.streams.tick(now)
 	l.reads.tick(now)
+	l.congestion.tick()
 	l.after(tickInterval, l.tick)
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended
 // to the history. stateHash is required only if the result has replays.
 func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+	l.congestion.handleApplied()
 	l.admission.handleApplied(l.proposer.handleApplied(), result)
 	l.steps.handleApplied(entry, result)
 	l.fetches.handleApplied(entry, result)

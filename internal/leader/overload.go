@@ -1,31 +1,33 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 // The limits at which a group refuses starts. Messages and cancellations resume or end transactions, so
 // they are refused only at resumptionFactor times the queue limits.
 const (
-	maxUnfinishedWrites   = 16_384
 	maxUnfinishedBytes    = 32 << 20
-	maxBusyTransactions   = 16_384
 	maxQueuedEntryBytes   = 16 << 20
 	maxStoreBacklog       = 64 << 20
 	maxCommitDelay        = time.Second
 	resumptionFactor      = 2
-	maxOutboxBytes        = 128 << 20
 	maxStateBytes         = 8 << 30
 	maxBufferedMessageMiB = 1024
+	// outboxFactor times the outbox limit refuses every start and publication. Only what congestionControl cannot
+	// see gets that far: publications for an unreachable subscriber, and starts that transactions request.
+	outboxFactor = 8
 )
 
 // load holds the reasons for refusing each kind of write at one moment. A nil error admits.
 type load struct {
-	state                                   *engine.State
-	start, resumption, messageWithoutWaiter *reprisev1.Error
+	state                                                *engine.State
+	start, resumption, publication, messageWithoutWaiter *reprisev1.Error
 }
 
 // gauge is a quantity with a limit.
@@ -37,9 +39,9 @@ type gauge struct {
 func (l *Leader) measureLoad() load {
 	usage := l.State.GetUsage()
 	queues := []gauge{
-		{"unfinished writes", l.admission.writeCount, maxUnfinishedWrites},
+		{"unfinished writes", l.admission.writeCount, l.Settings.MaxBacklog},
 		{"bytes of unfinished writes", l.admission.byteCount, maxUnfinishedBytes},
-		{"transactions waiting for a step or a verdict", l.getBusyTransactionCount(), maxBusyTransactions},
+		{"transactions waiting for a step or a verdict", l.getBusyTransactionCount(), l.Settings.MaxBacklog},
 		{"bytes of uncommitted entries", l.proposer.queuedBytes, maxQueuedEntryBytes},
 		{"bytes of unwritten history and data", l.History.GetBacklogBytes() + l.Data.GetBacklogBytes(), maxStoreBacklog},
 		{"milliseconds since the oldest uncommitted entry", int(l.proposer.getCommitDelay().Milliseconds()), int(maxCommitDelay.Milliseconds())},
@@ -48,13 +50,13 @@ func (l *Leader) measureLoad() load {
 		state:                l.State,
 		start:                l.findExceeded(1, queues...),
 		resumption:           l.findExceeded(resumptionFactor, queues...),
+		publication:          l.congestion.checkOutbox(l.congestion.largestGroup, outboxFactor),
 		messageWithoutWaiter: l.findExceeded(1, gauge{"MiB of buffered messages", usage.MessageBytes >> 20, maxBufferedMessageMiB}),
 	}
 	if measured.start == nil {
-		measured.start = l.findExceeded(1,
+		measured.start = cmp.Or(measured.publication, l.findExceeded(1,
 			gauge{"open transactions", usage.OpenTransactionCount + len(l.admission.starts), l.Settings.MaxOpenTransactions},
-			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes},
-			gauge{"bytes of messages that other groups have not acknowledged", usage.OutboxBytes, maxOutboxBytes})
+			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes}))
 	}
 	return measured
 }
@@ -73,6 +75,8 @@ func (l load) check(w *write) *reprisev1.Error {
 	switch {
 	case w.start != nil:
 		return l.start
+	case w.validation == programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION && l.publication != nil:
+		return l.publication
 	case w.message != nil && l.messageWithoutWaiter != nil && !l.state.HasWaiter(w.message.Content.Address):
 		return l.messageWithoutWaiter
 	default:

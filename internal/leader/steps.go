@@ -47,7 +47,7 @@ func (s *stepScheduler) hasCapacity() bool {
 
 // schedule makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
 func (s *stepScheduler) schedule(t *engine.Transaction) {
-	if t == nil || !t.IsRunnable() {
+	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) {
 		return
 	}
 	if run := s.runs[t.Number]; run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
@@ -110,10 +110,15 @@ func (s *stepScheduler) discard(run *stepRun) {
 }
 
 func (s *stepScheduler) proposeIfReady(run *stepRun) {
-	if run.isConfirmed && run.step != nil && s.runs[run.transaction] == run {
-		entry := &s.proposer.reserve(len(run.step.Progress)).entry
-		entry.Steps = append(entry.Steps, run.step)
+	if !run.isConfirmed || run.step == nil || s.runs[run.transaction] != run {
+		return
 	}
+	if s.congestion.tryBlock(run.step) {
+		delete(s.runs, run.transaction)
+		return
+	}
+	entry := &s.proposer.reserve(len(run.step.Progress)).entry
+	entry.Steps = append(entry.Steps, run.step)
 }
 
 func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {

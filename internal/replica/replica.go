@@ -30,6 +30,8 @@ const (
 	DefaultAttestationWait     = 30 * time.Millisecond
 	DefaultBatchInterval       = 3 * time.Millisecond
 	DefaultMaxOpenTransactions = 10_000_000
+	DefaultMaxBacklog          = 16_384
+	DefaultMaxOutboxBytes      = 32 << 20
 )
 
 // Config is the environment of a replica.
@@ -138,6 +140,8 @@ func (r *Replica) getLeaderSettings() leader.Settings {
 		AttestationWait:     cmp.Or(time.Duration(settings.AttestationWait), DefaultAttestationWait),
 		BatchInterval:       cmp.Or(time.Duration(settings.BatchInterval), DefaultBatchInterval),
 		MaxOpenTransactions: cmp.Or(settings.MaxOpenTransactions, DefaultMaxOpenTransactions),
+		MaxBacklog:          cmp.Or(settings.MaxBacklog, DefaultMaxBacklog),
+		MaxOutboxBytes:      cmp.Or(settings.MaxOutboxBytes, DefaultMaxOutboxBytes),
 	}
 }
 

@@ -52,6 +52,12 @@ type Settings struct {
 	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`
 	// MaxOpenTransactions is the number of open transactions at which a group refuses starts.
 	MaxOpenTransactions int `toml:"max_open_transactions,omitempty"`
+	// MaxBacklog is the number of unanswered writes, or of transactions that wait for a step or a verdict, at
+	// which a group refuses starts.
+	MaxBacklog int `toml:"max_backlog,omitempty"`
+	// MaxOutboxBytes is the size of the unacknowledged messages to one group at which starts that involve it
+	// are refused.
+	MaxOutboxBytes int `toml:"max_outbox_bytes,omitempty"`
 	// Retention is how long results and records are kept after a transaction has finished.
 	Retention Duration `toml:"retention,omitempty"`
 }

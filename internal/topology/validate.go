@@ -197,6 +197,12 @@ func (s Settings) validate() error {
 	if s.MaxOpenTransactions < 0 {
 		return newFieldError("settings.max_open_transactions", "is %d, expected 0 or more", s.MaxOpenTransactions)
 	}
+	if s.MaxBacklog < 0 {
+		return newFieldError("settings.max_backlog", "is %d, expected 0 or more", s.MaxBacklog)
+	}
+	if s.MaxOutboxBytes < 0 {
+		return newFieldError("settings.max_outbox_bytes", "is %d, expected 0 or more", s.MaxOutboxBytes)
+	}
 	if err := s.AttestationWait.validate("settings.attestation_wait"); err != nil {
 		return err
 	}
