@@ -42,8 +42,6 @@ type Queue struct {
 	// lanes is indexed by deployment number.
 	lanes                []*lane
 	taskCount, byteCount int
-	failure              error
-	failingSince         time.Duration
 	closed               bool
 }
 
@@ -56,9 +54,13 @@ type batch struct {
 
 type lane struct {
 	deployment uint32
-	open       batch
-	sealed     fifo.Queue[*batch]
-	pacer      *pacer.Pacer
+	// failure is the last error, unless a batch has succeeded since. The first one was at failingSince.
+	failure      error
+	failingSince time.Duration
+
+	open   batch
+	sealed fifo.Queue[*batch]
+	pacer  *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
 	lastStartTime time.Duration
@@ -136,7 +138,7 @@ func (q *Queue) run(l *lane, b *batch) {
 			q.retry(l, b, err)
 			return
 		}
-		q.failure = nil
+		l.failure = nil
 		// The tasks that remain after the first delivery run apart from the other batches.
 		if !b.hasDelivered {
 			b.hasDelivered = true
@@ -154,20 +156,22 @@ func (q *Queue) run(l *lane, b *batch) {
 }
 
 func (q *Queue) retry(l *lane, b *batch, cause error) {
-	if q.failure == nil {
-		q.failingSince = q.config.Loop.Now()
+	if l.failure == nil {
+		l.failingSince = q.config.Loop.Now()
 	}
-	q.failure = cause
+	l.failure = cause
 	q.config.Loop.After(retryDelay, func() { q.run(l, b) })
 }
 
 // GetBacklog returns the number and the size of the unfinished tasks.
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
 
-// GetFailure returns the last error if no batch has succeeded for longer than tolerance since one failed.
+// GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance.
 func (q *Queue) GetFailure(tolerance time.Duration) error {
-	if q.failure != nil && q.config.Loop.Now()-q.failingSince > tolerance {
-		return q.failure
+	for _, l := range q.lanes {
+		if l.failure != nil && q.config.Loop.Now()-l.failingSince > tolerance {
+			return l.failure
+		}
 	}
 	return nil
 }
