@@ -119,6 +119,7 @@ func (s *State) endEntry() {
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
+		block.DetailsHash = history.HashDetails(block)
 		s.root.HistoryHash = history.HashBlock(block)
 		s.result.EncodedBlock = wire.Encode(block)
 	}

@@ -20,6 +20,7 @@ const (
 	previousHashField
 	outcomeField
 	receiptField
+	detailsHashField
 	auditField
 )
 
@@ -31,13 +32,25 @@ const (
 )
 
 // HashBlock returns the hash that the next block stores as previous_hash. It covers the sequence, the time,
-// previous_hash and the tombstone fields of the outcomes, so retention does not change it.
+// previous_hash, details_hash and the tombstone fields of the outcomes, so retention does not change it.
 func HashBlock(block *historypb.Block) uint64 {
 	var outcomesHash uint64
 	for _, outcome := range block.Outcomes {
 		outcomesHash = hashOutcome(outcomesHash, outcome)
 	}
-	return hashHeader(outcomesHash, block.Sequence, block.Time, block.PreviousHash)
+	return hashHeader(outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
+}
+
+// HashDetails returns a hash of the fields that retention removes from the outcomes. Through it, the chain of
+// a replica whose state had diverged differs even if its tombstones do not. An audit includes the result.
+func HashDetails(block *historypb.Block) (hash uint64) {
+	for i, outcome := range block.Outcomes {
+		hash = xxh3.HashSeed(block.Audits[i], xxh3.HashStringSeed(outcome.ErrorMessage, hash))
+		if outcome.ReleasePending {
+			hash++
+		}
+	}
+	return hash
 }
 
 func hashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
@@ -48,9 +61,9 @@ func hashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
 	return xxh3.Hash(append(append(encoded, outcome.Id...), outcome.ErrorCode...))
 }
 
-func hashHeader(outcomesHash, sequence uint64, time int64, previousHash uint64) uint64 {
-	var buffer [32]byte
-	for index, word := range [...]uint64{outcomesHash, sequence, uint64(time), previousHash} {
+func hashHeader(outcomesHash, sequence uint64, time int64, previousHash, detailsHash uint64) uint64 {
+	var buffer [40]byte
+	for index, word := range [...]uint64{outcomesHash, sequence, uint64(time), previousHash, detailsHash} {
 		binary.LittleEndian.PutUint64(buffer[8*index:], word)
 	}
 	return xxh3.Hash(buffer[:])
@@ -64,6 +77,7 @@ type parsedBlock struct {
 	sequence     uint64
 	time         int64
 	previousHash uint64
+	detailsHash  uint64
 	hash         uint64
 	summary      []byte
 	audits       []byte
@@ -93,7 +107,7 @@ func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (pa
 		}
 	}
 	block, err := visitBlock(sequence, encoded, visitor)
-	block.hash = hashHeader(outcomesHash, block.sequence, block.time, block.previousHash)
+	block.hash = hashHeader(outcomesHash, block.sequence, block.time, block.previousHash, block.detailsHash)
 	return block, err
 }
 
@@ -136,6 +150,8 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 			block.time = int64(time)
 		case number == previousHashField && wireType == protowire.Fixed64Type:
 			block.previousHash, size = protowire.ConsumeFixed64(value)
+		case number == detailsHashField && wireType == protowire.Fixed64Type:
+			block.detailsHash, size = protowire.ConsumeFixed64(value)
 		default:
 			size = protowire.ConsumeFieldValue(number, wireType, value)
 		}
@@ -170,6 +186,14 @@ func decodeBlock(sequence uint64, encoded []byte) (*historypb.Block, error) {
 
 func newDecodeError(sequence uint64, err error) error {
 	return fmt.Errorf("%w: decode history block %d: %w", platform.ErrCorrupt, sequence, err)
+}
+
+func verifyBlockHash(sequence uint64, encoded []byte, expectedHash uint64) error {
+	block, err := parseBlock(sequence, encoded, nil)
+	if err == nil && block.hash != expectedHash {
+		return newHashError(sequence, block.hash, expectedHash)
+	}
+	return err
 }
 
 func newHashError(sequence, actual, expected uint64) error {

@@ -14,7 +14,7 @@ import (
 
 func newSampleBlock() *historypb.Block {
 	return &historypb.Block{
-		Sequence: 7, Time: 1_800_000_000_000_000, PreviousHash: 99,
+		Sequence: 7, Time: 1_800_000_000_000_000, PreviousHash: 99, DetailsHash: 3,
 		Outcomes: []*historypb.Outcome{{Id: "a", Timestamp: 5, Result: []byte("r")}, {Id: "b", ErrorCode: "deadline", ErrorMessage: "m"}},
 		Messages: []*historypb.MessageReceipt{{Digest: make([]byte, 16), ExpiryTime: 9}},
 		Audits:   [][]byte{[]byte("first"), []byte("second")},
@@ -27,6 +27,7 @@ func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
 		"sequence":      func(b *historypb.Block) { b.Sequence++ },
 		"time":          func(b *historypb.Block) { b.Time++ },
 		"previous hash": func(b *historypb.Block) { b.PreviousHash++ },
+		"details hash":  func(b *historypb.Block) { b.DetailsHash++ },
 		"ID":            func(b *historypb.Block) { b.Outcomes[0].Id = "c" },
 		"error code":    func(b *historypb.Block) { b.Outcomes[1].ErrorCode = "cancelled" },
 		"timestamp":     func(b *historypb.Block) { b.Outcomes[0].Timestamp++ },

@@ -240,11 +240,11 @@ func (s *storage) readParsedBlock(sequence uint64) (parsedBlock, error) {
 }
 
 func (s *storage) verifyHash(sequence, expectedHash uint64) error {
-	block, err := s.readParsedBlock(sequence)
-	if err == nil && block.hash != expectedHash {
-		return newHashError(sequence, block.hash, expectedHash)
+	encoded, err := s.readBlock(sequence, true)
+	if err != nil {
+		return err
 	}
-	return err
+	return verifyBlockHash(sequence, encoded, expectedHash)
 }
 
 // closeFiles closes whatever openFiles has opened.

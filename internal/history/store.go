@@ -107,9 +107,13 @@ func Open(config Config) (*Store, error) {
 func (s *Store) SetPosition(sequence, hash uint64) {
 	s.position = sequence
 	s.backfill.anchorSequence, s.backfill.anchorHash = sequence, hash
-	if s.written.containsBlock(sequence) {
+	if s.known.containsBlock(sequence) {
+		blocks := s.newView()
 		s.config.Loop.Submit(platform.QueueHistory, func() func() {
-			err := s.storage.verifyHash(sequence, hash)
+			encoded, err := blocks.readBlock(sequence, false)
+			if err == nil {
+				err = verifyBlockHash(sequence, encoded, hash)
+			}
 			return func() { s.handleError("verify position", err) }
 		})
 	}
@@ -118,10 +122,14 @@ func (s *Store) SetPosition(sequence, hash uint64) {
 }
 
 // Append adds the state machine's next block, encoded in field order, and takes ownership of encoded.
-// It skips a sequence that the store already has.
+// It skips a sequence that the store already has, but compares the last of those: an earlier process may have
+// written them from a damaged state.
 func (s *Store) Append(sequence uint64, encoded []byte) {
 	s.position = sequence
 	s.startMaintenance()
+	if stored, isFound := s.written.findRange(sequence); isFound && stored.Last == sequence {
+		s.handleError("compare with the state machine", verifyBlockHash(sequence, encoded, stored.LastHash))
+	}
 	// A block below the tail can follow a SetPosition that went back. It is left to the backfill.
 	if s.err != nil || s.known.containsBlock(sequence) || sequence < s.tail.lastSequence {
 		return
@@ -129,6 +137,15 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 	s.known.addSequence(sequence)
 	s.tail.appendBlock(encodedBlock{sequence: sequence, encoded: encoded})
 	s.scheduleWrite()
+}
+
+// VerifyNotAhead states that the state machine has produced every block with a time before entryTime. A further
+// block of that time in the store comes from a damaged state, and Append might never reach it.
+func (s *Store) VerifyNotAhead(entryTime int64) {
+	if lastSequence := s.written.getLastSequence(); lastSequence > s.position && s.latestTime < entryTime {
+		s.handleError("compare with the state machine",
+			fmt.Errorf("%w: the history has %d blocks, but the log has produced %d", platform.ErrCorrupt, lastSequence, s.position))
+	}
 }
 
 // IsComplete reports whether the store has every block up to the position and has not failed.

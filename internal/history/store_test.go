@@ -260,6 +260,16 @@ func TestCorruptionIsReported(t *testing.T) {
 			r.addBlock(1).Sequence++
 			r.applyBlocks()
 		},
+		"replayed block differs": func(r *replica) {
+			r.blocks[2999].DetailsHash++
+			r.machine.Call(func() { r.store.Append(3000, encodeProto(r.blocks[2999])) })
+		},
+		"store is ahead of a later entry": func(r *replica) {
+			r.machine.Call(func() {
+				r.store.SetPosition(10, r.getHash(10))
+				r.store.VerifyNotAhead(r.time + 1)
+			})
+		},
 		"position has another hash": func(r *replica) { r.machine.Call(func() { r.store.SetPosition(10, 1) }) },
 		"block is missing":          func(r *replica) { overwriteSummary(r, 2500, nil) },
 		"block is altered": func(r *replica) {

@@ -56,6 +56,9 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)
 		a.watchers.notify(result.Block.Outcomes)
 	}
+	if a.history.VerifyNotAhead(a.state.GetTime()); a.stopped {
+		return
+	}
 	if result.DeploymentsChanged {
 		a.monitor.requireExecutables()
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -50,6 +51,9 @@ func (r *Replica) updateLeadership() {
 	}
 	isSampled, agrees := r.clock.GetQuality()
 	isClockReady := agrees || (isSampled && now-r.leadership.electedTime >= clockAgreementWait)
+	if status.Serving {
+		r.history.VerifyNotAhead(math.MaxInt64)
+	}
 	if status.Serving && isClockReady && r.history.IsComplete() && !r.monitor.isDiverged {
 		r.startLeading(status.Term)
 	}
