@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/leader"
 )
 
@@ -9,7 +10,7 @@ import (
 // modify or retain the data of an entry.
 type Observer interface {
 	// ObserveState is called when the replica has loaded a snapshot, or its initial state.
-	ObserveState(state *engine.State, data engine.Data)
+	ObserveState(state *engine.State, data engine.Data, history *history.Store)
 	// ObserveProposal is called when consensus has accepted an entry of this leader.
 	ObserveProposal(data []byte)
 	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries.

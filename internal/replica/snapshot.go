@@ -107,7 +107,7 @@ func (r *Replica) installState(state *engine.State, data *datastore.Store) {
 	}
 	r.state, r.data = state, data
 	if r.config.Observer != nil {
-		r.config.Observer.ObserveState(state, data)
+		r.config.Observer.ObserveState(state, data, r.history)
 	}
 	r.history.SetPosition(state.GetHistoryPosition())
 	r.clock.ObserveEntry(state.GetTime())

@@ -17,17 +17,25 @@ import (
 // MaxLostDisks is the number of a group's nodes whose data may be lost or wrong at one time.
 const MaxLostDisks = platform.GroupSize - platform.Majority
 
-// alteredAddress is the account that AlterState credits. No workload uses it: a leader can return an altered
-// balance until the next comparison of state hashes, and the promises do not exclude that.
-var alteredAddress = keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, "altered")
+// stateAlteration is a change to the memory of a running replica.
+//
+// A leader can return an altered balance until the next comparison of state hashes, and the promises allow that.
+// So only an unused account changes on a leader, and a follower with altered balances crashes if it is elected.
+type stateAlteration uint8
+
+const (
+	notAltered stateAlteration = iota
+	alteredUnusedAccount
+	alteredBalances
+)
 
 // dataLoss tracks a node from a fault that loses or changes its data until it has recovered.
 type dataLoss struct {
 	isUnrecovered bool
 	// index was the last committed one at the fault.
 	index uint64
-	// isAltered is set while the state of the running process has alteredAddress.
-	isAltered bool
+	// alteration concerns the running process.
+	alteration stateAlteration
 	// flippedBytes may still be on the disk, unnoticed.
 	flippedBytes []flippedByte
 }
@@ -91,23 +99,44 @@ func (n *Node) readByte(path string, offset int64) (value byte, exists bool) {
 	return buffer[0], errors.Join(err, file.Close()) == nil
 }
 
-// AlterState credits an account in the memory of the running replica, as a hardware fault might.
-func (n *Node) AlterState() {
+// AlterState changes an unused account in the memory of the running replica, as a hardware fault might. Unless
+// the replica leads, it also empties emptiedAccounts, so that it grants other reservations than its peers.
+func (n *Node) AlterState(emptiedAccounts ...string) {
 	n.recordLoss("fault: altered state")
 	n.Post(0, func() {
-		if n.data != nil {
-			n.recordLoss("state altered")
-			n.loss.isAltered = true
-			change := engine.Change{Address: alteredAddress, Delta: 1 + n.cluster.random.Int64N(1<<60)}
-			n.data.Put(alteredAddress, change.ApplyTo(nil))
+		if n.data == nil {
+			return
+		}
+		n.recordLoss("state altered", "emptied_accounts", emptiedAccounts)
+		n.loss.alteration = max(n.loss.alteration, alteredUnusedAccount)
+		change := engine.Change{Address: newAccountAddress("unused"), Delta: 1 + n.cluster.random.Int64N(1<<60)}
+		n.data.Put(change.Address, change.ApplyTo(nil))
+		if len(emptiedAccounts) == 0 || n.GetReplica().IsLeading() {
+			return
+		}
+		n.loss.alteration = alteredBalances
+		for _, account := range emptiedAccounts {
+			n.data.Put(newAccountAddress(account), nil)
 		}
 	})
+}
+
+// endAlteration notes that the state was replaced. What it has written to the history is compared with the next
+// entries that have a later time.
+func (n *Node) endAlteration() {
+	if n.loss.alteration != notAltered {
+		n.loss.alteration, n.loss.index = notAltered, n.cluster.Checker.GetLastIndex(n.ID.Group)+1
+	}
+}
+
+func newAccountAddress(account string) []byte {
+	return keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account)
 }
 
 // noticeRecovery applies the operator's criterion: the node is a voter again and has its whole history.
 func (n *Node) noticeRecovery() {
 	loss := &n.loss
-	if !loss.isUnrecovered || loss.isAltered || n.IsPaused() {
+	if !loss.isUnrecovered || loss.alteration != notAltered || n.IsPaused() {
 		return
 	}
 	if status := n.GetStatus(); !isHealthy(status) || status.AppliedIndex <= loss.index || n.hasFlippedByte() {

@@ -153,7 +153,7 @@ func (e *executor) Execute(path string, encoded []byte, deliver func([]*programp
 		parts[1], err = nil, errWorkerKilled
 		delete(e.versions, path)
 	}
-	delay := e.drawDelay()
+	delay := e.drawDelay() + e.node.reserveWorker(len(batch.Tasks))
 	if parts[0] != nil {
 		e.loop.After(delay, func() { deliver(parts[0], nil) })
 	}
@@ -176,7 +176,9 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 			result, fault = altered, checker.AlteredExecution
 		}
 	}
-	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading())
+	if node.loss.alteration != alteredBalances {
+		c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading())
+	}
 	return result
 }
 

@@ -1,8 +1,12 @@
 package simulator
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
@@ -32,18 +36,26 @@ type faultInjector struct {
 
 var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).crashNode, 6}, {(*faultInjector).crashDuringWrite, 3}, {(*faultInjector).crashSeveralNodes, 2},
-	{(*faultInjector).pauseNode, 4}, {(*faultInjector).transferLeadership, 4},
+	{(*faultInjector).pauseNode, 4}, {(*faultInjector).deposePausedLeader, 1}, {(*faultInjector).transferLeadership, 4},
 	{(*faultInjector).isolateMinority, 4}, {(*faultInjector).blockRandomLinks, 3}, {(*faultInjector).partitionGroups, 2},
 	{(*faultInjector).degradeNetwork, 2}, {(*faultInjector).jumpClock, 3},
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
-	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 1},
+	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2},
 }
 
-func startFaults(c *Cluster, duration time.Duration) {
+// recoveryFaultKinds stress the rules for disks that may be empty or old.
+var recoveryFaultKinds = []weighted[func(*faultInjector, *Node)]{
+	{(*faultInjector).crashNode, 4}, {(*faultInjector).crashDuringWrite, 3}, {(*faultInjector).crashSeveralNodes, 1},
+	{(*faultInjector).isolateMinority, 3}, {(*faultInjector).blockRandomLinks, 2}, {(*faultInjector).pauseNode, 2},
+	{(*faultInjector).wipeDisk, 3}, {(*faultInjector).rollBackDisk, 4}, {(*faultInjector).loseBareMajority, 4},
+	{(*faultInjector).corruptDisk, 1}, {(*faultInjector).transferLeadership, 1}, {(*faultInjector).degradeNetwork, 1},
+}
+
+func startFaults(c *Cluster, duration time.Duration, kinds []weighted[func(*faultInjector, *Node)]) {
 	f := &faultInjector{
 		Cluster: c, endTime: c.World.Now() + duration, images: map[*Node]*simulation.Image{},
-		kinds: drawSubset(c.random, drawElement(c.random, 0.15, 0.4, 1), faultKinds),
+		kinds: drawSubset(c.random, drawElement(c.random, 0.15, 0.4, 1), kinds),
 	}
 	f.meanInterval = drawElement(c.random, 100*time.Millisecond, 300*time.Millisecond, 600*time.Millisecond, time.Second)
 	if duration >= longRunDuration {
@@ -191,6 +203,25 @@ func (f *faultInjector) pauseNode(node *Node) {
 	f.beginFault("pause", node, node.Resume)
 }
 
+// deposePausedLeader pauses and isolates a leader until a successor has committed a deposit. It then asks the old
+// leader about that deposit, before it can learn of the successor.
+func (f *faultInjector) deposePausedLeader(node *Node) {
+	if !node.isServing() {
+		return
+	}
+	f.logEvent("fault: deposed leader", "node", node.ID)
+	node.Pause()
+	f.World.Isolate(node.ID)
+	id := f.FindTransactionID(fmt.Sprint("successor-", int64(f.World.Now())), node.ID.Group)
+	f.Start(id, settlement.DepositProgram, settlement.Deposit{Account: id, Amount: 1}, 0)
+	f.OnOutcome(id, func(*reprisev1.Transaction) {
+		node.Resume()
+		f.ReadAt(node, []*reprisev1.ReadKey{{Counter: settlement.AccountsCounter, Key: id}}, func(*reprisev1.ReadResponse, *reprisev1.Error) {})
+		f.LookupAt(node, []string{id}, func(*reprisev1.LookupResponse, *reprisev1.Error) {})
+		f.runAfter(f.drawLength(), f.World.Heal)
+	})
+}
+
 func (f *faultInjector) transferLeadership(node *Node) {
 	f.logEvent("fault: leadership transfer", "node", node.ID)
 	node.Post(0, func() { node.GetReplica().StepDown() })
@@ -308,6 +339,36 @@ func (f *faultInjector) rollBackDisk(node *Node) {
 	}
 }
 
+// loseBareMajority lets three nodes commit alone, and then rolls back one or two of them and cuts off the rest.
+// The rolled-back nodes and the two that missed the commits must not elect a leader.
+func (f *faultInjector) loseBareMajority(node *Node) {
+	majority := f.drawSide(node, platform.Majority-1)
+	victims := majority[1+f.random.IntN(2):]
+	if slices.ContainsFunc(victims, func(victim *Node) bool { return victim.loss.isUnrecovered }) {
+		return
+	}
+	var images []*simulation.Image
+	for _, victim := range victims {
+		images = append(images, victim.GetDisk().SaveImage())
+	}
+	separate := func(side []*Node) func(from, to *Node) bool {
+		return func(from, to *Node) bool { return slices.Contains(side, from) != slices.Contains(side, to) }
+	}
+	f.blockLinks("bare majority", node, separate(majority))
+	f.runAfter(f.drawLength()/2, func() {
+		f.World.Heal()
+		f.blockLinks("isolated minority", node, separate(majority[:len(majority)-len(victims)]))
+		for i, victim := range victims {
+			if f.mayLoseData(victim) {
+				victim.RollBackDisk(images[i])
+			}
+			if f.drawChance(0.5) {
+				victim.LosePower()
+			}
+		}
+	})
+}
+
 func (f *faultInjector) corruptDisk(node *Node) {
 	if !f.mayLoseData(node) {
 		return
@@ -327,7 +388,12 @@ func (f *faultInjector) alterExecutions(node *Node) {
 }
 
 func (f *faultInjector) alterState(node *Node) {
-	if f.mayLoseData(node) {
-		node.AlterState()
+	if !f.mayLoseData(node) {
+		return
+	}
+	node.AlterState(drawElement(f.random, nil, accounts[:1], accounts)...)
+	// A restart before the damage is noticed removes it from the memory, but not from what was written.
+	if f.drawChance(0.4) {
+		f.runAfter(f.drawDuration(0, 500*time.Millisecond), func() { f.crashNode(node) })
 	}
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/simulation"
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/simulator/script"
@@ -55,6 +57,7 @@ func (c *Cluster) Finish() {
 	}
 	c.probeResources()
 	c.probeAbsence()
+	c.waitUntilIdle()
 
 	ids := make([][]string, len(c.groups))
 	for _, id := range c.Checker.ListTransactionIDs() {
@@ -63,10 +66,34 @@ func (c *Cluster) Finish() {
 	}
 	for group := range c.groups {
 		c.Lookup(group, ids[group], nil)
+		for _, node := range c.groups[group] {
+			c.checkHistory(node, ids[group])
+		}
 	}
 	c.waitUntilIdle()
 	includeSubscriptions := c.World.Now() >= longRunDuration
 	c.waitWhileBlocked(func() string { return c.Checker.DescribeLeak(includeSubscriptions) }, supervisionInterval)
+}
+
+// checkHistory requires that a replica, which need not lead, has the outcome of each of ids.
+func (c *Cluster) checkHistory(node *Node, ids []string) {
+	lastIndex := c.Checker.GetLastIndex(node.ID.Group)
+	callUntilSuccess(c, func() *Node { return node }, requestTimeout, func(r *replica.Replica, reply func(bool, *reprisev1.Error)) {
+		if r.GetStatus().AppliedIndex < lastIndex {
+			reply(false, errNoReply)
+			return
+		}
+		node.history.FindOutcomes(ids, true, func(entries []history.Entry, err error) {
+			if err != nil {
+				reply(false, errNoReply)
+				return
+			}
+			for i, entry := range entries {
+				c.Checker.ObserveHistory(node.ID, ids[i], entry.Outcome, entry.Audit)
+			}
+			reply(true, nil)
+		})
+	}, nil)
 }
 
 func isHealthy(status *reprisev1.NodeStatus) bool {
@@ -99,8 +126,8 @@ func (c *Cluster) describeUnhealthyReplica() string {
 			return fmt.Sprintf("the outcome stream of group %d is incomplete", group)
 		}
 		for _, node := range nodes {
-			if status := node.GetStatus(); !isHealthy(status) || node.loss.isAltered || status.AppliedIndex+1 < c.Checker.GetLastIndex(group) {
-				return fmt.Sprintf("node %v has not recovered (altered = %t): %v", node.ID, node.loss.isAltered, status)
+			if status := node.GetStatus(); !isHealthy(status) || node.loss.alteration != notAltered || status.AppliedIndex+1 < c.Checker.GetLastIndex(group) {
+				return fmt.Sprintf("node %v has not recovered (alteration %d): %v", node.ID, node.loss.alteration, status)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -29,15 +30,17 @@ type Node struct {
 	ID platform.NodeID
 	// ExecutionAlteration makes this node's workers differ from those of the others.
 	ExecutionAlteration Alteration
+	workerCapacity
 
 	cluster *Cluster
 	// downUntil is the time before which the process is not restarted.
 	downUntil time.Duration
 	logFiles  logFileTracker
-	// state and data belong to the present process, and are nil until it has loaded a snapshot.
-	state *engine.State
-	data  engine.Data
-	loss  dataLoss
+	// These three belong to the present process, and are nil until it has loaded a snapshot.
+	history *history.Store
+	state   *engine.State
+	data    engine.Data
+	loss    dataLoss
 }
 
 func newNode(c *Cluster, id platform.NodeID) *Node {
@@ -53,7 +56,8 @@ func (n *Node) initialize() {
 
 func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simulation.Process, error) {
 	c := n.cluster
-	n.state, n.data, n.loss.isAltered = nil, nil, false
+	n.state, n.data, n.history = nil, nil, nil
+	n.endAlteration()
 	fileSystem := n.trackLogFiles(n.GetFileSystem())
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
@@ -67,13 +71,35 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 		n.checkStopCause(err)
 		return nil, err
 	}
-	return opened, nil
+	return hostedReplica{opened, n}, nil
+}
+
+// hostedReplica implements simulation.Process.
+type hostedReplica struct {
+	*replica.Replica
+	node *Node
+}
+
+// Flush lets a replica with altered state end its process on a broken invariant, as it would on a real node.
+func (h hostedReplica) Flush() {
+	if h.node.loss.alteration == alteredBalances {
+		defer func() {
+			if failure := recover(); failure != nil {
+				if _, isViolation := failure.(*checker.Violation); isViolation {
+					panic(failure)
+				}
+				h.node.cluster.logEvent("altered replica panics", "node", h.node.ID, "failure", failure)
+				h.node.Crash()
+			}
+		}()
+	}
+	h.Replica.Flush()
 }
 
 // GetReplica returns the replica of the running process, or nil. Call its methods through Post or Call.
 func (n *Node) GetReplica() *replica.Replica {
-	running, _ := n.GetProcess().(*replica.Replica)
-	return running
+	hosted, _ := n.GetProcess().(hostedReplica)
+	return hosted.Replica
 }
 
 // GetStatus returns the status of the replica, whose role is "stopped" if there is none.
@@ -114,13 +140,17 @@ func (l observedLoop) Restart(cause error) {
 // observer implements replica.Observer.
 type observer struct{ *Node }
 
-func (o observer) ObserveState(state *engine.State, data engine.Data) {
-	o.state, o.data = state, data
-	o.loss.isAltered = false
+func (o observer) ObserveState(state *engine.State, data engine.Data, history *history.Store) {
+	o.state, o.data, o.history = state, data, history
+	o.endAlteration()
 	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
 }
 
 func (o observer) ObserveProposal(data []byte) {
+	if o.loss.alteration == alteredBalances {
+		o.Crash()
+		return
+	}
 	o.cluster.Checker.ObserveProposal(o.ID.Group, data)
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }
@@ -136,7 +166,7 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 }
 
 func (o observer) ObserveApplied(index uint64) {
-	if !o.loss.isAltered {
+	if o.loss.alteration == notAltered {
 		o.cluster.Checker.ObserveStateHash(o.ID, index, o.state.GetHash())
 	}
 }

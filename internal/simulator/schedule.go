@@ -8,10 +8,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// One schedule in longScheduleRate is long, and one in faultFreeRate has no faults.
+// One schedule in longScheduleRate is long, and one in faultFreeRate has no faults. One in recoveryScheduleRate
+// gives a single group time for several elections and rejoins under faults of machines and disks.
 const (
-	longScheduleRate = 100
-	faultFreeRate    = 50
+	recoveryScheduleRate = 5
+	longScheduleRate     = 100
+	faultFreeRate        = 50
 )
 
 // RunSchedule runs the random schedule of a seed. logOutput may be nil.
@@ -31,15 +33,18 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		},
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
+	kinds := faultKinds
 	if random.IntN(longScheduleRate) == 0 {
 		duration, actionCount = longRunDuration+10*duration, 10*actionCount
+	} else if random.IntN(recoveryScheduleRate) == 0 {
+		duration, options.GroupCount, kinds = 4*duration, 1, recoveryFaultKinds
 	}
 	hasFaults := random.IntN(faultFreeRate) != 0
 	return Run(options, func(c *Cluster) {
 		c.logDetail("schedule", "groups", options.GroupCount, "settings", options.Settings, "duration", duration, "actions", actionCount)
 		startWorkload(c, duration, actionCount)
 		if hasFaults {
-			startFaults(c, duration)
+			startFaults(c, duration, kinds)
 		}
 		c.World.RunFor(duration)
 	})

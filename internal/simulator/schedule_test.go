@@ -23,6 +23,7 @@ var requiredEvents = []string{
 	"log: wrote snapshot", "log: installed snapshot", "log: history backfill finished", "log: joined as a learner",
 	"log: the replica is corrupt; setting its data aside", "log: disk fault", "log: alarm", "log: transferring leadership",
 	"fault: crash", "fault: power loss", "fault: crash during a write", "fault: several nodes stop", "fault: pause",
+	"fault: deposed leader", "fault: bare majority",
 	"fault: isolated minority", "fault: partial partition", "fault: partition between groups", "fault: degraded network",
 	"fault: clock jump", "fault: stalled disk", "fault: full disk", "fault: failed sync", "fault: wiped disk",
 	"fault: rolled-back disk", "fault: corrupt disk", "fault: altered executions", "fault: altered state", "fault: killed worker",
@@ -30,7 +31,7 @@ var requiredEvents = []string{
 
 // regressionSeeds have each failed once. A change to the code changes what a seed does, so command plant also
 // has a bug for each fix.
-var regressionSeeds = []uint64{1449, 2750, 2895, 4148, 8969}
+var regressionSeeds = []uint64{1449, 1787, 2436, 2750, 2895, 4148, 7330, 8969}
 
 func checkResult(t *testing.T, seed uint64, result simulator.Result) {
 	t.Helper()

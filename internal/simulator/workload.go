@@ -82,8 +82,8 @@ func (w *workload) submitRepeatedly(submit func() *Write) {
 func (w *workload) startTransaction(id, program string, input any, deadline time.Duration) {
 	w.submitRepeatedly(func() *Write { return w.Start(id, program, input, deadline) })
 	w.startedIDs = append(w.startedIDs, id)
-	if w.drawChance(0.3) {
-		w.OnOutcome(id, func(outcome *reprisev1.Transaction) { w.readChanges(outcome) })
+	if w.drawChance(0.5) {
+		w.OnOutcome(id, w.readChanges)
 	}
 }
 
@@ -241,16 +241,10 @@ func (w *workload) readOnce(keys []*reprisev1.ReadKey) {
 	w.ReadAt(node, keys, func(*reprisev1.ReadResponse, *reprisev1.Error) {})
 }
 
-// readChanges reads some of the counters that a transaction has just changed.
+// readChanges reads each counter that a transaction has just changed. Its group may not have the verdict yet.
 func (w *workload) readChanges(outcome *reprisev1.Transaction) {
-	var keys []*reprisev1.ReadKey
 	for _, change := range outcome.Audit.GetCounterChanges() {
-		if w.drawChance(0.7) {
-			keys = append(keys, &reprisev1.ReadKey{Counter: change.Counter, Key: change.Key})
-		}
-	}
-	if len(keys) > 0 {
-		w.readOnce(keys)
+		w.readOnce([]*reprisev1.ReadKey{{Counter: change.Counter, Key: change.Key}})
 	}
 }
 

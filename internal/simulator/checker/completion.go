@@ -1,6 +1,21 @@
 package checker
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+// ObserveHistory checks what the history of a replica holds for a finished transaction.
+func (c *Checker) ObserveHistory(node platform.NodeID, id string, outcome *historypb.Outcome, audit *historypb.Audit) {
+	t := c.transactions[id]
+	if !bytes.Equal(wire.Encode(outcome), wire.Encode(t.outcome)) || !bytes.Equal(wire.Encode(audit), wire.Encode(t.audit)) {
+		Fail(CheckStateHash, "the history of node %v has the outcome {%v} for transaction %q, but the log has {%v} or another audit", node, outcome, id, t.outcome)
+	}
+}
 
 // ListTransactionIDs returns the ID of every committed start, in order.
 func (c *Checker) ListTransactionIDs() []string { return c.transactionIDs }
@@ -17,6 +32,8 @@ func (c *Checker) DescribeUnfinishedWork() string {
 			stored := g.state.FindTransaction(number)
 			return fmt.Sprintf("transaction %q of group %d is open in %v with the pending operations %v", t.id, g.group, stored.Phase, stored.Pending)
 		}
+	}
+	for _, g := range c.groups {
 		if usage := g.state.GetUsage(); usage.ParticipationCount+usage.LeaderWorkCount > 0 || g.state.HasWakeUps() {
 			return fmt.Sprintf("group %d has wake-ups or the usage %+v", g.group, usage)
 		}

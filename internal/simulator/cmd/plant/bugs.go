@@ -25,6 +25,7 @@ var bugs = []bug{
 	{"read-does-not-raise-clock", "leader/reads.go",
 		"r.beginWait(session, readCompleting, request.Timestamp)", "r.beginWait(session, readCompleting, min(request.Timestamp, r.State.GetClock()))"},
 	{"read-without-read-index", "leader/reads.go", "r.Log.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
+	{"lookup-without-read-index", "replica/requests.go", "r.consensus.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"resend-claimed-fetch", "leader/fetches.go",
 		"case operation.Claimed && !job.ownsClaim:", "case operation.Claimed && !job.ownsClaim:\njob.ownsClaim = true\nf.start(queue, job)\ncase false:"},
 	{"fetch-without-claim", "leader/fetches.go", "case !endpoint.Idempotent && !job.ownsClaim:", "case !endpoint.Idempotent && false:"},
@@ -49,4 +50,6 @@ var bugs = []bug{
 	{"compact-before-history-sync", "replica/snapshot.go", "a.history.Sync(finishPart)", "finishPart(nil)"},
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go", "a.monitor.confirmSnapshot(finishPart)", "finishPart(nil)"},
+	{"other-deployment-hides-failure", "taskqueue/taskqueue.go", "l.failure = nil", "for _, other := range q.lanes {\nother.failure = nil\n}"},
+	{"keep-history-of-damaged-state", "engine/apply.go", "block.DetailsHash = history.HashDetails(block)", ""},
 }
