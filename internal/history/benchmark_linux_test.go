@@ -81,7 +81,7 @@ func getContractID(number int) string {
 	return "contract-" + strconv.FormatUint(uint64(number)*0x9e3779b97f4a7c15, 16)
 }
 
-// fillContractBlock adds contracts whose audit has about 450 bytes, of which about 150 are random.
+// fillContractBlock adds contracts whose audit has about 390 bytes, of which about 130 are random.
 func fillContractBlock(block *historypb.Block, firstNumber, count int, messageTTL time.Duration, random *rand.ChaCha8) (ids []string, digests [][16]byte) {
 	ids, digests = make([]string, count), make([][16]byte, count)
 	for index := range count {

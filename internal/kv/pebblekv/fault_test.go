@@ -62,6 +62,25 @@ func checkKeys(t *testing.T, database kv.Database, keys ...string) {
 	}
 }
 
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+func TestCompactionsRunWithoutPeriodicScheduler(t *testing.T) {
+	opened := openDatabase(t, NewEngine(nil), t.TempDir())
+	defer opened.Close()
+	for range 40 {
+		checkError(t, writeKey(opened, "key"))
+		checkError(t, opened.Flush())
+	}
+	waitUntil(t, "level 0 is compacted", func() bool { return opened.(*database).db.Metrics().Levels[0].Sublevels < 4 })
+}
+
 func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {
 	for _, pathPart := range []string{"", tableSuffix, "MANIFEST"} {
 		t.Run(fmt.Sprintf("paths containing %q", pathPart), func(t *testing.T) {
@@ -82,11 +101,7 @@ func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {
 			checkKeys(t, database, "before")
 
 			e.isFailing.Store(false)
-			for deadline := time.Now().Add(time.Minute); writeKey(database, "after") != nil; time.Sleep(10 * time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatal("writes still fail")
-				}
-			}
+			waitUntil(t, "a write succeeds", func() bool { return writeKey(database, "after") == nil })
 			checkError(t, database.Flush())
 
 			e.isFailing.Store(true)
