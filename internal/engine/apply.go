@@ -12,7 +12,7 @@ import (
 type Result struct {
 	// Cancellations has one status per cancellation of the entry.
 	Cancellations []CancelStatus
-	// Runnable lists transactions whose record grew.
+	// Runnable lists transactions whose record grew, or whose step was void.
 	Runnable []*Transaction
 	// Fetches lists new fetch operations, and Claimed the successful claims.
 	Fetches, Claimed []Fetch
@@ -85,9 +85,9 @@ func applyEach[T any](s *State, commands []T, apply func(T)) {
 }
 
 func (s *State) beginEntry() {
-	s.transactions.dropCache()
-	s.participations.dropCache()
-	s.messages.dropCache()
+	s.transactions.beginEntry(s)
+	s.participations.beginEntry(s)
+	s.messages.beginEntry(s)
 	for _, table := range s.listTables() {
 		table.Reclaim()
 	}
@@ -107,12 +107,9 @@ func truncate[T any](elements []T) []T {
 }
 
 func (s *State) endEntry() {
-	for _, transaction := range s.transactions.records[:s.transactions.usedCount] {
-		s.updateLeaderWork(transaction)
-	}
-	s.transactions.writeBack(s)
-	s.participations.writeBack(s)
-	s.messages.writeBack(s)
+	s.transactions.endEntry(s)
+	s.participations.endEntry(s)
+	s.messages.endEntry(s)
 	for group := range s.outgoing {
 		s.sealChunk(group)
 	}

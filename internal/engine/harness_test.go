@@ -188,6 +188,7 @@ func (c *cluster) requireNoLeak() {
 		c.run()
 	}
 	for group, state := range c.states {
+		state.flushCaches()
 		for index, container := range state.listContainers() {
 			if container.GetHash() != 0 {
 				c.Errorf("group %d: container %d is not empty", group, index)

@@ -16,10 +16,7 @@ const (
 // IsFetch reports whether the leader has to send a request for operation.
 func IsFetch(operation *enginepb.PendingOperation) bool { return operation.Kind == operationFetch }
 
-func (s *State) updateLeaderWork(t *Transaction) {
-	if !t.modified {
-		return
-	}
+func (t *Transaction) writeIndexes(s *State) {
 	item := memory.Item{Key: workTransaction, Rank: t.Number}
 	if t.IsRunnable() || t.NeedsVerdict() || slices.ContainsFunc(t.Pending, IsFetch) {
 		s.leaderWork.Insert(item)
@@ -31,6 +28,7 @@ func (s *State) updateLeaderWork(t *Transaction) {
 // ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a verdict, and
 // the sequences of the scheduled starts.
 func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
+	s.transactions.flush(s)
 	s.leaderWork.Scan(func(item memory.Item) bool {
 		if item.Key == workTransaction {
 			transactions = append(transactions, item.Rank)

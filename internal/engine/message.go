@@ -19,7 +19,18 @@ type storedMessage struct {
 	enginepb.StoredMessage
 }
 
+// orderedIndex is a memory.Set or a memory.Multimap.
+type orderedIndex interface {
+	Insert(memory.Item)
+	Delete(memory.Item)
+	SeekKey(key, minimumRank uint64) (memory.Item, bool)
+}
+
 func isTopic(address []byte) bool { return keyspace.GetKind(address) == keyspace.Topic }
+
+func (m *storedMessage) isDormant(*State) bool { return m.Listed && !m.Waking }
+
+func (*storedMessage) writeIndexes(*State) {}
 
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
@@ -68,9 +79,9 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 		return
 	}
 	m.Listed, m.modified = listed, true
-	index, item := s.messageIndex, memory.Item{Key: hashAddress(m.Content.Address), Rank: m.Number, Value: m.Number}
+	index, item := orderedIndex(&s.messageIndex), memory.Item{Key: hashAddress(m.Content.Address), Rank: m.Number, Value: m.Number}
 	if m.isCopy() {
-		index, item.Rank = s.copyIndex, m.OriginSequence
+		index, item.Rank = &s.copyIndex, m.OriginSequence
 	}
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		index.Insert(item)
@@ -94,7 +105,7 @@ func (s *State) settleMessage(m *storedMessage) {
 
 // scanMessages calls visit for the messages that index lists for address, from minimumRank on, until it
 // returns false. visit may unlist the message.
-func (s *State) scanMessages(index *memory.Set, address []byte, minimumRank uint64, visit func(*storedMessage) bool) {
+func (s *State) scanMessages(index orderedIndex, address []byte, minimumRank uint64, visit func(*storedMessage) bool) {
 	addressHash := hashAddress(address)
 	for item, exists := index.SeekKey(addressHash, minimumRank); exists; item, exists = index.SeekKey(addressHash, item.Rank+1) {
 		if m := s.messages.find(item.Value); bytes.Equal(m.Content.Address, address) && !visit(m) {
@@ -105,9 +116,9 @@ func (s *State) scanMessages(index *memory.Set, address []byte, minimumRank uint
 
 // findMessage returns the earliest listed message that one case of hold can receive, or nil.
 func (s *State) findMessage(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase) (found *storedMessage) {
-	index := s.messageIndex
+	index := orderedIndex(&s.messageIndex)
 	if isTopic(selectCase.Address) {
-		index = s.copyIndex
+		index = &s.copyIndex
 	}
 	s.scanMessages(index, selectCase.Address, uint64(selectCase.AfterSequence)+1, func(m *storedMessage) bool {
 		if s.canReceive(p, hold, selectCase, m) {

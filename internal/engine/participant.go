@@ -25,6 +25,18 @@ type participation struct {
 	enginepb.Participation
 }
 
+// isDormant holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
+func (p *participation) isDormant(s *State) bool {
+	if p.PrepareTimestamp != 0 || len(p.Holds) == 0 {
+		return false
+	}
+	home, _ := splitReference(p.Number)
+	last := p.Holds[len(p.Holds)-1]
+	return last.Position != 0 || (home != s.group && last.Message == 0)
+}
+
+func (*participation) writeIndexes(*State) {}
+
 func (p *participation) removeHold(hold *enginepb.Hold) {
 	position := slices.Index(p.Holds, hold)
 	p.Holds = slices.Delete(p.Holds, position, position+1)

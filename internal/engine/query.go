@@ -11,13 +11,13 @@ func (s *State) GetHistoryPosition() (sequence, hash uint64) {
 	return s.root.HistorySequence, s.root.HistoryHash
 }
 
-// Usage is the size of the state.
+// Usage is the size of the state. Except for OpenTransactionCount and OutboxBytes, it omits the changes
+// that are only in a cache; there are none after GetHash.
 type Usage struct {
 	OpenTransactionCount int
-	// ParticipationCount counts the transactions of any group that hold or wait for keys of this one.
-	ParticipationCount int
-	// LeaderWorkCount counts the transactions that wait for a step, a fetch or a verdict.
-	LeaderWorkCount int
+	// ParticipationCount counts the transactions of any group that hold or wait for keys of this one, and
+	// LeaderWorkCount those that wait for a step, a fetch or a verdict.
+	ParticipationCount, LeaderWorkCount int
 	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
 	RecordBytes, MessageBytes, OutboxBytes int
 }
@@ -25,7 +25,7 @@ type Usage struct {
 // GetUsage returns the size of the state.
 func (s *State) GetUsage() Usage {
 	usage := Usage{
-		OpenTransactionCount: s.transactions.table.GetCount(),
+		OpenTransactionCount: s.transactionNumbers.GetCount(),
 		ParticipationCount:   s.participations.table.GetCount(),
 		LeaderWorkCount:      s.leaderWork.GetCount(),
 		MessageBytes:         s.messages.table.GetLiveByteCount(),

@@ -31,7 +31,7 @@ func (s *State) listContainers() []memory.Container {
 		containers = append(containers, table)
 	}
 	for _, set := range s.listSets() {
-		containers = append(containers, *set)
+		containers = append(containers, set)
 	}
 	return containers
 }

@@ -51,19 +51,21 @@ type State struct {
 	scheduledStarts memory.Table
 
 	// timers holds (time, kind and operation, subject).
-	timers *memory.Set
+	timers memory.Set
 	// These three hold (address hash, position, reference) for each waiting Hold.
-	messageWaiters, lockWaiters, blockedWaiters *memory.Set
+	messageWaiters              memory.Multimap
+	lockWaiters, blockedWaiters memory.Set
 	// messageIndex holds (address hash, order, sequence) for listed channel messages and retained
 	// publications, and copyIndex the same for a subscriber's copies.
-	messageIndex, copyIndex *memory.Set
+	messageIndex memory.Multimap
+	copyIndex    memory.Set
 	// wakeUps holds (turn, message sequence, next waiter position) for each unfinished wake-up.
-	wakeUps *memory.Set
+	wakeUps memory.Set
 	// prepared holds (address hash, prepare timestamp, reference).
-	prepared *memory.Set
+	prepared memory.Set
 	// leaderWork holds (kind, subject) for everything that waits for an action of the leader, so that
 	// a new leader finds it without a scan.
-	leaderWork *memory.Set
+	leaderWork memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes       map[route]uint32
@@ -80,40 +82,61 @@ func New(group, groupCount int) *State {
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
 	}
-	for _, set := range s.listSets() {
-		*set = memory.NewSet()
-	}
 	return s
 }
 
 // AttachData sets the data store. It must precede Apply and GetHash.
 func (s *State) AttachData(data Data) { s.data = data }
 
+// The first containers of listTables and listSets are exact only after flushCaches.
+const cachedTableCount, cachedSetCount = 3, 1
+
 // The order of listTables and listSets is part of the snapshot format.
-func (s *State) listTables() [11]*memory.Table {
+func (s *State) listTables() [13]*memory.Table {
 	return [...]*memory.Table{
-		&s.transactions.table, &s.transactionNumbers, &s.participations.table, &s.messages.table,
+		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
 		&s.counters, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
-		&s.scheduledStarts,
+		&s.scheduledStarts, &s.messageWaiters.Heads, &s.messageIndex.Heads,
 	}
 }
 
-func (s *State) listSets() [9]**memory.Set {
-	return [...]**memory.Set{
-		&s.timers, &s.messageWaiters, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex, &s.copyIndex,
-		&s.wakeUps, &s.prepared, &s.leaderWork,
+func (s *State) listSets() [9]*memory.Set {
+	return [...]*memory.Set{
+		&s.leaderWork, &s.timers, &s.messageWaiters.Tails, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex.Tails,
+		&s.copyIndex, &s.wakeUps, &s.prepared,
 	}
 }
 
-// GetHash returns the group state hash. It covers the memory, the committed data and, through the
-// root's hash chain, every outcome.
+// flushCaches makes every container exact.
+func (s *State) flushCaches() {
+	s.transactions.flush(s)
+	s.participations.flush(s)
+	s.messages.flush(s)
+}
+
+// GetHash returns the hash of the whole state: the memory, the committed data and, through the root's
+// hash chain, every outcome.
 func (s *State) GetHash() uint64 {
+	s.flushCaches()
+	return s.hashState(true)
+}
+
+// GetAttestedHash is cheap enough for every entry. It leaves out only the containers behind a cache; an
+// attestation covers the record of its own transaction anyway.
+func (s *State) GetAttestedHash() uint64 { return s.hashState(false) }
+
+func (s *State) hashState(includeCached bool) uint64 {
+	tables, sets := s.listTables(), s.listSets()
+	firstTable, firstSet := cachedTableCount, cachedSetCount
+	if includeCached {
+		firstTable, firstSet = 0, 0
+	}
 	buffer := s.encode(s.root)
-	for _, table := range s.listTables() {
+	for _, table := range tables[firstTable:] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, table.GetHash())
 	}
-	for _, set := range s.listSets() {
-		buffer = binary.LittleEndian.AppendUint64(buffer, (*set).GetHash())
+	for _, set := range sets[firstSet:] {
+		buffer = binary.LittleEndian.AppendUint64(buffer, set.GetHash())
 	}
 	s.encodeBuffer = binary.LittleEndian.AppendUint64(buffer, s.data.GetHash())
 	return xxh3.Hash(s.encodeBuffer)
@@ -124,17 +147,15 @@ func (s *State) takeSequence() uint64 {
 	return s.root.Sequence
 }
 
-// reference identifies a transaction in any group: its home above referenceNumberBits, its number below.
+// reference identifies a transaction in any group: its number above homeBits, and its home below.
 type reference = uint64
 
-const referenceNumberBits = 51
+const homeBits = 12
 
-func newReference(home int, number uint64) reference {
-	return uint64(home)<<referenceNumberBits | number
-}
+func newReference(home int, number uint64) reference { return number<<homeBits | uint64(home) }
 
 func splitReference(r reference) (home int, number uint64) {
-	return int(r >> referenceNumberBits), r & (1<<referenceNumberBits - 1)
+	return int(r & (1<<homeBits - 1)), r >> homeBits
 }
 
 // hashAddress returns the key of an address in the sets. Collisions cost time only: users of the sets

@@ -44,7 +44,7 @@ func (s *State) endIdleSubscription(generation uint64) {
 	address, _ := s.idleSubscriptions.Get(key.encode(generation))
 	s.idleSubscriptions.Delete(key.encode(generation))
 	s.subscriptions.Delete(address)
-	s.scanMessages(s.copyIndex, address, 0, func(m *storedMessage) bool {
+	s.scanMessages(&s.copyIndex, address, 0, func(m *storedMessage) bool {
 		s.setListed(m, false)
 		m.deleted = true
 		return true
@@ -66,7 +66,7 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	loadRecord(&s.subscribers, address, &list)
 	list.Subscribers = append(list.Subscribers, subscriber)
 	s.storeRecord(&s.subscribers, address, &list)
-	s.scanMessages(s.messageIndex, address, 0, func(m *storedMessage) bool {
+	s.scanMessages(&s.messageIndex, address, 0, func(m *storedMessage) bool {
 		if s.root.Time < m.ExpiryTime {
 			s.sendPublication(subscriber, m)
 		}

@@ -46,6 +46,12 @@ func (t *Transaction) IsRunnable() bool { return !t.deleted && t.Phase == phaseR
 // IsSuspended reports whether the transaction waits for the answer to an operation.
 func (t *Transaction) IsSuspended() bool { return !t.deleted && t.Phase == phaseRunning && !t.Runnable }
 
+func (t *Transaction) isDormant(*State) bool {
+	return t.IsSuspended() && !slices.ContainsFunc(t.Pending, func(operation *enginepb.PendingOperation) bool {
+		return operation.Kind != operationSelect
+	})
+}
+
 // NeedsVerdict reports whether the program has ended and its replays have not been judged.
 func (t *Transaction) NeedsVerdict() bool {
 	return !t.deleted && t.Phase == phaseFinished && t.Ending.Attesters == 0
@@ -150,8 +156,13 @@ func (s *State) cancelTransaction(id string) {
 
 func (s *State) applyStep(step *enginepb.Step) {
 	t := s.modifyUndecided(step.Transaction)
-	if t != nil && t.IsRunnable() && step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
+	if t == nil || !t.IsRunnable() {
+		return
+	}
+	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
 		s.advance(t, step)
+	} else {
+		s.result.Runnable = append(s.result.Runnable, t)
 	}
 }
 

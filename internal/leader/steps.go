@@ -125,8 +125,6 @@ func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Resu
 	for _, step := range entry.Steps {
 		if run := s.runs[step.Transaction]; run != nil && run.recordHash == step.RecordHash {
 			delete(s.runs, step.Transaction)
-			// The transaction is still runnable if the step was void.
-			s.schedule(s.State.FindTransaction(step.Transaction))
 		}
 	}
 	for _, t := range result.Runnable {

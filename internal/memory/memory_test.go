@@ -87,13 +87,13 @@ func TestTableReleasesMemory(t *testing.T) {
 }
 
 func TestSetSeeksAndSurvivesDump(t *testing.T) {
-	set := NewSet()
+	set := &Set{}
 	for i := range uint64(5000) {
 		set.Insert(Item{Key: i % 10 * 2, Rank: i})
 	}
 	view, frozenHash := set.Freeze(), set.GetHash()
 	set.Delete(Item{Key: 4, Rank: 12})
-	loaded := NewSet()
+	loaded := &Set{}
 	reload(t, view, loaded)
 	if loaded.GetHash() != frozenHash || set.GetHash() == frozenHash || loaded.GetCount() != 5000 {
 		t.Fatalf("hashes: loaded %x, modified %x, frozen %x", loaded.GetHash(), set.GetHash(), frozenHash)
@@ -106,5 +106,37 @@ func TestSetSeeksAndSurvivesDump(t *testing.T) {
 	}
 	if item, exists := set.SeekKey(5, 0); exists {
 		t.Errorf("absent key 5 returned %v", item)
+	}
+}
+
+func TestMultimapMatchesSet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var multimap Multimap
+	var set Set
+	for range 200_000 {
+		item := Item{Key: random.Uint64N(2000), Rank: random.Uint64N(3), Value: random.Uint64N(2) << 40}
+		if random.IntN(3) == 0 {
+			multimap.Insert(item)
+			set.Insert(item)
+		} else {
+			multimap.Delete(item)
+			set.Delete(item)
+		}
+		multimap.AddPrefetch(item.Key)
+		multimap.Heads.Prefetch()
+		multimap.Heads.Reclaim()
+		rank := random.Uint64N(4)
+		expected, expectedExists := set.SeekKey(item.Key, rank)
+		if found, exists := multimap.SeekKey(item.Key, rank); exists != expectedExists || (exists && found != expected) {
+			t.Fatalf("key %d from rank %d: found %v (%t), expected %v (%t)", item.Key, rank, found, exists, expected, expectedExists)
+		}
+	}
+	var rebuilt Multimap
+	set.Scan(func(item Item) bool {
+		rebuilt.Insert(item)
+		return true
+	})
+	if rebuilt.Heads.GetHash() != multimap.Heads.GetHash() || rebuilt.Tails.GetHash() != multimap.Tails.GetHash() {
+		t.Fatal("the hashes depend on the order of writes")
 	}
 }

@@ -38,32 +38,36 @@ func (item Item) getHash() uint64 {
 	return xxh3.Hash(item.encode(&buffer))
 }
 
-// Set is an ordered set of items.
+// Set is an ordered set of items. The zero value is empty.
 type Set struct {
 	tree *btree.BTreeG[Item]
 	hash uint64
 }
 
-// NewSet returns an empty set.
-func NewSet() *Set { return &Set{tree: btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})} }
+func (s *Set) getTree() *btree.BTreeG[Item] {
+	if s.tree == nil {
+		s.tree = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	}
+	return s.tree
+}
 
 // Insert adds item if it is absent.
 func (s *Set) Insert(item Item) {
-	if _, existed := s.tree.Set(item); !existed {
+	if _, existed := s.getTree().Set(item); !existed {
 		s.hash += item.getHash()
 	}
 }
 
 // Delete removes item if it is present.
 func (s *Set) Delete(item Item) {
-	if _, existed := s.tree.Delete(item); existed {
+	if _, existed := s.getTree().Delete(item); existed {
 		s.hash -= item.getHash()
 	}
 }
 
 // Seek returns the first item that is not less than pivot.
 func (s *Set) Seek(pivot Item) (first Item, exists bool) {
-	s.tree.Ascend(pivot, func(item Item) bool {
+	s.getTree().Ascend(pivot, func(item Item) bool {
 		first, exists = item, true
 		return false
 	})
@@ -77,16 +81,16 @@ func (s *Set) SeekKey(key, minimumRank uint64) (Item, bool) {
 }
 
 // Scan calls visit for each item in order until it returns false. visit must not modify the set.
-func (s *Set) Scan(visit func(Item) bool) { s.tree.Scan(visit) }
+func (s *Set) Scan(visit func(Item) bool) { s.getTree().Scan(visit) }
 
 // GetCount returns the number of items.
-func (s *Set) GetCount() int { return s.tree.Len() }
+func (s *Set) GetCount() int { return s.getTree().Len() }
 
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (s *Set) GetHash() uint64 { return s.hash }
 
 // Freeze implements Container.
-func (s *Set) Freeze() View { return setView{s.tree.Copy()} }
+func (s *Set) Freeze() View { return setView{s.getTree().Copy()} }
 
 // Load implements Container.
 func (s *Set) Load(reader *bufio.Reader) error {
@@ -94,7 +98,7 @@ func (s *Set) Load(reader *bufio.Reader) error {
 	var buffer [itemBytes]byte
 	for ; err == nil && count > 0; count-- {
 		if _, err = io.ReadFull(reader, buffer[:]); err == nil {
-			s.tree.Load(Item{
+			s.getTree().Load(Item{
 				Key:   binary.LittleEndian.Uint64(buffer[0:]),
 				Rank:  binary.LittleEndian.Uint64(buffer[8:]),
 				Value: binary.LittleEndian.Uint64(buffer[16:]),

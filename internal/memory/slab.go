@@ -8,7 +8,7 @@ import "math/bits"
 const (
 	chunkBytes = 64 << 10
 	// sizeClassBytes is the granularity of slot sizes.
-	sizeClassBytes = 16
+	sizeClassBytes = 8
 	// maxSlotBytes is the largest record that shares a chunk with others.
 	maxSlotBytes = 4 << 10
 	slotBits     = 12
@@ -72,7 +72,7 @@ func (s *slab) findChunk(size int) int {
 	if size > maxSlotBytes {
 		return s.addChunk(size, 1)
 	}
-	class := (size + sizeClassBytes - 1) / sizeClassBytes
+	class := (max(size, chunkBytes>>slotBits) + sizeClassBytes - 1) / sizeClassBytes
 	slotSize := class * sizeClassBytes
 	open := &s.openChunks[class]
 	for len(*open) > 0 {

@@ -37,6 +37,7 @@ type Table struct {
 	liveBytes   int
 	hash        uint64
 	freezeCount int
+	prefetcher  prefetcher
 }
 
 // segment is an open-addressing hash table with linear probing. An entry is zero, or has a nonzero
@@ -107,9 +108,14 @@ type lookup struct {
 	record, value []byte
 }
 
-func (t *Table) find(key []byte) lookup {
+func (t *Table) locate(key []byte) (s *segment, keyHash uint32) {
 	fullHash := maphash.Bytes(indexSeed, key)
-	found := lookup{segment: &t.segments[fullHash%segmentCount], keyHash: uint32(fullHash>>32) | 1}
+	return &t.segments[fullHash%segmentCount], uint32(fullHash>>32) | 1
+}
+
+func (t *Table) find(key []byte) lookup {
+	var found lookup
+	found.segment, found.keyHash = t.locate(key)
 	s := found.segment
 	if len(s.entries) == 0 {
 		return found

@@ -46,11 +46,11 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	a.clock.ObserveEntry(entry.Time)
 
 	var stateHash uint64
-	if entry.Audit || len(result.Replays) > 0 {
-		stateHash = a.state.GetHash()
+	if len(result.Replays) > 0 {
+		stateHash = a.state.GetAttestedHash()
 	}
 	if entry.Audit {
-		a.monitor.recordStateHash(index, stateHash)
+		a.monitor.recordStateHash(index, a.state.GetHash())
 	}
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)

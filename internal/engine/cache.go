@@ -1,0 +1,187 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/memory"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+const (
+	// A record that no entry has used for one to two sweepIntervals leaves the cache.
+	sweepInterval = 12
+	// maxSpareRecords bounds the memory that a burst leaves behind.
+	maxSpareRecords = 4096
+)
+
+// recordHeader is embedded in each record of a numberedTable.
+type recordHeader struct {
+	// Number is the record's key.
+	Number uint64
+	// stored is set if the table has a version of the record, and modified if that version is outdated.
+	stored, modified, deleted bool
+	// isTouched is set while the record is in numberedTable.touched. isRecent is cleared by each sweep.
+	isTouched, isRecent, isEvicted bool
+}
+
+func (h *recordHeader) getHeader() *recordHeader { return h }
+
+type numberedRecord[T any] interface {
+	*T
+	wire.Message
+	getHeader() *recordHeader
+	// isDormant reports whether the record will probably not be used in the next few entries.
+	isDormant(*State) bool
+	// writeIndexes updates the containers that are derived from the record, when it is written or deleted.
+	writeIndexes(*State)
+}
+
+// numberedTable is a table of records with numeric keys, behind a write-back cache of decoded records. A
+// transaction passes through several entries in quick succession, so it is encoded only when it suspends.
+//
+// What is cached differs between replicas and must not affect any result. The table and its hash are
+// exact after flush. A record that find returns is valid until the next entry starts.
+type numberedTable[T any, P numberedRecord[T]] struct {
+	table  memory.Table
+	cached map[uint64]P
+	// residents lists the cached records and those evicted since the last sweep. spare is for reuse.
+	residents, spare []P
+	// touched lists the records that were used since the end of the previous entry.
+	touched    []P
+	entryCount int
+}
+
+// create adds a record under a number that is not in use.
+func (t *numberedTable[T, P]) create(number uint64) (record P) {
+	if count := len(t.spare); count > 0 {
+		record, t.spare = t.spare[count-1], t.spare[:count-1]
+	} else {
+		record = new(T)
+	}
+	if t.cached == nil {
+		t.cached = map[uint64]P{}
+	}
+	*record.getHeader() = recordHeader{Number: number, modified: true, isTouched: true, isRecent: true}
+	t.cached[number] = record
+	t.residents, t.touched = append(t.residents, record), append(t.touched, record)
+	return record
+}
+
+// find returns the record for reading, or nil.
+func (t *numberedTable[T, P]) find(number uint64) P {
+	if record, isCached := t.cached[number]; isCached {
+		header := record.getHeader()
+		if header.deleted {
+			return nil
+		}
+		if !header.isTouched {
+			header.isTouched, header.isRecent = true, true
+			t.touched = append(t.touched, record)
+		}
+		return record
+	}
+	var key numberKey
+	encoded, exists := t.table.Get(key.encode(number))
+	if !exists {
+		return nil
+	}
+	record := t.create(number)
+	header := record.getHeader()
+	header.stored, header.modified = true, false
+	// Parts of the record may outlive its slot in the table.
+	decode(slices.Clone(encoded), record)
+	return record
+}
+
+// modify returns the record for writing, or nil.
+func (t *numberedTable[T, P]) modify(number uint64) P {
+	record := t.find(number)
+	if record != nil {
+		record.getHeader().modified = true
+	}
+	return record
+}
+
+// addPrefetch announces a find; see memory.Table.AddPrefetch.
+func (t *numberedTable[T, P]) addPrefetch(number uint64) {
+	if _, isCached := t.cached[number]; !isCached {
+		var key numberKey
+		t.table.AddPrefetch(key.encode(number))
+	}
+}
+
+func (t *numberedTable[T, P]) writeBack(s *State, record P) {
+	var key numberKey
+	switch header := record.getHeader(); {
+	case header.deleted && header.stored:
+		record.writeIndexes(s)
+		t.table.Delete(key.encode(header.Number))
+	case header.modified && !header.deleted:
+		record.writeIndexes(s)
+		t.table.Put(key.encode(header.Number), s.encode(record))
+		header.stored, header.modified = true, false
+	}
+}
+
+func (t *numberedTable[T, P]) evict(s *State, record P) {
+	t.writeBack(s, record)
+	header := record.getHeader()
+	header.isEvicted = true
+	delete(t.cached, header.Number)
+}
+
+// beginEntry sweeps the cache now and then. It invalidates every record that find has returned.
+func (t *numberedTable[T, P]) beginEntry(s *State) {
+	if t.entryCount++; t.entryCount%sweepInterval != 0 {
+		return
+	}
+	t.residents = slices.DeleteFunc(t.residents, func(record P) bool {
+		header := record.getHeader()
+		if !header.isEvicted && (header.isRecent || header.isTouched) {
+			header.isRecent = false
+			return false
+		}
+		if !header.isEvicted {
+			t.evict(s, record)
+		}
+		if len(t.spare) < maxSpareRecords {
+			var zero T
+			*record = zero
+			t.spare = append(t.spare, record)
+		}
+		return true
+	})
+	if len(t.residents) == 0 && cap(t.residents) > maxSpareRecords {
+		t.residents, t.touched, t.cached = nil, nil, nil
+	}
+}
+
+// endEntry evicts the deleted and the dormant records while they are still in the processor's cache.
+func (t *numberedTable[T, P]) endEntry(s *State) {
+	var key numberKey
+	leaving := t.touched[:0]
+	for _, record := range t.touched {
+		header := record.getHeader()
+		header.isTouched = false
+		if header.deleted || record.isDormant(s) {
+			leaving = append(leaving, record)
+			if header.stored || !header.deleted {
+				t.table.AddPrefetch(key.encode(header.Number))
+			}
+		}
+	}
+	t.table.Prefetch()
+	for _, record := range leaving {
+		t.evict(s, record)
+	}
+	t.touched = truncate(t.touched)
+}
+
+// flush makes the table exact. It is called between entries.
+func (t *numberedTable[T, P]) flush(s *State) {
+	for _, record := range t.residents {
+		if !record.getHeader().isEvicted {
+			t.writeBack(s, record)
+		}
+	}
+}
