@@ -7,7 +7,8 @@ plugins:
     out: .
     opt:
       - module=github.com/gendry-freight/reprise
-      - features=marshal+unmarshal+unmarshal_unsafe+size
+      - features=marshal+unmarshal+unmarshal_unsafe+size+pool
+      - pool=github.com/gendry-freight/reprise/internal/pb/enginepb.Entry
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
     out: .
     opt: [module=github.com/gendry-freight/reprise, simple]

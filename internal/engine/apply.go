@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/historyhash"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/wire"
@@ -60,13 +60,14 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+	s.PrefetchWrites(entry.Starts, entry.Messages)
 	applyEach(s, entry.Starts, s.startTransaction)
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
 	applyEach(s, entry.Messages, s.acceptClientMessage)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	applyEach(s, entry.FetchReplies, s.recordFetchReply)
-	applyEach(s, entry.Steps, s.applyStep)
+	s.applySteps(entry.Steps)
 	applyEach(s, entry.FetchClaims, s.claimFetch)
 	applyEach(s, entry.Verdicts, s.applyVerdict)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
@@ -91,6 +92,7 @@ func (s *State) beginEntry() {
 	for _, table := range s.listTables() {
 		table.Reclaim()
 	}
+	s.scratch.reset()
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts = r.Cancellations[:0], r.ScheduledStarts[:0]
 	r.Runnable, r.Replays = truncate(r.Runnable), truncate(r.Replays)
@@ -107,6 +109,7 @@ func truncate[T any](elements []T) []T {
 }
 
 func (s *State) endEntry() {
+	s.forgetEndedIDs()
 	s.transactions.endEntry(s)
 	s.participations.endEntry(s)
 	s.messages.endEntry(s)
@@ -116,8 +119,8 @@ func (s *State) endEntry() {
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
-		block.DetailsHash = history.HashDetails(block)
-		s.root.HistoryHash = history.HashBlock(block)
+		block.DetailsHash = historyhash.HashDetails(block)
+		s.root.HistoryHash = historyhash.HashBlock(block)
 		s.result.EncodedBlock = wire.Encode(block)
 	}
 }

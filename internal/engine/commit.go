@@ -27,9 +27,9 @@ func (s *State) finish(t *Transaction, progress *programpb.Step) {
 		s.cancelOperation(t, t.Pending[0].Id)
 	}
 	t.Phase = phaseFinished
-	t.Ending = &enginepb.Ending{Completion: progress.Completion, Diagnostic: progress.Diagnostic, Commits: completion.ErrorCode == ""}
+	t.Ending = &enginepb.Ending{Completion: progress.Completion, Diagnostic: progress.Diagnostic, Result: completion.Result}
 	s.result.Replays = append(s.result.Replays, t)
-	if !t.Ending.Commits {
+	if completion.ErrorCode != "" {
 		t.Ending.Failure = &enginepb.Failure{Code: completion.ErrorCode, Message: completion.ErrorMessage}
 		return
 	}
@@ -44,9 +44,14 @@ func (s *State) finish(t *Transaction, progress *programpb.Step) {
 	}
 	t.Ending.Awaited = slices.Clone(t.Participants)
 	for _, group := range t.Participants {
-		prepare := &enginepb.GroupMessage{Kind: kindPrepare, Transaction: t.Number}
+		prepare := s.newGroupMessage(kindPrepare, t.Number)
 		for i, effect := range completion.Effects {
-			if owners[i] == int(group) {
+			switch {
+			case owners[i] != int(group):
+			case len(prepare.Effects) == i:
+				// A prefix of the effects needs no copy.
+				prepare.Effects = completion.Effects[: i+1 : i+1]
+			default:
 				prepare.Effects = append(prepare.Effects, effect)
 			}
 		}
@@ -112,14 +117,14 @@ func (s *State) commitIfReady(t *Transaction) {
 	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 {
 		return
 	}
-	commit := &enginepb.GroupMessage{Kind: kindCommit, Transaction: t.Number, Timestamp: t.Ending.Timestamp}
+	commit := s.newGroupMessage(kindCommit, t.Number)
+	commit.Timestamp = t.Ending.Timestamp
 	for _, group := range t.Participants {
 		s.send(int(group), commit)
 	}
 	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
-	var completion programpb.Completion
-	decode(t.Ending.Completion, &completion)
-	s.recordOutcome(t, &historypb.Outcome{Timestamp: t.Ending.Timestamp, Result: completion.Result})
+	outcome := s.recordOutcome(t)
+	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, t.Ending.Result
 }
 
 // abort decides the outcome at once. It is reported when the participants have released their holds, so
@@ -141,7 +146,7 @@ func (s *State) abort(t *Transaction, code, message string) {
 	}
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-	request := &enginepb.GroupMessage{Kind: kindAbort, Transaction: t.Number}
+	request := s.newGroupMessage(kindAbort, t.Number)
 	for _, group := range t.Participants {
 		s.send(int(group), request)
 	}
@@ -157,30 +162,36 @@ func (s *State) handleAborted(source int, number uint64) {
 
 func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-	s.recordOutcome(t, &historypb.Outcome{
-		ErrorCode:      t.Ending.Failure.Code,
-		ErrorMessage:   t.Ending.Failure.Message,
-		ReleasePending: len(t.Ending.Awaited) > 0,
-	})
+	outcome := s.recordOutcome(t)
+	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
+	outcome.ReleasePending = len(t.Ending.Awaited) > 0
 }
 
-// recordOutcome moves a transaction from memory to the history.
-func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
+// recordOutcome moves a transaction from memory to the history, and returns its outcome for the caller to fill.
+func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
+	outcome, audit := s.scratch.outcomes.allocate(), &s.scratch.audit
 	outcome.Id = t.Id
-	audit := historypb.Audit{
-		Program:    t.Program,
-		Input:      t.Input,
-		Record:     t.Record,
-		Completion: t.Ending.Completion,
-		Attesters:  t.Ending.Attesters,
-		StartTime:  t.StartTime,
-	}
+	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
+	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount--
 		audit.Deployment = deployment.Digest
 	}
-	block := &s.result.Block
-	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, wire.Encode(&audit))
-	s.transactionNumbers.Delete([]byte(t.Id))
+	auditStart, block := len(s.scratch.audits), &s.result.Block
+	s.scratch.audits = wire.Append(s.scratch.audits, audit)
+	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, s.scratch.audits[auditStart:])
 	t.deleted = true
+	return outcome
+}
+
+// forgetEndedIDs removes the IDs of the entry's outcomes from the open ones. Until then they lead to a
+// deleted transaction, which every command treats like an absent one, except that a start stays void.
+func (s *State) forgetEndedIDs() {
+	for _, outcome := range s.result.Block.Outcomes {
+		s.transactionNumbers.AddPrefetch([]byte(outcome.Id))
+	}
+	s.transactionNumbers.Prefetch()
+	for _, outcome := range s.result.Block.Outcomes {
+		s.transactionNumbers.Delete([]byte(outcome.Id))
+	}
 }

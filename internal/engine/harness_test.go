@@ -124,7 +124,8 @@ func (c *cluster) runRound() {
 }
 
 func applyEncoded(state *State, encoded []byte) *Result {
-	entry := &enginepb.Entry{}
+	entry := enginepb.EntryFromVTPool()
+	defer entry.ReturnToVTPool()
 	decode(encoded, entry)
 	return state.Apply(entry)
 }

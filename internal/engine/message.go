@@ -8,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
@@ -49,15 +48,17 @@ func matchesCase(content *enginepb.MessageContent, selectCase *programpb.SelectC
 	return true
 }
 
-func newMessageChoice(content *enginepb.MessageContent, selectCase *programpb.SelectCase) *programpb.Choice {
-	return &programpb.Choice{
-		CaseIndex: selectCase.Index, Value: content.Payload, MessageId: content.Id, Sender: content.Sender, Attributes: content.Attributes,
-	}
+func (s *State) newMessageChoice(content *enginepb.MessageContent, selectCase *programpb.SelectCase) *programpb.Choice {
+	choice := s.scratch.choices.allocate()
+	choice.CaseIndex, choice.Value, choice.MessageId = selectCase.Index, content.Payload, content.Id
+	choice.Sender, choice.Attributes = content.Sender, content.Attributes
+	return choice
 }
 
 func (s *State) acceptClientMessage(message *enginepb.Message) {
-	expiryTime := s.acceptMessage(message.Content, message.Ttl, message.Consumers)
-	s.result.Block.Messages = append(s.result.Block.Messages, &historypb.MessageReceipt{Digest: message.Digest, ExpiryTime: expiryTime})
+	receipt := s.scratch.receipts.allocate()
+	receipt.Digest, receipt.ExpiryTime = message.Digest, s.acceptMessage(message.Content, message.Ttl, message.Consumers)
+	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 }
 
 // acceptMessage stores a message for a key that this group owns, and returns its expiry time.
@@ -165,7 +166,7 @@ func (s *State) removeMessageWaiter(p *participation, hold *enginepb.Hold) {
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
 func (s *State) grantMessage(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase, m *storedMessage) {
 	s.removeWaiter(p, hold)
-	choice := newMessageChoice(m.Content, selectCase)
+	choice := s.newMessageChoice(m.Content, selectCase)
 	if m.isCopy() {
 		choice.Number = int64(m.OriginSequence)
 		p.removeHold(hold)
@@ -215,7 +216,7 @@ func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []
 		if t == nil || !t.IsSuspended() || t.FindPending(hold.Operation.Id) == nil {
 			break
 		}
-		choice := newMessageChoice(content, selectCase)
+		choice := s.newMessageChoice(content, selectCase)
 		choice.Operation = hold.Operation.Id
 		return t, t.ExtendRecord(t.FindPending(choice.Operation), choice)
 	}

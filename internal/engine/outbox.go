@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
@@ -85,13 +87,33 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 		return
 	}
 	stream.LastReceived++
-	var content enginepb.ChunkContent
-	decode(chunk.Content, &content)
-	s.root.Clock = max(s.root.Clock, content.Clock)
-	for _, message := range content.Messages {
+	messages, clock := s.decodeChunk(chunk.Content)
+	s.root.Clock = max(s.root.Clock, clock)
+	s.prefetchGroupMessages(int(chunk.Group), messages)
+	for _, message := range messages {
 		s.handleGroupMessage(int(chunk.Group), message)
 		s.drainLocalQueue()
 	}
+}
+
+// decodeChunk decodes what sealChunk wrote into scratch memory: the messages, and then the clock.
+func (s *State) decodeChunk(content []byte) ([]*enginepb.GroupMessage, int64) {
+	messages := s.scratch.chunkMessages[:0]
+	for {
+		field, _, tagLength := protowire.ConsumeTag(content)
+		if field != chunkMessagesField {
+			break
+		}
+		encoded, length := protowire.ConsumeBytes(content[tagLength:])
+		requireDecoded(protowire.ParseError(length))
+		messages = append(messages, s.scratch.groupMessages.allocate())
+		decode(encoded, messages[len(messages)-1])
+		content = content[tagLength+length:]
+	}
+	s.scratch.chunkMessages = messages
+	var rest enginepb.ChunkContent
+	requireDecoded(rest.UnmarshalVTUnsafe(content))
+	return messages, rest.Clock
 }
 
 // The kinds of group messages.

@@ -84,7 +84,9 @@ func (s *State) answer(p *participation, hold *enginepb.Hold, choice *programpb.
 	p.modified = true
 	choice.Operation = hold.Operation.Id
 	home, number := splitReference(p.Number)
-	s.send(home, &enginepb.GroupMessage{Kind: kindAnswer, Transaction: number, Choice: choice})
+	message := s.newGroupMessage(kindAnswer, number)
+	message.Choice = choice
+	s.send(home, message)
 }
 
 func (s *State) handleRequest(transaction reference, operation *programpb.Operation) {
@@ -148,7 +150,7 @@ func (s *State) releaseHold(hold *enginepb.Hold, committed bool) {
 func (s *State) handlePrepare(transaction reference, effects []*programpb.Effect) {
 	p := s.openParticipation(transaction)
 	home, number := splitReference(transaction)
-	reply := &enginepb.GroupMessage{Kind: kindPrepared, Transaction: number}
+	reply := s.newGroupMessage(kindPrepared, number)
 	for _, effect := range effects {
 		if reply.Failure = s.checkEffect(p, effect); reply.Failure != nil {
 			s.send(home, reply)
@@ -194,7 +196,9 @@ func (p *participation) visitPreparedItems(visit func(memory.Item)) {
 		}
 	}
 	for _, hold := range p.Holds {
-		if hold.Operation.Kind == operationReserve {
+		// A reservation is usually followed by a change of the same counter, which is often one of the first effects.
+		isVisited := func(effect *programpb.Effect) bool { return bytes.Equal(effect.Address, hold.Operation.Address) }
+		if hold.Operation.Kind == operationReserve && !slices.ContainsFunc(p.Effects[:min(4, len(p.Effects))], isVisited) {
 			visitAddress(hold.Operation.Address)
 		}
 	}
@@ -226,7 +230,7 @@ func (s *State) handleAbort(transaction reference) {
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)
-	s.send(home, &enginepb.GroupMessage{Kind: kindAborted, Transaction: number})
+	s.send(home, s.newGroupMessage(kindAborted, number))
 }
 
 func (s *State) endParticipation(p *participation, committed bool) {

@@ -73,6 +73,7 @@ type State struct {
 	localQueue   []*enginepb.GroupMessage
 	outgoing     []outgoingChunk
 	result       Result
+	scratch      scratch
 	encodeBuffer []byte
 }
 

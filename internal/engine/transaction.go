@@ -138,7 +138,7 @@ func (s *State) startTransaction(start *enginepb.Start) {
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
 	}
-	s.advance(t, start.Step)
+	s.advance(t, start.Step.Failure, s.decodeProgress(start.Step))
 }
 
 func (s *State) cancelTransaction(id string) {
@@ -154,27 +154,49 @@ func (s *State) cancelTransaction(id string) {
 	s.result.Cancellations = append(s.result.Cancellations, status)
 }
 
-func (s *State) applyStep(step *enginepb.Step) {
+// decodeProgress returns nil for a step that does not decode.
+func (s *State) decodeProgress(step *enginepb.Step) *programpb.Step {
+	progress := s.scratch.steps.allocate()
+	if progress.UnmarshalVTUnsafe(step.Progress) != nil {
+		return nil
+	}
+	return progress
+}
+
+func (s *State) applySteps(steps []*enginepb.Step) {
+	var decoded [64]*programpb.Step
+	for batch := range slices.Chunk(steps, len(decoded)) {
+		for i, step := range batch {
+			decoded[i] = s.decodeProgress(step)
+		}
+		s.prefetchSelects(decoded[:len(batch)])
+		for i, step := range batch {
+			s.applyStep(step, decoded[i])
+			s.drainLocalQueue()
+		}
+	}
+}
+
+func (s *State) applyStep(step *enginepb.Step, progress *programpb.Step) {
 	t := s.modifyUndecided(step.Transaction)
 	if t == nil || !t.IsRunnable() {
 		return
 	}
 	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
-		s.advance(t, step)
+		s.advance(t, step.Failure, progress)
 	} else {
 		s.result.Runnable = append(s.result.Runnable, t)
 	}
 }
 
 // advance applies a step that ran on the transaction's present record.
-func (s *State) advance(t *Transaction, step *enginepb.Step) {
+func (s *State) advance(t *Transaction, failure *enginepb.Failure, progress *programpb.Step) {
 	t.Runnable = false
-	if step.Failure != nil {
-		s.abort(t, step.Failure.Code, step.Failure.Message)
+	if failure != nil {
+		s.abort(t, failure.Code, failure.Message)
 		return
 	}
-	progress := &programpb.Step{}
-	if err := progress.UnmarshalVTUnsafe(step.Progress); err != nil {
+	if progress == nil {
 		s.abort(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
 		return
 	}
@@ -217,7 +239,7 @@ func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {
 	case operationReserve, operationLock, operationRead:
 		s.sendRequest(t, pending, keyspace.GetOwner(operation.Address, s.groupCount), operation)
 	case operationSelect:
-		s.sendSelectRequests(t, pending, operation.Cases)
+		s.sendSelectRequests(t, pending, operation)
 	case operationFetch:
 		pending.Endpoint, pending.Body = operation.Endpoint, operation.Body
 		s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
@@ -234,11 +256,14 @@ func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {
 func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, group int, operation *programpb.Operation) {
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
-	s.send(group, &enginepb.GroupMessage{Kind: kindRequest, Transaction: t.Number, Operation: operation})
+	request := s.newGroupMessage(kindRequest, t.Number)
+	request.Operation = operation
+	s.send(group, request)
 }
 
 // sendSelectRequests sends each group its share of the cases. A topic's waiters stay in the home group.
-func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, cases []*programpb.SelectCase) {
+func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, operation *programpb.Operation) {
+	cases := operation.Cases
 	getGroup := func(selectCase *programpb.SelectCase) int {
 		if isTopic(selectCase.Address) {
 			return s.group
@@ -249,6 +274,10 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 		group := getGroup(first)
 		if slices.Contains(pending.Groups, uint32(group)) {
 			continue
+		}
+		if i == 0 && !slices.ContainsFunc(cases[1:], func(other *programpb.SelectCase) bool { return getGroup(other) != group }) {
+			s.sendRequest(t, pending, group, operation)
+			return
 		}
 		share := &programpb.Operation{Id: pending.Id, Kind: operationSelect, Cases: make([]*programpb.SelectCase, 0, len(cases)-i)}
 		for _, selectCase := range cases[i:] {
@@ -277,7 +306,9 @@ const noGroup = -1
 func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptGroup int) {
 	for _, group := range groups {
 		if int(group) != exceptGroup {
-			s.send(int(group), &enginepb.GroupMessage{Kind: kindRelease, Transaction: t.Number, OperationId: id})
+			release := s.newGroupMessage(kindRelease, t.Number)
+			release.OperationId = id
+			s.send(int(group), release)
 		}
 	}
 }

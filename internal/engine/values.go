@@ -52,12 +52,19 @@ func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists 
 	return home, exists && int64(item.Rank) <= timestamp
 }
 
+// loadCounterState returns a record that the next call overwrites.
+func (s *State) loadCounterState(address []byte) *enginepb.CounterState {
+	counter := &s.scratch.counter
+	counter.Reserved, counter.PreparedCredit = 0, 0
+	loadRecord(&s.counters, address, counter)
+	return counter
+}
+
 func (s *State) adjustCounterState(address []byte, reserved, preparedCredit int64) {
-	var counter enginepb.CounterState
-	loadRecord(&s.counters, address, &counter)
+	counter := s.loadCounterState(address)
 	counter.Reserved += reserved
 	counter.PreparedCredit += preparedCredit
-	s.storeRecord(&s.counters, address, &counter)
+	s.storeRecord(&s.counters, address, counter)
 }
 
 func (s *State) checkCounterChange(p *participation, effect *programpb.Effect) *enginepb.Failure {
@@ -68,8 +75,7 @@ func (s *State) checkCounterChange(p *participation, effect *programpb.Effect) *
 		}
 		return nil
 	}
-	var counter enginepb.CounterState
-	loadRecord(&s.counters, effect.Address, &counter)
+	counter := s.loadCounterState(effect.Address)
 	if effect.Delta > math.MaxInt64-DecodeCounter(s.data.Get(effect.Address))-counter.PreparedCredit {
 		return newFailure(abortcode.Overflow, "adding %d to %s would exceed the limit of %d",
 			effect.Delta, describeAddress(effect.Address), int64(math.MaxInt64))
@@ -92,20 +98,19 @@ func (s *State) tryCommittedValue(p *participation, hold *enginepb.Hold, blockin
 	operation := hold.Operation
 	value := s.data.Get(operation.Address)
 	if operation.Kind == operationReserve {
-		var counter enginepb.CounterState
-		loadRecord(&s.counters, operation.Address, &counter)
+		counter := s.loadCounterState(operation.Address)
 		if operation.Amount >= 0 && operation.Amount <= DecodeCounter(value)-counter.Reserved {
 			counter.Reserved += operation.Amount
-			s.storeRecord(&s.counters, operation.Address, &counter)
+			s.storeRecord(&s.counters, operation.Address, counter)
 			hold.Position, hold.BlockingTimestamp = 0, 0
-			s.answer(p, hold, &programpb.Choice{})
+			s.answer(p, hold, s.scratch.choices.allocate())
 			return true
 		}
 	}
 	if _, isBlocked := s.FindPrepared(operation.Address, blockingTimestamp); isBlocked {
 		return false
 	}
-	choice := &programpb.Choice{}
+	choice := s.scratch.choices.allocate()
 	switch {
 	case operation.Kind == operationReserve:
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS

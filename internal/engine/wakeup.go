@@ -21,6 +21,9 @@ func (s *State) startWakeUp(m *storedMessage) {
 // runWakeUpTurn visits waiters from position on and returns how many. It queues the next turn if needed.
 func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int) {
 	addressHash := hashAddress(m.Content.Address)
+	if m.isCopy() || m.RemainingCount > 1 {
+		s.prefetchWaiters(addressHash, position)
+	}
 	for m.isCopy() || m.RemainingCount > 0 {
 		item, exists := s.messageWaiters.SeekKey(addressHash, position)
 		// A waiter that came after a copy has already found it in the index.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/historyhash"
 	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -151,7 +152,7 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	for number, sequence := 0, uint64(1); number < b.N && !b.Failed(); number, sequence = number+test.contractsPerBlock, sequence+1 {
 		block := &historypb.Block{Sequence: sequence, Time: 1.8e15 + 20*int64(number), PreviousHash: previousHash}
 		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, cmp.Or(test.retention, DefaultRetention), random)
-		previousHash = HashBlock(block)
+		previousHash = historyhash.HashBlock(block)
 		encoded, _ := block.MarshalVT()
 		isOverloaded := false
 		loop.runCallback(func() {

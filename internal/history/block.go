@@ -1,7 +1,6 @@
 package history
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -9,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gendry-freight/reprise/internal/history/hashindex"
+	"github.com/gendry-freight/reprise/internal/historyhash"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -30,44 +30,6 @@ const (
 	transactionIDSeed = 0x74786e
 	messageDigestSeed = 0x6d7367
 )
-
-// HashBlock returns the hash that the next block stores as previous_hash. It covers the sequence, the time,
-// previous_hash, details_hash and the tombstone fields of the outcomes, so retention does not change it.
-func HashBlock(block *historypb.Block) uint64 {
-	var outcomesHash uint64
-	for _, outcome := range block.Outcomes {
-		outcomesHash = hashOutcome(outcomesHash, outcome)
-	}
-	return hashHeader(outcomesHash, block.Sequence, block.Time, block.PreviousHash, block.DetailsHash)
-}
-
-// HashDetails returns a hash of the fields that retention removes from the outcomes. Through it, the chain of
-// a replica whose state had diverged differs even if its tombstones do not. An audit includes the result.
-func HashDetails(block *historypb.Block) (hash uint64) {
-	for i, outcome := range block.Outcomes {
-		hash = xxh3.HashSeed(block.Audits[i], xxh3.HashStringSeed(outcome.ErrorMessage, hash))
-		if outcome.ReleasePending {
-			hash++
-		}
-	}
-	return hash
-}
-
-func hashOutcome(hash uint64, outcome *historypb.Outcome) uint64 {
-	var buffer [128]byte
-	encoded := binary.LittleEndian.AppendUint64(buffer[:0], hash)
-	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(outcome.Timestamp))
-	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(outcome.Id)))
-	return xxh3.Hash(append(append(encoded, outcome.Id...), outcome.ErrorCode...))
-}
-
-func hashHeader(outcomesHash, sequence uint64, time int64, previousHash, detailsHash uint64) uint64 {
-	var buffer [40]byte
-	for index, word := range [...]uint64{outcomesHash, sequence, uint64(time), previousHash, detailsHash} {
-		binary.LittleEndian.PutUint64(buffer[8*index:], word)
-	}
-	return xxh3.Hash(buffer[:])
-}
 
 func hashTransactionID(id string) uint64     { return xxh3.HashStringSeed(id, transactionIDSeed) }
 func hashMessageDigest(digest []byte) uint64 { return xxh3.HashSeed(digest, messageDigestSeed) }
@@ -95,7 +57,7 @@ type blockVisitor struct {
 func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (parsedBlock, error) {
 	var outcomesHash uint64
 	visitor := blockVisitor{visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
-		outcomesHash = hashOutcome(outcomesHash, outcome)
+		outcomesHash = historyhash.HashOutcome(outcomesHash, outcome)
 		if entries != nil {
 			*entries = append(*entries, hashindex.NewEntry(hashTransactionID(outcome.Id), sequence, math.MaxInt64))
 		}
@@ -107,7 +69,7 @@ func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (pa
 		}
 	}
 	block, err := visitBlock(sequence, encoded, visitor)
-	block.hash = hashHeader(outcomesHash, block.sequence, block.time, block.previousHash, block.detailsHash)
+	block.hash = historyhash.HashHeader(outcomesHash, block.sequence, block.time, block.previousHash, block.detailsHash)
 	return block, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/history/hashindex"
+	"github.com/gendry-freight/reprise/internal/historyhash"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -22,7 +23,7 @@ func newSampleBlock() *historypb.Block {
 }
 
 func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
-	original := HashBlock(newSampleBlock())
+	original := historyhash.HashBlock(newSampleBlock())
 	for name, changeBlock := range map[string]func(*historypb.Block){
 		"sequence":      func(b *historypb.Block) { b.Sequence++ },
 		"time":          func(b *historypb.Block) { b.Time++ },
@@ -35,13 +36,13 @@ func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
 		"order":         func(b *historypb.Block) { b.Outcomes[0], b.Outcomes[1] = b.Outcomes[1], b.Outcomes[0] },
 	} {
 		block := newSampleBlock()
-		if changeBlock(block); HashBlock(block) == original {
+		if changeBlock(block); historyhash.HashBlock(block) == original {
 			t.Errorf("the hash does not cover the %s", name)
 		}
 	}
 	block := newSampleBlock()
 	block.Audits, block.Messages, block.Outcomes[0].Result, block.Outcomes[1].ErrorMessage = nil, nil, nil, ""
-	if HashBlock(block) != original {
+	if historyhash.HashBlock(block) != original {
 		t.Error("the hash covers a field that retention removes")
 	}
 }
@@ -51,7 +52,7 @@ func TestParseBlockAgreesWithDecodedBlock(t *testing.T) {
 	encoded, _ := block.MarshalVT()
 	var entries []hashindex.Entry
 	parsed, err := parseBlock(block.Sequence, encoded, &entries)
-	if err != nil || parsed.hash != HashBlock(block) || parsed.time != block.Time || len(entries) != 3 {
+	if err != nil || parsed.hash != historyhash.HashBlock(block) || parsed.time != block.Time || len(entries) != 3 {
 		t.Fatalf("parseBlock returned %+v with %d entries and error %v", parsed, len(entries), err)
 	}
 	audits, err := decodeBlock(block.Sequence, parsed.audits)
@@ -80,6 +81,6 @@ func BenchmarkHashBlock(b *testing.B) {
 	block := (&group{}).addBlock(100)
 	b.ReportAllocs()
 	for b.Loop() {
-		HashBlock(block)
+		historyhash.HashBlock(block)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/historyhash"
 	"github.com/gendry-freight/reprise/internal/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
@@ -68,7 +69,7 @@ func (g *group) getHash(sequence uint64) uint64 {
 	if sequence == 0 {
 		return 0
 	}
-	return HashBlock(g.blocks[sequence-1])
+	return historyhash.HashBlock(g.blocks[sequence-1])
 }
 
 func encodeProto(message proto.Message) []byte {

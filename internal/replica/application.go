@@ -5,7 +5,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/leader"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -24,7 +23,8 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if len(data) == 0 {
 		return
 	}
-	entry := &enginepb.Entry{}
+	entry := &a.entry
+	entry.ResetVT()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
 		a.stop(fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err))
 		return

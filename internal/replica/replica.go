@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/peers"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -79,6 +80,8 @@ type Replica struct {
 	// openData lists the data stores that Close must shut down.
 	openData     *dataRegistry
 	appliedIndex uint64
+	// entry is reused for each log entry.
+	entry enginepb.Entry
 	// hasUnflushedEntries is set when entries were applied after the components were last flushed.
 	hasUnflushedEntries bool
 

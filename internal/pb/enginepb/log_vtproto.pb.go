@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -1226,6 +1227,79 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Entry = sync.Pool{
+	New: func() interface{} {
+		return &Entry{}
+	},
+}
+
+func (m *Entry) ResetVT() {
+	if m != nil {
+		for _, mm := range m.DeploymentChanges {
+			mm.Reset()
+		}
+		f0 := m.DeploymentChanges[:0]
+		for _, mm := range m.Acknowledgments {
+			mm.Reset()
+		}
+		f1 := m.Acknowledgments[:0]
+		for _, mm := range m.Starts {
+			mm.Reset()
+		}
+		f2 := m.Starts[:0]
+		f3 := m.ResolvedScheduledStarts[:0]
+		for _, mm := range m.Messages {
+			mm.Reset()
+		}
+		f4 := m.Messages[:0]
+		f5 := m.Cancellations[:0]
+		for _, mm := range m.Chunks {
+			mm.Reset()
+		}
+		f6 := m.Chunks[:0]
+		for _, mm := range m.FetchReplies {
+			mm.Reset()
+		}
+		f7 := m.FetchReplies[:0]
+		for _, mm := range m.Steps {
+			mm.Reset()
+		}
+		f8 := m.Steps[:0]
+		for _, mm := range m.FetchClaims {
+			mm.Reset()
+		}
+		f9 := m.FetchClaims[:0]
+		for _, mm := range m.Verdicts {
+			mm.Reset()
+		}
+		f10 := m.Verdicts[:0]
+		f11 := m.ReplayRequests[:0]
+		f12 := m.RandomSeed[:0]
+		m.Reset()
+		m.DeploymentChanges = f0
+		m.Acknowledgments = f1
+		m.Starts = f2
+		m.ResolvedScheduledStarts = f3
+		m.Messages = f4
+		m.Cancellations = f5
+		m.Chunks = f6
+		m.FetchReplies = f7
+		m.Steps = f8
+		m.FetchClaims = f9
+		m.Verdicts = f10
+		m.ReplayRequests = f11
+		m.RandomSeed = f12
+	}
+}
+func (m *Entry) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Entry.Put(m)
+	}
+}
+func EntryFromVTPool() *Entry {
+	return vtprotoPool_Entry.Get().(*Entry)
+}
 func (m *Entry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1836,7 +1910,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DeploymentChanges = append(m.DeploymentChanges, &DeploymentChange{})
+			if len(m.DeploymentChanges) == cap(m.DeploymentChanges) {
+				m.DeploymentChanges = append(m.DeploymentChanges, &DeploymentChange{})
+			} else {
+				m.DeploymentChanges = m.DeploymentChanges[:len(m.DeploymentChanges)+1]
+				if m.DeploymentChanges[len(m.DeploymentChanges)-1] == nil {
+					m.DeploymentChanges[len(m.DeploymentChanges)-1] = &DeploymentChange{}
+				}
+			}
 			if err := m.DeploymentChanges[len(m.DeploymentChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1906,7 +1987,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Acknowledgments = append(m.Acknowledgments, &Acknowledgment{})
+			if len(m.Acknowledgments) == cap(m.Acknowledgments) {
+				m.Acknowledgments = append(m.Acknowledgments, &Acknowledgment{})
+			} else {
+				m.Acknowledgments = m.Acknowledgments[:len(m.Acknowledgments)+1]
+				if m.Acknowledgments[len(m.Acknowledgments)-1] == nil {
+					m.Acknowledgments[len(m.Acknowledgments)-1] = &Acknowledgment{}
+				}
+			}
 			if err := m.Acknowledgments[len(m.Acknowledgments)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1940,7 +2028,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Starts = append(m.Starts, &Start{})
+			if len(m.Starts) == cap(m.Starts) {
+				m.Starts = append(m.Starts, &Start{})
+			} else {
+				m.Starts = m.Starts[:len(m.Starts)+1]
+				if m.Starts[len(m.Starts)-1] == nil {
+					m.Starts[len(m.Starts)-1] = &Start{}
+				}
+			}
 			if err := m.Starts[len(m.Starts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1997,7 +2092,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ResolvedScheduledStarts) == 0 {
+				if elementCount != 0 && len(m.ResolvedScheduledStarts) == 0 && cap(m.ResolvedScheduledStarts) < elementCount {
 					m.ResolvedScheduledStarts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2050,7 +2145,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Messages = append(m.Messages, &Message{})
+			if len(m.Messages) == cap(m.Messages) {
+				m.Messages = append(m.Messages, &Message{})
+			} else {
+				m.Messages = m.Messages[:len(m.Messages)+1]
+				if m.Messages[len(m.Messages)-1] == nil {
+					m.Messages[len(m.Messages)-1] = &Message{}
+				}
+			}
 			if err := m.Messages[len(m.Messages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2116,7 +2218,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Chunks = append(m.Chunks, &Chunk{})
+			if len(m.Chunks) == cap(m.Chunks) {
+				m.Chunks = append(m.Chunks, &Chunk{})
+			} else {
+				m.Chunks = m.Chunks[:len(m.Chunks)+1]
+				if m.Chunks[len(m.Chunks)-1] == nil {
+					m.Chunks[len(m.Chunks)-1] = &Chunk{}
+				}
+			}
 			if err := m.Chunks[len(m.Chunks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2150,7 +2259,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			if len(m.FetchReplies) == cap(m.FetchReplies) {
+				m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			} else {
+				m.FetchReplies = m.FetchReplies[:len(m.FetchReplies)+1]
+				if m.FetchReplies[len(m.FetchReplies)-1] == nil {
+					m.FetchReplies[len(m.FetchReplies)-1] = &FetchReply{}
+				}
+			}
 			if err := m.FetchReplies[len(m.FetchReplies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2184,7 +2300,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Steps = append(m.Steps, &Step{})
+			if len(m.Steps) == cap(m.Steps) {
+				m.Steps = append(m.Steps, &Step{})
+			} else {
+				m.Steps = m.Steps[:len(m.Steps)+1]
+				if m.Steps[len(m.Steps)-1] == nil {
+					m.Steps[len(m.Steps)-1] = &Step{}
+				}
+			}
 			if err := m.Steps[len(m.Steps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2218,7 +2341,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchClaims = append(m.FetchClaims, &FetchClaim{})
+			if len(m.FetchClaims) == cap(m.FetchClaims) {
+				m.FetchClaims = append(m.FetchClaims, &FetchClaim{})
+			} else {
+				m.FetchClaims = m.FetchClaims[:len(m.FetchClaims)+1]
+				if m.FetchClaims[len(m.FetchClaims)-1] == nil {
+					m.FetchClaims[len(m.FetchClaims)-1] = &FetchClaim{}
+				}
+			}
 			if err := m.FetchClaims[len(m.FetchClaims)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2252,7 +2382,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Verdicts = append(m.Verdicts, &Verdict{})
+			if len(m.Verdicts) == cap(m.Verdicts) {
+				m.Verdicts = append(m.Verdicts, &Verdict{})
+			} else {
+				m.Verdicts = m.Verdicts[:len(m.Verdicts)+1]
+				if m.Verdicts[len(m.Verdicts)-1] == nil {
+					m.Verdicts[len(m.Verdicts)-1] = &Verdict{}
+				}
+			}
 			if err := m.Verdicts[len(m.Verdicts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2309,7 +2446,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ReplayRequests) == 0 {
+				if elementCount != 0 && len(m.ReplayRequests) == 0 && cap(m.ReplayRequests) < elementCount {
 					m.ReplayRequests = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -4860,7 +4997,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DeploymentChanges = append(m.DeploymentChanges, &DeploymentChange{})
+			if len(m.DeploymentChanges) == cap(m.DeploymentChanges) {
+				m.DeploymentChanges = append(m.DeploymentChanges, &DeploymentChange{})
+			} else {
+				m.DeploymentChanges = m.DeploymentChanges[:len(m.DeploymentChanges)+1]
+				if m.DeploymentChanges[len(m.DeploymentChanges)-1] == nil {
+					m.DeploymentChanges[len(m.DeploymentChanges)-1] = &DeploymentChange{}
+				}
+			}
 			if err := m.DeploymentChanges[len(m.DeploymentChanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4930,7 +5074,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Acknowledgments = append(m.Acknowledgments, &Acknowledgment{})
+			if len(m.Acknowledgments) == cap(m.Acknowledgments) {
+				m.Acknowledgments = append(m.Acknowledgments, &Acknowledgment{})
+			} else {
+				m.Acknowledgments = m.Acknowledgments[:len(m.Acknowledgments)+1]
+				if m.Acknowledgments[len(m.Acknowledgments)-1] == nil {
+					m.Acknowledgments[len(m.Acknowledgments)-1] = &Acknowledgment{}
+				}
+			}
 			if err := m.Acknowledgments[len(m.Acknowledgments)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4964,7 +5115,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Starts = append(m.Starts, &Start{})
+			if len(m.Starts) == cap(m.Starts) {
+				m.Starts = append(m.Starts, &Start{})
+			} else {
+				m.Starts = m.Starts[:len(m.Starts)+1]
+				if m.Starts[len(m.Starts)-1] == nil {
+					m.Starts[len(m.Starts)-1] = &Start{}
+				}
+			}
 			if err := m.Starts[len(m.Starts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5021,7 +5179,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ResolvedScheduledStarts) == 0 {
+				if elementCount != 0 && len(m.ResolvedScheduledStarts) == 0 && cap(m.ResolvedScheduledStarts) < elementCount {
 					m.ResolvedScheduledStarts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -5074,7 +5232,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Messages = append(m.Messages, &Message{})
+			if len(m.Messages) == cap(m.Messages) {
+				m.Messages = append(m.Messages, &Message{})
+			} else {
+				m.Messages = m.Messages[:len(m.Messages)+1]
+				if m.Messages[len(m.Messages)-1] == nil {
+					m.Messages[len(m.Messages)-1] = &Message{}
+				}
+			}
 			if err := m.Messages[len(m.Messages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5144,7 +5309,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Chunks = append(m.Chunks, &Chunk{})
+			if len(m.Chunks) == cap(m.Chunks) {
+				m.Chunks = append(m.Chunks, &Chunk{})
+			} else {
+				m.Chunks = m.Chunks[:len(m.Chunks)+1]
+				if m.Chunks[len(m.Chunks)-1] == nil {
+					m.Chunks[len(m.Chunks)-1] = &Chunk{}
+				}
+			}
 			if err := m.Chunks[len(m.Chunks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5178,7 +5350,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			if len(m.FetchReplies) == cap(m.FetchReplies) {
+				m.FetchReplies = append(m.FetchReplies, &FetchReply{})
+			} else {
+				m.FetchReplies = m.FetchReplies[:len(m.FetchReplies)+1]
+				if m.FetchReplies[len(m.FetchReplies)-1] == nil {
+					m.FetchReplies[len(m.FetchReplies)-1] = &FetchReply{}
+				}
+			}
 			if err := m.FetchReplies[len(m.FetchReplies)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5212,7 +5391,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Steps = append(m.Steps, &Step{})
+			if len(m.Steps) == cap(m.Steps) {
+				m.Steps = append(m.Steps, &Step{})
+			} else {
+				m.Steps = m.Steps[:len(m.Steps)+1]
+				if m.Steps[len(m.Steps)-1] == nil {
+					m.Steps[len(m.Steps)-1] = &Step{}
+				}
+			}
 			if err := m.Steps[len(m.Steps)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5246,7 +5432,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FetchClaims = append(m.FetchClaims, &FetchClaim{})
+			if len(m.FetchClaims) == cap(m.FetchClaims) {
+				m.FetchClaims = append(m.FetchClaims, &FetchClaim{})
+			} else {
+				m.FetchClaims = m.FetchClaims[:len(m.FetchClaims)+1]
+				if m.FetchClaims[len(m.FetchClaims)-1] == nil {
+					m.FetchClaims[len(m.FetchClaims)-1] = &FetchClaim{}
+				}
+			}
 			if err := m.FetchClaims[len(m.FetchClaims)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5280,7 +5473,14 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Verdicts = append(m.Verdicts, &Verdict{})
+			if len(m.Verdicts) == cap(m.Verdicts) {
+				m.Verdicts = append(m.Verdicts, &Verdict{})
+			} else {
+				m.Verdicts = m.Verdicts[:len(m.Verdicts)+1]
+				if m.Verdicts[len(m.Verdicts)-1] == nil {
+					m.Verdicts[len(m.Verdicts)-1] = &Verdict{}
+				}
+			}
 			if err := m.Verdicts[len(m.Verdicts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5337,7 +5537,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ReplayRequests) == 0 {
+				if elementCount != 0 && len(m.ReplayRequests) == 0 && cap(m.ReplayRequests) < elementCount {
 					m.ReplayRequests = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -29,11 +29,11 @@ type Block struct {
 	// Counts from 1 without gaps.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// history.HashBlock of the preceding block, or 0 for the first.
+	// historyhash.HashBlock of the preceding block, or 0 for the first.
 	PreviousHash uint64            `protobuf:"fixed64,3,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	Outcomes     []*Outcome        `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Messages     []*MessageReceipt `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
-	// history.HashDetails of the block as Apply produced it. It outlasts the retention period.
+	// historyhash.HashDetails of the block as Apply produced it. It outlasts the retention period.
 	DetailsHash uint64 `protobuf:"fixed64,6,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
 	// One encoded Audit per outcome. Empty once the retention period has passed.
 	Audits        [][]byte `protobuf:"bytes,7,rep,name=audits,proto3" json:"audits,omitempty"`
