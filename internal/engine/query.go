@@ -28,7 +28,7 @@ func (s *State) GetUsage() Usage {
 		OpenTransactionCount: s.transactionNumbers.GetCount(),
 		ParticipationCount:   s.participations.table.GetCount(),
 		LeaderWorkCount:      s.leaderWork.GetCount(),
-		MessageBytes:         s.messages.table.GetLiveByteCount(),
+		MessageBytes:         s.messages.table.GetLiveByteCount() + s.messageIndex.Heads.GetLiveByteCount(),
 		OutboxBytes:          s.outbox.GetLiveByteCount(),
 	}
 	for _, table := range s.listTables() {
