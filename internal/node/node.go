@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	requestHugePages()
 	n := &node{config: config}
 	if n.marker, err = locateMarker(config); err != nil {
 		return err

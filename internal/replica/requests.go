@@ -108,7 +108,7 @@ func (r *Replica) GetStatus() *reprisev1.NodeStatus {
 		result.Reason = "the node avoids leadership: " + obstacle
 	}
 	if r.state != nil {
-		result.StateHash = fmt.Sprintf("%016x", r.state.GetHash())
+		result.StateHash = fmt.Sprintf("%016x", r.state.GetAttestedHash())
 		result.OpenTransactionCount = uint64(r.state.GetUsage().OpenTransactionCount)
 		result.HistoryComplete = r.history.IsComplete()
 	}
