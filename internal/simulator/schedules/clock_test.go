@@ -1,0 +1,57 @@
+package schedules
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/simulator"
+	"github.com/gendry-freight/reprise/internal/simulator/script"
+)
+
+func TestClockJumpsChangeNoOutcome(t *testing.T) {
+	const jump, deadline, tolerance = 5 * time.Hour, 6 * time.Second, 500 * time.Millisecond
+	// The first offset is the leader's, and the others are followers'.
+	for _, offsets := range [][]time.Duration{{jump}, {-jump}, {jump, jump}, {-jump, -jump}, {jump, -jump}, {0, jump, jump}, {0, -jump, -jump}} {
+		for _, event := range []string{"no other fault", "leader restarts", "two correct clocks stop"} {
+			runSchedule(t, fmt.Sprint(offsets, " ", event), simulator.Options{}, func(s *scenario) {
+				// A deadline and a TTL of an hour must not end, and a short deadline and a short TTL must.
+				lasting, expiring := s.newName("lasting", 0), s.newName("expiring", 0)
+				s.Start(lasting, script.ProgramName, newScript(newReceive("late")), time.Hour)
+				short, long := newMessage(script.JobsChannel, "early", "short"), newMessage(script.JobsChannel, "early", "long")
+				short.TtlMs, long.TtlMs = deadline.Milliseconds(), time.Hour.Milliseconds()
+				s.WaitForResult(s.Send(short))
+				s.WaitForResult(s.Send(long))
+				s.WaitForResult(s.Start(expiring, script.ProgramName, newScript(newReceive("never")), deadline))
+				startTime := s.World.Now()
+
+				leader := s.WaitForLeader(0)
+				nodes := append([]*simulator.Node{leader}, s.listPeers(leader)...)
+				for i, offset := range offsets {
+					nodes[i].SetClockOffset(offset)
+				}
+				s.World.RunFor(time.Second)
+				switch event {
+				case "leader restarts":
+					leader.Crash()
+				case "two correct clocks stop":
+					stopNodes(nodes[3:]...)
+				}
+
+				s.requireOutcome(expiring, abortcode.Deadline)
+				elapsed := s.World.Now() - startTime
+				s.require((elapsed-deadline).Abs() <= tolerance, "a deadline of %v ends after %v", deadline, elapsed)
+
+				// The clocks jump to the opposite error.
+				for i, offset := range offsets {
+					nodes[i].SetClockOffset(-offset)
+				}
+				s.World.RunFor(2 * time.Second)
+				s.requireReceipt(s.startScript(0, newReceive("early")), "long")
+				s.Send(newMessage(script.JobsChannel, "late", "proof"))
+				s.requireReceipt(lasting, "proof")
+			})
+		}
+	}
+}
