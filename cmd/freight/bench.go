@@ -39,6 +39,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&config.MaxP99, "max-p99", benchMaxP99, "highest p99 from proof to commit that passes")
 	flags.StringVar(&config.OutputDirectory, "out", "", "keep the output files in this `directory`")
 	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "contracts per second in the load phase (default: as fast as the cluster accepts)")
+	flags.IntVar(&config.HistoryCount, "history", 0, "transactions to finish before the load, as deposits")
 	environment := addEnvironmentFlags(flags)
 	addWorkloadFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -1,14 +1,19 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -59,9 +64,25 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")
+	flags.Func("setting", "a topology setting of the started nodes, as `NAME=VALUE`, such as batch_interval=5ms; repeatable", func(text string) error {
+		return parseSetting(text, &e.options.Settings)
+	})
 	addFeedBehaviorFlags(e.feedFlags, feedFlagPrefix)
 	flags.AddFlagSet(e.feedFlags)
 	return e
+}
+
+// parseSetting sets the field of settings that text names. Starting the cluster validates the range.
+func parseSetting(text string, settings *topology.Settings) error {
+	name, value, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(text, " ", "")), "=")
+	if _, err := strconv.ParseInt(value, 10, 64); err != nil {
+		value = strconv.Quote(strings.Trim(value, `"`))
+	}
+	err := toml.NewDecoder(strings.NewReader(name + "=" + value)).DisallowUnknownFields().Decode(settings)
+	if _, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		return fmt.Errorf("there is no setting %q; docs/configuration.md lists them", name)
+	}
+	return err
 }
 
 // getOptions returns the validated options once the flags are parsed.

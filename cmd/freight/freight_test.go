@@ -202,7 +202,8 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 }
 
 func TestBenchEndsWithResultLine(t *testing.T) {
-	command := newCommand(t, "bench", "--rate=100", "--duration=1s", "--suspended=200", "--groups=1", "--shippers=20", "--proof-delay=200ms", "--max-p99=1m")
+	command := newCommand(t, "bench", "--rate=100", "--duration=1s", "--suspended=200", "--groups=1", "--shippers=20", "--proof-delay=200ms", "--max-p99=1m",
+		"--history=500", "--setting=batch_interval=2ms", "--setting=max_open_transactions=100000")
 	var log bytes.Buffer
 	command.Stderr = &log
 	output, err := command.Output()

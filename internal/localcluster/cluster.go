@@ -52,9 +52,9 @@ type Cluster struct {
 	// nodes is ordered by group, then by slot.
 	nodes []*node
 
-	// faultMutex serializes the methods that start, signal or partition nodes. It guards isStopped.
-	faultMutex sync.Mutex
-	isStopped  bool
+	// stopMutex guards isStopped. The methods that start, signal or partition nodes hold it for reading.
+	stopMutex sync.RWMutex
+	isStopped bool
 
 	exitMutex       sync.Mutex
 	unexpectedExits []Exit
@@ -94,8 +94,8 @@ func (c *Cluster) start(ctx context.Context) error {
 // Stop kills every node and worker, waits until they have exited, and releases the ports and the
 // directory. It keeps the files. It may be called again, and GetUsage keeps working.
 func (c *Cluster) Stop() {
-	c.faultMutex.Lock()
-	defer c.faultMutex.Unlock()
+	c.stopMutex.Lock()
+	defer c.stopMutex.Unlock()
 	if c.isStopped {
 		return
 	}

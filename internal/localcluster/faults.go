@@ -105,13 +105,18 @@ func (c *Cluster) changeNode(id platform.NodeID, change func(*node) error) error
 }
 
 // changeNodes calls change for all nodes concurrently, so that a fault takes effect on them together.
+// Changes to different nodes never wait for each other.
 func (c *Cluster) changeNodes(nodes []*node, change func(*node) error) error {
-	c.faultMutex.Lock()
-	defer c.faultMutex.Unlock()
+	c.stopMutex.RLock()
+	defer c.stopMutex.RUnlock()
 	if c.isStopped {
 		return errors.New("the local cluster is stopped")
 	}
-	return errors.Join(mapConcurrently(nodes, change)...)
+	return errors.Join(mapConcurrently(nodes, func(node *node) error {
+		node.faultMutex.Lock()
+		defer node.faultMutex.Unlock()
+		return change(node)
+	})...)
 }
 
 func (c *Cluster) resumeNode(node *node) error {

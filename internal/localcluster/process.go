@@ -21,8 +21,10 @@ const logTailBytes = 4 << 10
 // node is one position in the topology, across the processes that run it.
 type node struct {
 	id platform.NodeID
+	// faultMutex serializes the methods that start, signal or partition this node.
+	faultMutex sync.Mutex
 	// blockedSlots is the partition that the node should have, and appliedBlockedSlots the one that its
-	// process has. Cluster.faultMutex guards both.
+	// process has. faultMutex guards both.
 	blockedSlots, appliedBlockedSlots []int
 
 	mutex sync.Mutex

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -88,6 +89,39 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ListDownNodes returns the nodes that have no process.
+func (c *Cluster) ListDownNodes() (ids []platform.NodeID) {
+	for _, node := range c.nodes {
+		if _, ok := node.getProcess(); !ok {
+			ids = append(ids, node.id)
+		}
+	}
+	return ids
+}
+
+// WaitUntilCaughtUp waits until a node votes and has applied what the leader had committed one poll
+// earlier. With needsHistory, it must also have all finished transactions. It fails when ctx ends.
+func (c *Cluster) WaitUntilCaughtUp(ctx context.Context, id platform.NodeID, needsHistory bool) error {
+	if _, err := c.getNode(id); err != nil {
+		return err
+	}
+	nodes, _ := c.getGroup(id.Group)
+	for commitIndex := uint64(math.MaxUint64); ; {
+		statuses := c.getStatuses(ctx, nodes)
+		status := statuses[id.Slot]
+		if (status.GetRole() == "follower" || status.GetServing()) && status.AppliedIndex >= commitIndex && (status.HistoryComplete || !needsHistory) {
+			return nil
+		}
+		commitIndex = math.MaxUint64
+		if slot := findLeaderSlot(statuses); slot != platform.NoSlot {
+			commitIndex = statuses[slot].CommitIndex
+		}
+		if !waitForNextPoll(ctx) {
+			return fmt.Errorf("node %v has not caught up: %w", id, context.Cause(ctx))
+		}
+	}
 }
 
 // findUnrecoveredExit returns the latest unexpected exit of a node that is down.

@@ -34,6 +34,8 @@ type Config struct {
 	// Workload's Rate is the only rate, or with IsSearch the first.
 	Workload generator.Options
 	IsSearch bool
+	// HistoryCount transactions finish before the load.
+	HistoryCount int
 	// Precision is the relative resolution of the search.
 	Precision    float64
 	MaxP99       time.Duration
@@ -46,6 +48,9 @@ type Config struct {
 func (c *Config) Validate() error {
 	if !(c.Precision > 0) || c.MaxP99 <= 0 || c.Workload.Duration <= 0 {
 		return fmt.Errorf("--precision-percent, --max-p99 and --duration are %v, %v and %v; each must be positive", 100*c.Precision, c.MaxP99, c.Workload.Duration)
+	}
+	if c.HistoryCount < 0 {
+		return fmt.Errorf("--history is %d; the minimum is 0", c.HistoryCount)
 	}
 	for _, event := range c.Workload.Events {
 		if event.Fault != nil {
@@ -123,6 +128,9 @@ func (b *benchmark) getTrialSuspended() int { return min(b.Workload.Suspended/10
 
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	if b.environment, err = runner.StartEnvironment(ctx, b.Environment); err != nil {
+		return err
+	}
+	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
 		return err
 	}
 	load := b.Workload

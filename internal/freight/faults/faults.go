@@ -3,7 +3,6 @@ package faults
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -152,9 +151,11 @@ func listSides(sizes []int, leaderSlot int) (sides [][]int) {
 	return sides
 }
 
-func applyToNodes(nodes []platform.NodeID, apply func(platform.NodeID) error) (err error) {
+// applyToNodes calls apply concurrently, because a kill returns only when its node has exited.
+func applyToNodes(nodes []platform.NodeID, apply func(platform.NodeID) error) error {
+	var calls errgroup.Group
 	for _, node := range nodes {
-		err = errors.Join(err, apply(node))
+		calls.Go(func() error { return apply(node) })
 	}
-	return err
+	return calls.Wait()
 }

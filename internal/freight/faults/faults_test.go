@@ -56,13 +56,19 @@ func (f *fakeCluster) GetRunningFollowers(leader platform.NodeID) (followers []p
 	return followers
 }
 
-func (f *fakeCluster) Kill(id platform.NodeID) error {
-	time.Sleep(f.killDuration)
-	return f.recordCall("kill " + id.String())
+// recordNodeCall orders concurrent calls by slot, starting with the leader's.
+func (f *fakeCluster) recordNodeCall(action string, id platform.NodeID, stopped ...platform.NodeID) error {
+	time.Sleep(time.Duration((id.Slot + platform.GroupSize - leaderSlot) % platform.GroupSize))
+	return f.recordCall(action+" "+id.String(), stopped...)
 }
 
-func (f *fakeCluster) Erase(id platform.NodeID) error { return f.recordCall("erase " + id.String()) }
-func (f *fakeCluster) Pause(id platform.NodeID) error { return f.recordCall("pause "+id.String(), id) }
+func (f *fakeCluster) Kill(id platform.NodeID) error {
+	time.Sleep(f.killDuration)
+	return f.recordNodeCall("kill", id)
+}
+
+func (f *fakeCluster) Erase(id platform.NodeID) error { return f.recordNodeCall("erase", id) }
+func (f *fakeCluster) Pause(id platform.NodeID) error { return f.recordNodeCall("pause", id, id) }
 
 func (f *fakeCluster) Partition(group int, sides [][]int) error {
 	return f.recordCall(fmt.Sprint("partition ", group, " ", sides))
@@ -85,7 +91,7 @@ func TestApplyEvents(t *testing.T) {
 		{events: "1s,pause,group=0,leader 1s,recover 1s,pause,group=0,leader", calls: "pause 0/3, recover, pause 0/3"},
 		{events: "1s,pause,group=0,leader 2s,kill,group=0,leader", err: "group 0 has no leader"},
 		{events: "1s,pause,group=0,followers=3 2s,kill,group=0,followers=2", err: "has 1 running followers"},
-		{events: "1s,kill,group=0-3,leader", killDuration: 900 * time.Millisecond},
+		{events: "1s,kill,group=0-3,leader,followers=2", killDuration: 900 * time.Millisecond},
 		{events: "1s,kill,group=0,leader", killDuration: 1100 * time.Millisecond, err: "took effect after 1100 ms"},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -36,8 +36,9 @@ type Options struct {
 	FeedAddress string
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
-	// GroupCount, EnableProfiling and FetchConcurrency apply to a cluster that is started.
+	// GroupCount, Settings, EnableProfiling and FetchConcurrency apply to a cluster that is started.
 	GroupCount       int
+	Settings         topology.Settings
 	EnableProfiling  bool
 	FetchConcurrency int
 	// Shard is the part of each trace that this process plays.
@@ -55,6 +56,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--fetch-concurrency is %d; the minimum is 0", o.FetchConcurrency)
 	case isClusterGiven && o.FeedAddress == "":
 		return errors.New("--cluster requires --feed, the feed that the cluster fetches its quotes from")
+	case isClusterGiven && o.Settings != topology.Settings{}:
+		return errors.New("--setting does not apply with --cluster; edit the cluster's topology file")
 	case o.Shard.Count > 1 && !isClusterGiven:
 		return errors.New("--shard requires --cluster and --feed")
 	case o.FeedAddress != "" && len(o.FeedArguments) > 0:
@@ -185,7 +188,7 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	}
 	config := localcluster.Config{
 		Binary: binary, Directory: filepath.Join(e.directory, "cluster"), GroupCount: e.GroupCount,
-		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint},
+		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings,
 	}
 	if e.EnableProfiling {
 		config.NodeArguments = []string{"--enable-profiling"}

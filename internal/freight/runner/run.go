@@ -51,6 +51,7 @@ type Run struct {
 	// clockUncertainty bounds the error in the offset between the feed's clock and the local one.
 	clockUncertainty time.Duration
 	samples          []summary.Sample
+	restarts         []*summary.Restart
 	// failure is why the trace was not played to its end.
 	failure error
 }
@@ -106,7 +107,10 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		clock, err := r.startClock(ctx)
 		if isStarted = err == nil; isStarted {
 			monitor.Go(func() { r.monitorRun(monitorContext, clock) })
-			for _, apply := range []func(context.Context, trace.Clock) error{r.applyFeedChanges, r.applyFaults} {
+			applyFaults := func(ctx context.Context, clock trace.Clock) error {
+				return r.applyFaults(ctx, clock, catchUpRecorder{e.cluster, monitorContext, &monitor, clock, r})
+			}
+			for _, apply := range []func(context.Context, trace.Clock) error{r.applyFeedChanges, applyFaults} {
 				events.Go(func() {
 					if err := apply(playContext, clock); err != nil {
 						stop(err)
@@ -159,8 +163,8 @@ func (r *Run) applyFeedChanges(ctx context.Context, clock trace.Clock) error {
 	return nil
 }
 
-func (r *Run) applyFaults(ctx context.Context, clock trace.Clock) error {
-	injector := faults.Injector{Cluster: r.environment.cluster, Clock: clock, Report: func(description string) {
+func (r *Run) applyFaults(ctx context.Context, clock trace.Clock, cluster faults.Cluster) error {
+	injector := faults.Injector{Cluster: cluster, Clock: clock, Report: func(description string) {
 		r.environment.Logf("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
 	}}
 	return injector.ApplyEvents(ctx, r.Index.Faults)
@@ -193,6 +197,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 		result.Verdict.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
 	runSummary := summary.NewSummary(r.Index, result, r.samples)
+	runSummary.Restarts = r.restarts
 	if failure != nil {
 		runSummary.Passed, runSummary.Error = false, failure.Error()
 	}

@@ -36,6 +36,8 @@ type Summary struct {
 	Latency          Latencies       `json:"latency_ms"`
 	// LongestCommitGaps has the longest time without a commit in the steady phase, by home group.
 	LongestCommitGaps []trace.Time `json:"longest_commit_gap_ms"`
+	Bursts            []Burst      `json:"bursts,omitzero"`
+	Restarts          []*Restart   `json:"restarts,omitzero"`
 	Usage
 	Series []Second `json:"series"`
 }
@@ -92,6 +94,7 @@ func NewSummary(index *trace.Index, result *checker.Result, samples []Sample) *S
 	s.Steady, firstReadyAt = findSteadyPhase(index)
 	s.addCounts(index, result)
 	s.addLatencies(index, result, firstReadyAt)
+	s.Bursts = findBursts(index, result)
 	s.Usage = newUsage(samples, s.Steady, result, firstReadyAt)
 	return s
 }
@@ -180,8 +183,7 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 		} else {
 			starts = append(starts, latency)
 		}
-		isCommitted := contract.Outcome == checker.OutcomeCommitted
-		if terms.TriggerAt == trace.Never || contract.Outcome.IsFinal() && !isCommitted {
+		if !hasSettlementLatency(terms, contract) {
 			continue
 		}
 		latency := getLatency(terms.GetReadyAt(), contract.FinishedAt)
@@ -192,7 +194,7 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 		}
 		second := getSecond(terms.GetReadyAt())
 		latenciesBySecond[second] = append(latenciesBySecond[second], latency)
-		if isCommitted {
+		if contract.Outcome == checker.OutcomeCommitted {
 			second = getSecond(contract.FinishedAt)
 			s.Series[second].SettledCount++
 		}
@@ -209,6 +211,11 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 		Proof: NewPercentiles(proofs), Arrival: NewPercentiles(arrivals), Settlement: NewPercentiles(append(proofs, arrivals...)),
 		LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
 	}
+}
+
+// hasSettlementLatency reports whether a contract became ready and did not abort.
+func hasSettlementLatency(terms *trace.Contract, contract *checker.Contract) bool {
+	return terms.TriggerAt != trace.Never && (!contract.Outcome.IsFinal() || contract.Outcome == checker.OutcomeCommitted)
 }
 
 func getLatency(scheduledAt, answeredAt trace.Time) trace.Time {

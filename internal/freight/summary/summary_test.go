@@ -60,3 +60,23 @@ func TestMissingAnswersCountAsInfinite(t *testing.T) {
 		t.Errorf("the gaps are %v", s.LongestCommitGaps)
 	}
 }
+
+func TestBurstsAreSeparatedFromOtherContracts(t *testing.T) {
+	index, result := newRun()
+	index.EndAt = 12 * second
+	for position := range trace.Time(minBurstSize) {
+		index.Contracts.Append(trace.Contract{TriggerAt: 3 * second, IsTriggeredByArrival: true})
+		index.Contracts.Append(trace.Contract{At: position, TriggerAt: trace.Never, Deadline: 8*second - position})
+		result.Contracts = append(result.Contracts,
+			checker.Contract{Outcome: checker.OutcomeCommitted, FinishedAt: 5*second - position},
+			checker.Contract{Outcome: checker.OutcomeDeadline, FinishedAt: 8100*millisecond - position})
+	}
+	const latency = 20 * millisecond
+	expected := []Burst{
+		{"wake", 3 * second, minBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}},
+		{"deadline", 8 * second, minBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}},
+	}
+	if bursts := findBursts(index, result); !slices.Equal(bursts, expected) {
+		t.Errorf("the bursts are %+v; expected %+v", bursts, expected)
+	}
+}

@@ -38,6 +38,12 @@ func (s *Summary) FormatText() string {
 			fmt.Fprintf(table, "%s\tp50 %s, p99 %s, max %s\n", row.name, FormatLatency(row.P50), FormatLatency(row.P99), FormatLatency(row.Max))
 		}
 	}
+	for _, burst := range s.Bursts {
+		fmt.Fprintf(table, "%s burst of %d\tfinished in %s; p99 of the others %s\n", burst.Kind, burst.ContractCount, FormatLatency(burst.Duration), FormatLatency(burst.Others.P99))
+	}
+	for _, restart := range s.Restarts {
+		fmt.Fprintf(table, "restart of node %s\tcaught up in %s, with history in %s\n", restart.Node, FormatLatency(restart.CatchUp), FormatLatency(restart.HistoryCatchUp))
+	}
 	if s.CPU.Cluster > 0 {
 		fmt.Fprintf(table, "CPU per contract\tnodes and workers %.0f µs, feed %.0f µs, player %.0f µs\n", s.CPU.Cluster, s.CPU.Feed, s.CPU.Player)
 	}

@@ -1,0 +1,76 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/freight/checker"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+// minBurstSize is above the number of contracts that an ordinary arrival wakes at 300,000 per second.
+const minBurstSize = 5000
+
+// Restart is a node that a recovery started. Its durations are trace.Never if the run ended first.
+type Restart struct {
+	Node string     `json:"node"`
+	At   trace.Time `json:"at_ms"`
+	// CatchUp is the time until it voted and had applied the leader's log, and HistoryCatchUp until it
+	// also had all finished transactions.
+	CatchUp        trace.Time `json:"catch_up_ms"`
+	HistoryCatchUp trace.Time `json:"history_catch_up_ms"`
+}
+
+// Burst is a set of at least minBurstSize contracts that one arrival wakes or that have the same deadline.
+type Burst struct {
+	Kind          string     `json:"kind"`
+	At            trace.Time `json:"at_ms"`
+	ContractCount int        `json:"contracts"`
+	// Duration is the time until all have finished.
+	Duration trace.Time `json:"duration_ms"`
+	// Others covers the other contracts that became ready meanwhile, or within a second of At.
+	Others Percentiles `json:"others_ms"`
+}
+
+type burstKey struct {
+	kind string
+	at   trace.Time
+}
+
+// getBurstKey returns the arrival or deadline that ends a contract, or false if there is none.
+func getBurstKey(terms *trace.Contract, endAt trace.Time) (burstKey, bool) {
+	if terms.TriggerAt != trace.Never {
+		return burstKey{"wake", terms.GetReadyAt()}, terms.IsTriggeredByArrival
+	}
+	return burstKey{"deadline", terms.At + terms.Deadline}, terms.At+terms.Deadline <= endAt
+}
+
+func findBursts(index *trace.Index, result *checker.Result) (bursts []Burst) {
+	candidates := map[burstKey]Burst{}
+	for contractIndex := range result.Contracts {
+		if key, ok := getBurstKey(index.Contracts.Get(contractIndex), index.EndAt); ok {
+			burst := candidates[key]
+			burst.ContractCount++
+			burst.Duration = max(burst.Duration, getLatency(key.at, result.Contracts[contractIndex].FinishedAt))
+			candidates[key] = burst
+		}
+	}
+	for key, burst := range candidates {
+		if burst.ContractCount < minBurstSize {
+			continue
+		}
+		var latencies []trace.Time
+		for contractIndex := range result.Contracts {
+			terms, contract := index.Contracts.Get(contractIndex), &result.Contracts[contractIndex]
+			ownKey, hasKey := getBurstKey(terms, index.EndAt)
+			offset := terms.GetReadyAt() - key.at
+			if hasSettlementLatency(terms, contract) && !(hasKey && ownKey == key) && offset >= 0 && offset <= max(burst.Duration, trace.Second) {
+				latencies = append(latencies, getLatency(terms.GetReadyAt(), contract.FinishedAt))
+			}
+		}
+		burst.Kind, burst.At, burst.Others = key.kind, key.at, NewPercentiles(latencies)
+		bursts = append(bursts, burst)
+	}
+	slices.SortFunc(bursts, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind)) })
+	return bursts
+}
