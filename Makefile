@@ -1,7 +1,7 @@
 GO ?= go
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build demo test lint generate clean
+.PHONY: build demo test promise-check lint generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -13,6 +13,10 @@ demo: build
 test:
 	$(GO) test $$($(GO) list ./... | grep -v /tests/)
 	$(GO) test -p 1 -timeout 30m ./tests/...
+
+# Takes about five minutes. See docs/promise-check.md.
+promise-check:
+	$(GO) run ./tests/promisecheck run
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }

@@ -88,8 +88,8 @@ func checkCancellationsSurvive(x *index, v *Verdict) {
 	}
 }
 
-// checkIDsDeduplicated requires that at most one request for a write is accepted, none after an
-// acknowledgment, and that a duplicate has an original.
+// checkIDsDeduplicated requires that at most one request for a write is accepted, and none after an
+// acknowledgment.
 func checkIDsDeduplicated(x *index, v *Verdict) {
 	checkRequests := func(all requests) {
 		acceptedCount := 0
@@ -100,8 +100,8 @@ func checkIDsDeduplicated(x *index, v *Verdict) {
 					v.addViolation("%s %s was accepted as new at %v, but another request had taken effect", write.Kind, write.ID, write.Received)
 				}
 			}
-			if write.Answer == record.Duplicate && write.Kind != record.Cancel {
-				v.require(all.getEarliestEffect() < write.Received, "%s %s is a duplicate at %v without an original", write.Kind, write.ID, write.Received)
+			if write.Answer == record.Duplicate {
+				v.EvidenceCount++
 			}
 		}
 	}
@@ -118,6 +118,32 @@ func checkIDsDeduplicated(x *index, v *Verdict) {
 				}
 			}
 		}
+	}
+}
+
+// getRequests returns all requests for the same write as write.
+func (x *index) getRequests(write *record.Write) requests {
+	switch t := x.byID[write.ID]; {
+	case write.Kind == record.Start:
+		return t.starts
+	case write.Kind == record.Cancel && t != nil:
+		return t.cancels
+	default:
+		return x.messages[write.ID]
+	}
+}
+
+// checkDuplicatesHaveOriginals requires that a raw request is a duplicate only if another request can
+// have taken effect. The Go client may report its own retry as a duplicate.
+func checkDuplicatesHaveOriginals(x *index, v *Verdict) {
+	for _, write := range x.Writes {
+		if t := x.byID[write.ID]; write.Answer != record.Duplicate || write.Node == nil ||
+			write.Kind == record.Cancel && (t == nil || t.getCode() != "cancelled") {
+			continue
+		}
+		v.require(slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
+			return other != write && other.MayHaveEffect() && other.Sent < write.Received
+		}), "%s %s is a duplicate without an original: %+v", write.Kind, write.ID, write.Call)
 	}
 }
 

@@ -16,39 +16,55 @@ func (x *index) isWriteForGroup(write *record.Write, group int) bool {
 	return write.Name == schema.ProofsChannel && x.isHomeGroup(write.Key, group)
 }
 
-// requireNoAcknowledgment judges the selected writes for the fault's group that were sent during it.
-func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault, isSelected func(record.Call) bool) {
+// isWithoutMajority reports whether call was sent during fault, and could reach no majority of its group.
+func isWithoutMajority(call record.Call, fault *record.Fault) bool {
+	isDirect := fault.Kind == record.Silence && call.NoForward && fault.Affects(*call.Node)
+	return fault.Contains(call.Sent, call.Sent) && (fault.RemovesMajority() || isDirect)
+}
+
+// requireNoAcknowledgment judges the writes for the fault's group that could reach no majority. It
+// judges either those that report an effect from before the fault, or all others.
+func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault, judgeRepetitions bool) {
 	for _, write := range x.Writes {
-		if fault.Contains(write.Sent, write.Sent) && isSelected(write.Call) && x.isWriteForGroup(write, fault.Group) {
-			v.require(!write.IsAcknowledged() || write.Received > fault.To, "%+v was acknowledged during %+v", write, fault)
+		if !isWithoutMajority(write.Call, fault) || !x.isWriteForGroup(write, fault.Group) {
+			continue
+		}
+		isRepetition := write.Answer != record.Accepted && (write.Kind == record.Cancel || x.getRequests(write).getEarliestEffect() < fault.From)
+		if isRepetition == judgeRepetitions {
+			v.require(!write.IsAcknowledged() || write.Received > fault.To,
+				"%s %s was answered as %s in %+v during %+v", write.Kind, write.ID, write.Answer, write.Call, fault)
 		}
 	}
 }
 
-// requireNoRead judges the selected reads of the fault's group that were sent during it.
-func requireNoRead(x *index, v *Verdict, fault *record.Fault, isSelected func(record.Call) bool) {
+// requireNoRead judges the reads of the fault's group that could reach no majority.
+func requireNoRead(x *index, v *Verdict, fault *record.Fault) {
 	isOwned := func(key schema.Key) bool {
 		owner, known := x.owners[key]
 		return known && owner == fault.Group
 	}
 	for _, read := range x.Reads {
-		if fault.Contains(read.Sent, read.Sent) && isSelected(read.Call) && slices.ContainsFunc(read.Keys, isOwned) {
+		if isWithoutMajority(read.Call, fault) && slices.ContainsFunc(read.Keys, isOwned) {
 			v.require(read.Error != "" || read.Received > fault.To, "read %+v succeeded during %+v", read.Call, fault)
 		}
 	}
 }
 
-func selectAllCalls(record.Call) bool { return true }
+func checkNoRepeatedAcknowledgment(x *index, v *Verdict) {
+	for _, fault := range x.Faults {
+		requireNoAcknowledgment(x, v, fault, true)
+	}
+}
 
 func checkNoAcknowledgment(x *index, v *Verdict) {
 	for _, outage := range x.getOutages() {
-		requireNoAcknowledgment(x, v, outage, selectAllCalls)
+		requireNoAcknowledgment(x, v, outage, false)
 	}
 }
 
 func checkNoRead(x *index, v *Verdict) {
 	for _, outage := range x.getOutages() {
-		requireNoRead(x, v, outage, selectAllCalls)
+		requireNoRead(x, v, outage)
 	}
 }
 
@@ -57,9 +73,8 @@ func checkNoRead(x *index, v *Verdict) {
 func checkMinority(x *index, v *Verdict) {
 	for _, fault := range x.Faults {
 		if fault.Kind == record.Silence && !fault.RemovesMajority() {
-			isDirect := func(call record.Call) bool { return call.NoForward && fault.Affects(*call.Node) }
-			requireNoAcknowledgment(x, v, fault, isDirect)
-			requireNoRead(x, v, fault, isDirect)
+			requireNoAcknowledgment(x, v, fault, false)
+			requireNoRead(x, v, fault)
 		}
 	}
 }
@@ -103,7 +118,7 @@ func checkDeadlinesInOutages(x *index, v *Verdict) {
 func checkOtherGroups(x *index, v *Verdict) {
 	for _, outage := range x.getOutages() {
 		hasOtherGroup := slices.ContainsFunc(x.Statuses, func(status *record.Status) bool { return status.Node.Group != outage.Group })
-		if !hasOtherGroup || slices.ContainsFunc(x.Faults, func(other *record.Fault) bool {
+		if !hasOtherGroup || outage.To <= outage.From || slices.ContainsFunc(x.Faults, func(other *record.Fault) bool {
 			return other.Group != outage.Group && other.Began < outage.To && outage.Began < other.To
 		}) {
 			continue

@@ -28,7 +28,7 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	case "cancelled":
 		return t.cancels.getEarliestEffect() < t.outcome.Received
 	case "insufficient_funds":
-		return x.mayLackFunds(t)
+		return input.ExpectedCode == t.getCode() || x.mayLackFunds(t)
 	case "invalid_signature":
 		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0
 	case "outcome_unknown":
@@ -49,12 +49,12 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	}
 }
 
-// mayLackFunds reports whether the payer's final balance could be below t's reservation plus all others.
-// It is true for the probes, and for a payer whose deposits do not cover all escrows of the run.
+// mayLackFunds reports whether the payer's final balance is too low for every transaction of the run to
+// reserve as much as t.
 func (x *index) mayLackFunds(t *transaction) bool {
 	input := t.start.Input
 	balance := getLastValue(x.versions[schema.Key{Object: schema.AccountsCounter, Name: input.Payer}])
-	return input.Payer != "" && balance < input.Amount*int64(len(x.transactions))
+	return input.Payer != "" && balance/int64(len(x.transactions)) < input.Amount
 }
 
 // checkTime requires that the recorded time lies between a transaction's resumption and its request, and

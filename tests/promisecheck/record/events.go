@@ -101,11 +101,9 @@ type Write struct {
 // IsAcknowledged reports whether the cluster declared the write durable.
 func (w *Write) IsAcknowledged() bool { return w.Answer == Accepted || w.Answer == Duplicate }
 
-// MayHaveEffect reports whether the answer allows that this request took effect. The Go client can
-// report its own retry as a duplicate.
-func (w *Write) MayHaveEffect() bool {
-	return w.Answer == Accepted || w.Answer == Unknown || w.Answer == Duplicate && w.Node == nil
-}
+// MayHaveEffect reports whether the answer allows that this request took effect. A duplicate can be
+// the answer to a retry of the same request.
+func (w *Write) MayHaveEffect() bool { return w.Answer != Refused }
 
 // The states of a transaction.
 const (

@@ -1,0 +1,154 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+func checkFixture(f *fixture) (verdicts []*Verdict, table string) {
+	report := CheckHistory(&f.History)
+	var text strings.Builder
+	report.Print(&text)
+	return slices.Concat(report.Claims, report.Measurements), text.String()
+}
+
+func TestCorrectHistoryPasses(t *testing.T) {
+	if verdicts, table := checkFixture(newFixture()); len(GetFailures(verdicts, nil)) > 0 {
+		t.Errorf("the correct history fails:\n%s", table)
+	}
+}
+
+func TestEmptyHistoryFailsEveryClaim(t *testing.T) {
+	verdicts, table := checkFixture(&fixture{})
+	if len(GetFailures(verdicts, nil)) != len(verdicts) {
+		t.Errorf("a claim passes without evidence:\n%s", table)
+	}
+}
+
+func setStatus(status, code string) func(*record.Observation) {
+	return func(o *record.Observation) { o.Status, o.Code = status, code }
+}
+
+func delayReport(id string, millis int64) func(*fixture) {
+	return func(f *fixture) { f.getObservation(id, record.Stream).Received = toTime(millis) }
+}
+
+// defects lists changes to the correct history, each with a claim that must detect it.
+var defects = []struct {
+	claim, name string
+	apply       func(*fixture)
+}{
+	{"1.starts-survive", "lost start", func(f *fixture) { f.getWrite("refused").Answer = record.Accepted }},
+	{"1.starts-survive", "stuck after its fetch", func(f *fixture) { f.getObservation("forged", record.Drained).Status = record.Open }},
+	{"1.outcomes-stable", "lost commit", func(f *fixture) { f.getObservation("paid", record.Final).Status = record.NotFound }},
+	{"1.outcomes-stable", "changed result", func(f *fixture) { f.getObservation("paid", record.Final).Result.Payout++ }},
+	{"1.messages-survive", "lost proof", func(f *fixture) { f.getObservation("paid", record.Drained).Status = record.Open }},
+	{"1.messages-survive", "timeout despite a proof", func(f *fixture) {
+		f.getWrite("forged").Input.TimeoutMillis, f.getFetch(710).Request.Choice = 5000, schema.TimeoutChoice
+	}},
+	{"1.cancellations-survive", "lost cancellation", func(f *fixture) { f.changeOutcome("cancelled", setStatus(record.Committed, "")) }},
+	{"1.ids-deduplicated", "start accepted twice", func(f *fixture) { f.addContract(30_000, "paid", schema.IdempotentFeed) }},
+	{"1.ids-deduplicated", "message accepted twice", func(f *fixture) { f.addProof(450, record.Accepted, "proof", "paid") }},
+	{"1.ids-deduplicated", "input of the repetition", func(f *fixture) { f.getObservation("paid", record.Final).Audit.Attempt++ }},
+	{"1.duplicates-have-originals", "only request", func(f *fixture) { f.getWrite("proof").Answer = record.Duplicate }},
+	{"1.duplicates-have-originals", "only cancellation", func(f *fixture) {
+		findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel }).Answer = record.Duplicate
+	}},
+	{"1.messages-consumed-once", "two consumers", func(f *fixture) {
+		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "message-0" })
+	}},
+	{"1.refusals-have-no-effect", "refused start exists", func(f *fixture) { f.getWrite("probe").Answer = record.Refused }},
+	{"1.refusals-have-no-effect", "refused proof matches", func(f *fixture) { f.getWrite("proof").Answer = record.Refused }},
+	{"1.lookups-linearizable", "stale state", func(f *fixture) {
+		f.addObservation(600, record.Query, record.Observation{ID: "paid", Status: record.Open})
+	}},
+	{"1.lookups-linearizable", "not found after the acknowledgment", func(f *fixture) { f.getObservation("paid", record.Query).Status = record.NotFound }},
+	{"1.stream-exactly-once", "repeated outcome", func(f *fixture) { f.addObservation(600, record.Stream, *f.getObservation("paid", record.Stream)) }},
+	{"1.stream-exactly-once", "skipped outcome", func(f *fixture) { f.getObservation("paid", record.Stream).Source = record.Query }},
+	{"1.nodes-recover", "node exited", func(f *fixture) { f.Recoveries[0].Error = "node 0/1 exited by itself" }},
+	{"2.reads-are-snapshots", "half of a transfer", func(f *fixture) { f.getRead(500).Values[1] = 0 }},
+	{"2.reads-are-snapshots", "visible reservation", func(f *fixture) { f.getRead(210).Values[0] -= 1000 }},
+	{"2.reads-are-snapshots", "executed twice", func(f *fixture) { f.getRead(52_000).Values[2] = 2 }},
+	{"2.uncommitted-invisible", "suspended effect", func(f *fixture) { f.getRead(210).Values[2] = 1 }},
+	{"2.uncommitted-invisible", "aborted effect", func(f *fixture) { f.getRead(52_000).Values[4] = 1 }},
+	{"2.reads-are-fresh", "stale after the report", func(f *fixture) { f.addRead(440, []schema.Key{accountKey("shipper")}, 1e9).Timestamp = 300 }},
+	{"2.reads-are-fresh", "stale after another read", func(f *fixture) {
+		delayReport("paid", 3000)(f)
+		f.addRead(600, []schema.Key{accountKey("shipper")}, 1e9).Timestamp = 300
+	}},
+	{"2.money-conserved", "created cent", func(f *fixture) { f.getRead(52_000).Values[1]++ }},
+	{"2.locks-serialize", "lost update", func(f *fixture) {
+		f.changeOutcome("increment-1", func(o *record.Observation) { o.Result.Previous = []int64{0} })
+	}},
+	{"2.reservations-released", "leaked reservation", func(f *fixture) { f.changeOutcome("probe", setStatus(record.Aborted, "insufficient_funds")) }},
+	{"3.majority-attests", "two attesters", func(f *fixture) { f.getObservation("paid", record.Final).Audit.Attesters = []uint32{1, 2, 2} }},
+	{"3.majority-attests", "dead attester", func(f *fixture) { f.getObservation("after-crash", record.Final).Audit.Attesters[0] = 0 }},
+	{"3.divergence-refused", "dissenter's result", func(f *fixture) {
+		f.changeOutcome("diverging", func(o *record.Observation) { o.Result.Choice = schema.DivergentChoice })
+	}},
+	{"3.divergence-refused", "dissenter counted", func(f *fixture) { f.getWrite("diverging").Input.DivergingSlots = []int{2} }},
+	{"3.state-hashes-agree", "other hash", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{AppliedIndex: 7, StateHash: "other"}) }},
+	{"3.one-leader-per-term", "two leaders", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{Role: "leader", Term: 1}) }},
+	{"4.at-most-once", "resent request", func(f *fixture) { f.addFetch(715, "forged", schema.AtMostOnceFeed, "proof-of-forged", 0) }},
+	{"4.same-idempotency-key", "new key", func(f *fixture) { f.getFetch(405).IdempotencyKey = "new" }},
+	{"4.same-idempotency-key", "shared key", func(f *fixture) { f.getFetch(710).IdempotencyKey = f.getFetch(405).IdempotencyKey }},
+	{"4.one-reply-seen", "two replies", func(f *fixture) { f.addFetch(425, "paid", schema.ConfirmFeed, "proof", 405) }},
+	{"4.one-reply-seen", "other price", func(f *fixture) { f.getFetch(410).Quote.Price++ }},
+	{"4.no-request-after-reply", "replay fetches", func(f *fixture) { f.addFetch(23_100, "paid", schema.IdempotentFeed, "proof", 0) }},
+	{"4.bad-signatures-rejected", "replayed quote used", func(f *fixture) { f.getWrite("paid").Input.Behavior = schema.Replayed }},
+	{"5.no-acknowledgment", "write in an outage", func(f *fixture) { f.getWrite("delayed-proof").Answer = record.Accepted }},
+	{"5.no-acknowledgment", "duplicate of a write in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "delayed-proof", "delayed") }},
+	{"5.no-repeated-acknowledgment", "duplicate in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "proof", "paid") }},
+	{"5.no-read", "read in an outage", func(f *fixture) { f.addRead(7000, []schema.Key{accountKey("carrier")}, 500) }},
+	{"5.no-progress", "resumption in an outage", func(f *fixture) { f.getFetch(9210).Received = toTime(7000) }},
+	{"5.no-progress", "commit in an outage", delayReport("delayed", 7000)},
+	{"5.minority-refuses", "isolated leader accepts", func(f *fixture) { f.getWrite("refused").Answer = record.Accepted }},
+	{"5.deadline-in-outage", "commit after the deadline", func(f *fixture) { f.getWrite("delayed").DeadlineMillis = 3000 }},
+	{"5.other-groups-commit", "other group stalls", delayReport("elsewhere", 9500)},
+	{"6.choices-never-change", "other match", func(f *fixture) { f.getFetch(410).Request.Choice = schema.TimeoutChoice }},
+	{"6.choices-never-change", "other random number", func(f *fixture) { f.changeOutcome("paid", func(o *record.Observation) { o.Result.Nonce++ }) }},
+	{"6.records-only-grow", "rewritten record", func(f *fixture) { f.getObservation("paid", record.Query).Audit.Record = []byte{9} }},
+	{"6.choices-valid", "other sender", func(f *fixture) { f.getWrite("proof").Sender = "another-carrier" }},
+	{"6.choices-valid", "expired message", func(f *fixture) {
+		proof := f.getWrite("delayed-proof")
+		proof.Call, proof.Answer, proof.TTLMillis = newCall(2000), record.Accepted, 200
+	}},
+	{"aborts-justified", "early deadline", func(f *fixture) { f.getWrite("timer").DeadlineMillis = 2000 }},
+	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
+	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
+	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
+	{"malformed-refused", "accepted payload", func(f *fixture) { f.getWrite("malformed-proof").Answer = record.Accepted }},
+	{"programs-abort-alone", "other code", func(f *fixture) { f.changeOutcome("loop", setStatus(record.Aborted, "panic")) }},
+	{"full-disk-named", "no cause", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Reason = "" }},
+	{"failover-after-crash", "slow election", delayReport("after-crash", 22_100)},
+	{"failover-after-silence", "slow election", delayReport("after-silence", 15_100)},
+	{"p99-one-follower", "two slow commits", func(f *fixture) {
+		delayReport("plain-0", 27_000)(f)
+		delayReport("plain-1", 27_000)(f)
+	}},
+	{"deadline-lateness", "late abort", delayReport("timer", 3100)},
+}
+
+func TestDefectsAreDetected(t *testing.T) {
+	testedClaims := map[string]bool{}
+	for _, defect := range defects {
+		testedClaims[defect.claim] = true
+		t.Run(defect.claim+"/"+defect.name, func(t *testing.T) {
+			f := newFixture()
+			defect.apply(f)
+			verdicts, table := checkFixture(f)
+			if findFirst(verdicts, func(v *Verdict) bool { return v.Name == defect.claim }).ViolationCount == 0 {
+				t.Errorf("the claim does not detect the defect:\n%s", table)
+			}
+		})
+	}
+	for _, claim := range slices.Concat(claims, measurements) {
+		if !testedClaims[claim.name] {
+			t.Errorf("no defect tests the claim %s", claim.name)
+		}
+	}
+}
