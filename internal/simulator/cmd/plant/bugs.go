@@ -51,5 +51,5 @@ var bugs = []bug{
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go", "a.monitor.confirmSnapshot(finishPart)", "finishPart(nil)"},
 	{"other-deployment-hides-failure", "taskqueue/taskqueue.go", "l.failure = nil", "for _, other := range q.lanes {\nother.failure = nil\n}"},
-	{"keep-history-of-damaged-state", "engine/apply.go", "block.DetailsHash = history.HashDetails(block)", ""},
+	{"keep-history-of-damaged-state", "engine/apply.go", "block.DetailsHash = historyhash.HashDetails(block)", ""},
 }
