@@ -156,6 +156,7 @@ func (p *testProcess) LoadSnapshot(directory string, done func(install, discard 
 	p.beginSnapshotWork()
 	p.loop.Submit(platform.QueueSnapshot, func() func() {
 		state, err := p.readSnapshot(directory)
+		err, p.cluster.loadErrors[p.slot] = errors.Join(err, p.cluster.loadErrors[p.slot]), nil
 		discard := func() { p.hasSnapshotWork = false }
 		install := func() {
 			if state.Index < p.state.Index {

@@ -42,6 +42,8 @@ type testCluster struct {
 	tableBytes             int
 	cannotLead, cannotVote [platform.GroupSize]bool
 	loadDelays             [platform.GroupSize]time.Duration
+	// loadErrors holds the result of each slot's next LoadSnapshot.
+	loadErrors [platform.GroupSize]error
 	// isDiskIntact, if not nil, names the nodes that must not find their disk empty or old.
 	isDiskIntact func(slot int) bool
 

@@ -109,7 +109,7 @@ func (n *Node) tickElection() {
 		n.tickLeader()
 		return
 	}
-	//lint:ignore SA1019 It advances the leader's lease without raft's unseeded election timeout.
+	// This ages the leader's lease without running raft's unseeded election timer.
 	n.raft.TickQuiesced()
 	e := &n.election
 	e.leaderlessTicks++

@@ -259,3 +259,35 @@ func TestFullDisksAcknowledgeNothing(t *testing.T) {
 		c.requireOriginalIDs(allSlots...)
 	})
 }
+
+// damageFirstEntries damages a log that Open has already verified.
+func (c *testCluster) damageFirstEntries(slot int) {
+	for offset := int64(0); offset < 8<<10; offset += simulation.SectorBytes {
+		c.flipByte(slot, ".segment", offset+40)
+	}
+}
+
+func TestCorruptEntryDuringReplayRebuildsNode(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.commit(20)
+	slot := c.listFollowers()[0]
+	c.start(slot)
+	c.damageFirstEntries(slot)
+	c.requireRecovery()
+	c.requireOriginalIDs(listOtherSlots(slot)...)
+}
+
+func TestLeaderWithCorruptOldEntryTransfersLeadership(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.commit(20)
+	// After a restart, old entries are read from the disk.
+	c.start(allSlots...)
+	c.requireRecovery()
+	leader, slot := c.waitForLeader(), c.listFollowers()[0]
+	c.damageFirstEntries(leader)
+	c.wipe(slot)
+	c.start(slot)
+	c.waitUntil("the damaged node is rebuilt", 10*time.Second, func() bool { return c.getMachine(leader).GetLastError() != nil })
+	c.requireRecovery()
+	c.requireOriginalIDs(listOtherSlots(leader, slot)...)
+}

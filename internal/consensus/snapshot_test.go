@@ -186,3 +186,31 @@ func TestLeaderWithCorruptDataIsRebuiltLast(t *testing.T) {
 		c.requireOriginalIDs(followers[2], followers[3])
 	})
 }
+
+func TestSnapshotThatFollowerRefusesIsReplaced(t *testing.T) {
+	c := newCluster(t, 1, smallSnapshotInterval)
+	leader, slot := c.waitForLeader(), c.listFollowers()[0]
+	c.compactPastFollower(slot)
+	c.world.RunFor(time.Second)
+	refusedName := c.getProcess(leader).node.snapshots.latest.Name
+	c.start(slot)
+	c.waitForRole(slot, RoleFollower)
+	c.loadErrors[slot] = platform.ErrCorrupt
+	c.waitForConvergence()
+	if c.getProcess(leader).node.snapshots.latest.Name == refusedName {
+		t.Error("the leader has not written a new snapshot")
+	}
+	c.requireOriginalIDs(allSlots...)
+}
+
+func TestLoadErrorRestartsWithoutLosingData(t *testing.T) {
+	c := newCluster(t, 1, smallSnapshotInterval)
+	slot := c.listFollowers()[0]
+	c.loadErrors[slot] = platform.ErrUnsupportedFormat
+	c.start(slot)
+	c.requireRecovery()
+	c.requireOriginalIDs(allSlots...)
+	if err := c.getMachine(slot).GetLastError(); !errors.Is(err, platform.ErrUnsupportedFormat) {
+		t.Errorf("the node restarted because of %v, expected the load error", err)
+	}
+}
