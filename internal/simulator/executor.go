@@ -176,9 +176,7 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 			result, fault = altered, checker.AlteredExecution
 		}
 	}
-	if node.loss.alteration != alteredBalances {
-		c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading())
-	}
+	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading() || node.loss.alteration == alteredBalances)
 	return result
 }
 

@@ -82,11 +82,11 @@ func (c *Checker) getTransaction(id string) *transaction {
 	return t
 }
 
-// ObserveExecution checks a step that a replica passes to its executor. Only a leader may execute anything
-// but the committed record of a finished transaction.
-func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, isLeader bool) {
+// ObserveExecution checks a step that a replica passes to its executor. It must run on the committed record of
+// a finished transaction, unless mayDiffer is set: for a leader, and for a replica whose state was altered.
+func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, mayDiffer bool) {
 	t := c.getTransaction(task.TransactionId)
-	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !isLeader {
+	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !mayDiffer {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
 	}
 	switch fault {
