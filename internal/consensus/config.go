@@ -53,6 +53,7 @@ type Application interface {
 	// WriteSnapshot is called between entries, and Apply continues while it is in progress. It calls
 	// done on the loop once it has written the state as of the last applied entry into directory, which
 	// exists and is empty. The Node syncs the files. See snapshot.IsImmutablePath for hard links.
+	// An error that matches snapshot.ErrCanceled abandons the snapshot without a fault.
 	WriteSnapshot(directory string, done func(error))
 	// LoadSnapshot loads and verifies a snapshot in the background and calls done on the loop. Unless
 	// there is an error or the process ends, the Node later calls either install, which replaces the

@@ -139,6 +139,8 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
 	case errors.Is(err, platform.ErrCorrupt):
 		n.Rebuild(err)
+	case errors.Is(err, snapshot.ErrCanceled):
+		n.removeSnapshot(manifest.Name)
 	default:
 		n.recordSnapshotFault(fmt.Errorf("the snapshot cannot be written: %w", err))
 		n.removeSnapshot(manifest.Name)

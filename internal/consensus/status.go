@@ -42,6 +42,8 @@ type Status struct {
 	CommitIndex   uint64
 	AppliedIndex  uint64
 	SnapshotIndex uint64
+	// IsReceivingSnapshot means that a leader's snapshot is on its way. It waits for a running WriteSnapshot.
+	IsReceivingSnapshot bool
 	// VoterSlots has the bit 1<<slot for each slot whose current incarnation is a voter, as far as this
 	// node knows. A node's own bit also requires that its disk is established as current. A node that
 	// is merely unreachable keeps its bit.
@@ -69,6 +71,8 @@ func (n *Node) GetStatus() Status {
 		AppliedIndex:  n.applied.index,
 		SnapshotIndex: n.snapshots.latest.GetIndex(),
 		VoterSlots:    n.getVoterSlots(),
+
+		IsReceivingSnapshot: n.snapshots.incoming != nil,
 	}
 }
 

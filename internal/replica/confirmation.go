@@ -1,17 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"slices"
-	"time"
 
-	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/snapshot"
 )
-
-// maxApplyPause is longer than the time between the entries of an idle group.
-const maxApplyPause = 1500 * time.Millisecond
-
-var errUnconfirmed = errors.New("the replica applies no entries, so no peer can confirm its state hash")
 
 // snapshotConfirmation holds a snapshot back until a peer has had the same state hash after its index.
 // Otherwise a leader whose state is damaged could copy that state to two lagging followers, and the sound
@@ -21,9 +14,6 @@ type snapshotConfirmation struct {
 	// done is nil unless the snapshot at index waits.
 	index uint64
 	done  func(error)
-	// appliedIndex has been the replica's since progressTime.
-	appliedIndex uint64
-	progressTime time.Duration
 }
 
 // confirmSnapshot calls done once the present state is confirmed.
@@ -31,21 +21,18 @@ func (g *groupMonitor) confirmSnapshot(done func(error)) {
 	g.confirmation.index, g.confirmation.done = g.consensus.GetStatus().AppliedIndex, done
 }
 
-// checkConfirmation gives up if there is a leader but no progress: this replica then needs the leader's
-// snapshot, which consensus does not load while it waits for this one.
+// checkConfirmation cancels the snapshot if the leader's is arriving: consensus loads that one only afterwards,
+// and until then this replica applies no entry that could be confirmed.
 func (g *groupMonitor) checkConfirmation() {
-	c, status, now := &g.confirmation, g.consensus.GetStatus(), g.config.Loop.Now()
-	if status.AppliedIndex != c.appliedIndex {
-		c.appliedIndex, c.progressTime = status.AppliedIndex, now
-	}
+	c := &g.confirmation
 	switch done := c.done; {
 	case done == nil:
 	case g.isConfirmedAfter(c.index):
 		c.done = nil
 		done(nil)
-	case status.LeaderSlot != platform.NoSlot && now-c.progressTime > maxApplyPause:
+	case g.consensus.GetStatus().IsReceivingSnapshot:
 		c.done = nil
-		done(errUnconfirmed)
+		done(snapshot.ErrCanceled)
 	}
 }
 
