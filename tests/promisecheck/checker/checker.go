@@ -47,7 +47,6 @@ var claims = []claim{
 	{"4.no-request-after-reply", checkNoRequestAfterReply},
 	{"4.bad-signatures-rejected", checkSignatures},
 	{"5.no-acknowledgment", checkNoAcknowledgment},
-	{"5.no-repeated-acknowledgment", checkNoRepeatedAcknowledgment},
 	{"5.no-read", checkNoRead},
 	{"5.no-progress", checkNoProgress},
 	{"5.minority-refuses", checkMinority},

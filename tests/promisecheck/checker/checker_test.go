@@ -58,6 +58,7 @@ var defects = []struct {
 	{"1.duplicates-have-originals", "only cancellation", func(f *fixture) {
 		findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel }).Answer = record.Duplicate
 	}},
+	{"1.duplicates-have-originals", "not forwarded", func(f *fixture) { f.getWrite("refused").Answer = record.Duplicate }},
 	{"1.messages-consumed-once", "two consumers", func(f *fixture) {
 		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "message-0" })
 	}},
@@ -102,7 +103,6 @@ var defects = []struct {
 	{"4.bad-signatures-rejected", "replayed quote used", func(f *fixture) { f.getWrite("paid").Input.Behavior = schema.Replayed }},
 	{"5.no-acknowledgment", "write in an outage", func(f *fixture) { f.getWrite("delayed-proof").Answer = record.Accepted }},
 	{"5.no-acknowledgment", "duplicate of a write in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "delayed-proof", "delayed") }},
-	{"5.no-repeated-acknowledgment", "duplicate in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "proof", "paid") }},
 	{"5.no-read", "read in an outage", func(f *fixture) { f.addRead(7000, []schema.Key{accountKey("carrier")}, 500) }},
 	{"5.no-progress", "resumption in an outage", func(f *fixture) { f.getFetch(9210).Received = toTime(7000) }},
 	{"5.no-progress", "commit in an outage", delayReport("delayed", 7000)},

@@ -134,14 +134,15 @@ func (x *index) getRequests(write *record.Write) requests {
 }
 
 // checkDuplicatesHaveOriginals requires that a raw request is a duplicate only if another request can
-// have taken effect. The Go client may report its own retry as a duplicate.
+// have taken effect. The Go client, and a node that forwards during a fault, may report their own retry.
 func checkDuplicatesHaveOriginals(x *index, v *Verdict) {
 	for _, write := range x.Writes {
 		if t := x.byID[write.ID]; write.Answer != record.Duplicate || write.Node == nil ||
 			write.Kind == record.Cancel && (t == nil || t.getCode() != "cancelled") {
 			continue
 		}
-		v.require(slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
+		mayBeRetried := !write.NoForward && x.isDisturbed(write.Sent.Add(-settlingTime), write.Received, nil)
+		v.require(mayBeRetried || slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
 			return other != write && other.MayHaveEffect() && other.Sent < write.Received
 		}), "%s %s is a duplicate without an original: %+v", write.Kind, write.ID, write.Call)
 	}

@@ -189,7 +189,7 @@ func (f *fixture) addOutage() {
 	f.addOutcome(9100, "expired", "deadline", schema.Result{})
 	f.addContract(4100, "delayed", schema.IdempotentFeed)
 	f.addProof(6000, record.Unknown, "delayed-proof", "delayed")
-	f.addProof(6050, record.Refused, "proof", "paid")
+	f.addProof(6050, record.Duplicate, "proof", "paid")
 	f.addSettlement(9200, "delayed", "delayed-proof")
 	f.addRead(6100, []schema.Key{accountKey("carrier")}).Error = "unavailable"
 	f.addTransaction(8000, "elsewhere", schema.IncrementProgram, schema.Input{}, schema.Result{})

@@ -22,16 +22,21 @@ func isWithoutMajority(call record.Call, fault *record.Fault) bool {
 	return fault.Contains(call.Sent, call.Sent) && (fault.RemovesMajority() || isDirect)
 }
 
-// requireNoAcknowledgment judges the writes for the fault's group that could reach no majority. It
-// judges either those that report an effect from before the fault, or all others.
-func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault, judgeRepetitions bool) {
+// mayPredate reports whether what a duplicate answer to write asserts can have been durable at time.
+func (x *index) mayPredate(write *record.Write, time record.Time) bool {
+	if t := x.byID[write.ID]; write.Kind == record.Cancel && t != nil {
+		return t.starts.getEarliestEffect() < time
+	}
+	return x.getRequests(write).getEarliestEffect() < time
+}
+
+// requireNoAcknowledgment judges the writes for the fault's group that could reach no majority. Only the
+// repetition of a write that was already durable may succeed, as a duplicate.
+func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault) {
 	for _, write := range x.Writes {
-		if !isWithoutMajority(write.Call, fault) || !x.isWriteForGroup(write, fault.Group) {
-			continue
-		}
-		isRepetition := write.Answer != record.Accepted && (write.Kind == record.Cancel || x.getRequests(write).getEarliestEffect() < fault.From)
-		if isRepetition == judgeRepetitions {
-			v.require(!write.IsAcknowledged() || write.Received > fault.To,
+		if isWithoutMajority(write.Call, fault) && x.isWriteForGroup(write, fault.Group) {
+			isRepetition := write.Answer == record.Duplicate && x.mayPredate(write, fault.From)
+			v.require(!write.IsAcknowledged() || write.Received > fault.To || isRepetition,
 				"%s %s was answered as %s in %+v during %+v", write.Kind, write.ID, write.Answer, write.Call, fault)
 		}
 	}
@@ -50,15 +55,9 @@ func requireNoRead(x *index, v *Verdict, fault *record.Fault) {
 	}
 }
 
-func checkNoRepeatedAcknowledgment(x *index, v *Verdict) {
-	for _, fault := range x.Faults {
-		requireNoAcknowledgment(x, v, fault, true)
-	}
-}
-
 func checkNoAcknowledgment(x *index, v *Verdict) {
 	for _, outage := range x.getOutages() {
-		requireNoAcknowledgment(x, v, outage, false)
+		requireNoAcknowledgment(x, v, outage)
 	}
 }
 
@@ -73,7 +72,7 @@ func checkNoRead(x *index, v *Verdict) {
 func checkMinority(x *index, v *Verdict) {
 	for _, fault := range x.Faults {
 		if fault.Kind == record.Silence && !fault.RemovesMajority() {
-			requireNoAcknowledgment(x, v, fault, false)
+			requireNoAcknowledgment(x, v, fault)
 			requireNoRead(x, v, fault)
 		}
 	}
