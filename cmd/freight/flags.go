@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
 
+	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -64,6 +65,7 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")
+	flags.IntVar(&e.options.FetchPipelineDepth, "fetch-pipeline-depth", feed.PipelineDepth, "quote requests that started nodes send in one write; 1 disables pipelining")
 	flags.Func("setting", "a topology setting of the started nodes, as `NAME=VALUE`, such as batch_interval=5ms; repeatable", func(text string) error {
 		return parseSetting(text, &e.options.Settings)
 	})

@@ -9,26 +9,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/gendry-freight/reprise/internal/eventloop"
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/signing"
 	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
-	feedVariable = "REPRISE_BENCHMARK_FEED"
-	feedLatency  = 5 * time.Millisecond
-	// keyCount is the number of distinct idempotency keys, whose replies the feed signs in advance.
-	keyCount = 4096
+	feedVariable  = "REPRISE_BENCHMARK_FEED"
+	burstInterval = 4 * time.Millisecond
 )
 
-var (
-	quoteRequest = []byte(`{"contract":"c-1234567","lane":"CNSHA-NLRTM"}`)
-	quoteReply   = []byte(`{"price":150}`)
-)
+var quoteRequest = []byte(`{"contract":"c-1234567","lane":"CNSHA-NLRTM"}`)
 
 // TestMain runs the feed if feedVariable is set. It is a separate process so that its CPU time is not
 // counted as the client's.
@@ -40,28 +34,24 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	signatures := map[string]string{}
-	for index := range keyCount {
-		signatures[strconv.Itoa(index)] = signReply(strconv.Itoa(index), quoteRequest, quoteReply)
+	server, err := feed.NewServer(privateKey.Seed(), feed.Behavior{Latency: trace.DefaultFeedLatency})
+	if err != nil {
+		panic(err)
 	}
-	fmt.Println("http://" + listener.Addr().String())
-	panic(fasthttp.Serve(listener, func(request *fasthttp.RequestCtx) {
-		time.Sleep(feedLatency)
-		request.Response.Header.Set(signing.SignatureHeader, signatures[string(request.Request.Header.Peek(signing.IdempotencyKeyHeader))])
-		request.SetBody(quoteReply)
-	}))
+	fmt.Println("http://" + listener.Addr().String() + feed.QuotePath)
+	panic(server.Serve(context.Background(), listener))
 }
 
-// BenchmarkFetch issues b.N requests at a fixed rate from an event loop, in bursts one millisecond
-// apart. Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
+// BenchmarkFetch issues b.N signed requests at a fixed rate from an event loop, in bursts like a leader.
+// Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
 func BenchmarkFetch(b *testing.B) {
 	_, url := testkit.StartHelperProcess(b, feedVariable+"=1", "GOMAXPROCS=8")
 	for _, rate := range []int{30_000, 100_000} {
-		for _, keys := range [][]string{nil, publicKeys} {
-			b.Run(fmt.Sprintf("rate=%d/signed=%t", rate, keys != nil), func(b *testing.B) {
+		for _, depth := range []int{1, feed.PipelineDepth} {
+			b.Run(fmt.Sprintf("rate=%d/depth=%d", rate, depth), func(b *testing.B) {
 				loop := eventloop.New()
-				settings := topology.Endpoint{URL: url, PublicKeys: keys}
-				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), rate/1000)
+				settings := topology.Endpoint{URL: url, PublicKeys: publicKeys, Idempotent: true, PipelineDepth: depth}
+				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), int(float64(rate)*burstInterval.Seconds()))
 			})
 		}
 	}
@@ -69,7 +59,7 @@ func BenchmarkFetch(b *testing.B) {
 
 func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burstSize int) {
 	// The first 500 ms after the feed's first reply open the connections and are not measured.
-	warmUpCount := 500 * burstSize
+	warmUpCount := 125 * burstSize
 	var (
 		sentCount, inFlightCount int
 		startTime, startCPUTime  time.Duration
@@ -77,7 +67,7 @@ func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burst
 		sendDue                  func()
 	)
 	send := func(index int, done func()) {
-		request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: strconv.Itoa(index % keyCount), Body: quoteRequest}
+		request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: strconv.Itoa(index), Body: quoteRequest}
 		fetcher.Fetch(request, func(result platform.FetchResult) {
 			if result.Status != platform.FetchReplied {
 				loop.Restart(fmt.Errorf("status %d: %s", result.Status, result.Detail))
@@ -88,7 +78,7 @@ func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burst
 	endpoint, _ := fetcher.GetEndpoint(endpointName)
 	sendDue = func() {
 		for ; sentCount < warmUpCount+b.N && inFlightCount < endpoint.MaxConcurrency; sentCount++ {
-			index, scheduledTime := sentCount, startTime+time.Duration(sentCount/burstSize)*time.Millisecond
+			index, scheduledTime := sentCount, startTime+time.Duration(sentCount/burstSize)*burstInterval
 			if scheduledTime > loop.Now() {
 				break
 			}
@@ -105,7 +95,7 @@ func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burst
 				}
 			})
 		}
-		loop.After(time.Millisecond-(loop.Now()-startTime)%time.Millisecond, sendDue)
+		loop.After(burstInterval-(loop.Now()-startTime)%burstInterval, sendDue)
 	}
 	send(0, func() {
 		startTime = loop.Now()

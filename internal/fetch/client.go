@@ -24,7 +24,7 @@ const (
 // Config describes a Client.
 type Config struct {
 	Endpoints map[string]topology.Endpoint
-	// Post runs a callback on the loop. It is called from any goroutine, and must not block.
+	// Post runs a callback on the loop. It is called from any goroutine, also the loop, and must not block.
 	Post func(func())
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -52,7 +52,19 @@ type call struct {
 	done    func(platform.FetchResult)
 }
 
-func (c *call) finish() { c.done(c.result) }
+// isSuccessful reports whether the call has a 2xx reply, the only kind that is signed.
+func (c *call) isSuccessful() bool {
+	return c.result.Status == platform.FetchReplied && c.result.HTTPStatus/100 == 2
+}
+
+// postResults completes calls with one callback.
+func (c *Client) postResults(calls ...*call) {
+	c.config.Post(func() {
+		for _, call := range calls {
+			call.done(call.result)
+		}
+	})
+}
 
 // New validates the endpoints. It opens connections only when requests need them.
 func New(config Config) (*Client, error) {
@@ -99,7 +111,7 @@ func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 	}
 	if err != nil {
 		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}
-		c.config.Post(call.finish)
+		c.postResults(call)
 	}
 }
 

@@ -87,7 +87,13 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 			defer connection.close()
 			for range 2 {
 				results := make(chan platform.FetchResult, 1)
-				go func() { results <- endpoint.attempt(connection, platform.FetchRequest{IdempotencyKey: "key"}) }()
+				go func() {
+					result, isSent := endpoint.sendRequests(connection, []*call{{request: platform.FetchRequest{IdempotencyKey: "key"}}})
+					if isSent {
+						result = connection.readReply()
+					}
+					results <- result
+				}()
 				request := testkit.Receive(t, requests)
 				request.reply(emptyReply)
 				if result := expectStatus(t, results, platform.FetchReplied); result.HTTPStatus != 200 {
@@ -243,7 +249,7 @@ func TestInvalidSignaturesFailOnlyTheirOwnRequests(t *testing.T) {
 
 	kinds := []string{"valid", "other key", "valid", "other request", "other reply", "malformed", "missing", "error"}
 	pending := map[string]<-chan platform.FetchResult{}
-	for index := range 3 * maxBatchSize {
+	for index := range 8 * fullBatchSize {
 		key := fmt.Sprint(kinds[index%len(kinds)], ":", index)
 		pending[key] = startFetch(client, key)
 	}

@@ -102,19 +102,30 @@ func (c *connection) close() {
 	}
 }
 
-// exchange writes request once and reads its reply. It does not verify the signature.
-func (c *connection) exchange(request platform.FetchRequest) platform.FetchResult {
-	c.requestBuffer = c.target.appendRequest(c.requestBuffer[:0], request)
-	if writtenBytes, err := c.stream.Write(c.requestBuffer); err != nil {
-		c.close()
-		result := platform.FetchResult{Status: platform.FetchLost, Detail: "sending failed: " + describeError(err)}
-		// A TLS session does not count the bytes of a record that it has written in part.
-		if writtenBytes == 0 && c.target.tlsConfig == nil {
-			result.Status = platform.FetchNotSent
-		}
-		return result
+// writeRequests writes the requests of calls once. If that fails, it returns the result of them all.
+func (c *connection) writeRequests(calls []*call) (failure platform.FetchResult, ok bool) {
+	c.requestBuffer = c.requestBuffer[:0]
+	for _, call := range calls {
+		c.requestBuffer = c.target.appendRequest(c.requestBuffer, call.request)
 	}
+	writtenBytes, err := c.stream.Write(c.requestBuffer)
+	if err == nil {
+		return failure, true
+	}
+	c.close()
+	failure = platform.FetchResult{Status: platform.FetchLost, Detail: "sending failed: " + describeError(err)}
+	// A TLS session does not count the bytes of a record that it has written in part.
+	if writtenBytes == 0 && c.target.tlsConfig == nil {
+		failure.Status = platform.FetchNotSent
+	}
+	return failure, false
+}
 
+// readReply reads the reply to the oldest unanswered request. It does not verify the signature.
+func (c *connection) readReply() platform.FetchResult {
+	if c.socket == nil {
+		return platform.FetchResult{Status: platform.FetchLost, Detail: "the connection ended at an earlier pipelined request"}
+	}
 	response := &c.response
 	err := response.ReadLimitBody(c.reader, limits.MaxPayloadBytes)
 	if err != nil || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {

@@ -17,26 +17,33 @@ const (
 	// idleCheckInterval closes a connection after two to four idle seconds. That is below the keep-alive
 	// timeout of most servers, so a server rarely closes a connection while a request is on its way.
 	idleCheckInterval = 2 * time.Second
-	warningInterval   = 10 * time.Second
+	// maxPipelineBytes keeps several requests within a socket's buffers, so that their write cannot wait
+	// for a server that itself waits until its replies are read.
+	maxPipelineBytes = 32 << 10
+	warningInterval  = 10 * time.Second
 )
 
 // endpoint is a pool of workers. A worker is a goroutine that owns at most one connection and has at
-// most one request in flight.
+// most one pipeline in flight: up to pipelineDepth requests that it sends in one write.
 type endpoint struct {
 	platform.Endpoint
-	client  *Client
-	name    string
-	timeout time.Duration
-	target  *target
+	client        *Client
+	name          string
+	timeout       time.Duration
+	target        *target
+	pipelineDepth int
 	// verification is nil if the endpoint has no keys.
 	verification *verificationQueue
 
 	mutex sync.Mutex
 	// idleWorkers is a stack of the workers' input channels. Reusing the top lets the surplus expire.
-	idleWorkers []chan *call
+	idleWorkers []chan []*call
 	// unusedWorkerCount is the least length of idleWorkers since the last idle check.
 	unusedWorkerCount int
-	busyWorkerCount   int
+	// openPipeline holds the calls that no worker has yet. They count as in flight.
+	openPipeline      []*call
+	openPipelineBytes int
+	inFlightCount     int
 	lastWarningTime   time.Time
 	isClosed          bool
 }
@@ -47,11 +54,12 @@ func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endp
 		return nil, err
 	}
 	e := &endpoint{
-		Endpoint: platform.Endpoint{Idempotent: settings.Idempotent, MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency)},
-		client:   client,
-		name:     name,
-		timeout:  cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
-		target:   target,
+		Endpoint:      platform.Endpoint{Idempotent: settings.Idempotent, MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency)},
+		client:        client,
+		name:          name,
+		timeout:       cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
+		target:        target,
+		pipelineDepth: settings.PipelineDepth,
 	}
 	if len(settings.PublicKeys) > 0 {
 		verifier, err := signing.NewVerifier(settings.PublicKeys)
@@ -64,53 +72,95 @@ func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endp
 	return e, nil
 }
 
-// dispatch passes call to an idle or a new worker.
+// dispatch adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
+// the loop's current one, so a burst of requests shares few writes and a single request waits for no timer.
 func (e *endpoint) dispatch(dispatched *call) error {
 	e.mutex.Lock()
 	if e.isClosed {
 		e.mutex.Unlock()
 		return errors.New("the fetch client is closed")
 	}
-	if e.busyWorkerCount == e.MaxConcurrency {
+	if e.inFlightCount == e.MaxConcurrency {
 		e.mutex.Unlock()
 		return fmt.Errorf("max_concurrency of %d requests is reached", e.MaxConcurrency)
 	}
-	e.busyWorkerCount++
-	var calls chan *call
-	if topIndex := len(e.idleWorkers) - 1; topIndex >= 0 {
-		calls, e.idleWorkers = e.idleWorkers[topIndex], e.idleWorkers[:topIndex]
-		e.unusedWorkerCount = min(e.unusedWorkerCount, topIndex)
-	} else {
-		calls = make(chan *call, 1)
-		e.client.goroutines.Go(func() { e.runWorker(calls) })
+	e.inFlightCount++
+	requestBytes := len(e.target.requestPrefix) + len(dispatched.request.IdempotencyKey) + len(dispatched.request.Body)
+	if e.openPipelineBytes+requestBytes > maxPipelineBytes {
+		e.sendPipelineLocked()
 	}
+	e.openPipeline, e.openPipelineBytes = append(e.openPipeline, dispatched), e.openPipelineBytes+requestBytes
+	if len(e.openPipeline) >= e.pipelineDepth {
+		e.sendPipelineLocked()
+	}
+	isFirst := len(e.openPipeline) == 1
 	e.mutex.Unlock()
-	calls <- dispatched
+	if isFirst {
+		e.client.config.Post(e.sendPipeline)
+	}
 	return nil
 }
 
-func (e *endpoint) runWorker(calls chan *call) {
+func (e *endpoint) sendPipeline() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sendPipelineLocked()
+}
+
+// sendPipelineLocked passes the open pipeline, if any, to an idle or a new worker.
+func (e *endpoint) sendPipelineLocked() {
+	if len(e.openPipeline) == 0 {
+		return
+	}
+	var pipelines chan []*call
+	if topIndex := len(e.idleWorkers) - 1; topIndex >= 0 {
+		pipelines, e.idleWorkers = e.idleWorkers[topIndex], e.idleWorkers[:topIndex]
+		e.unusedWorkerCount = min(e.unusedWorkerCount, topIndex)
+	} else {
+		pipelines = make(chan []*call, 1)
+		e.client.goroutines.Go(func() { e.runWorker(pipelines) })
+	}
+	pipelines <- e.openPipeline
+	e.openPipeline, e.openPipelineBytes = nil, 0
+}
+
+func (e *endpoint) runWorker(pipelines chan []*call) {
 	connection := &connection{target: e.target}
 	defer connection.close()
-	for call := range calls {
-		call.result = e.attempt(connection, call.request)
-		// The worker is idle before the result is known, so the caller's next request finds room.
-		e.markIdle(calls)
-		if e.verification != nil && call.result.Status == platform.FetchReplied && call.result.HTTPStatus/100 == 2 {
-			e.verification.add(call)
-		} else {
-			e.client.config.Post(call.finish)
+	for calls := range pipelines {
+		failure, isSent := e.sendRequests(connection, calls)
+		deliveredCount := 0
+		for index, call := range calls {
+			if call.result = failure; isSent {
+				call.result = connection.readReply()
+			}
+			// Replies that have arrived are not withheld while the worker waits for further ones.
+			isLast := index == len(calls)-1
+			if isLast || connection.socket != nil && connection.reader.Buffered() == 0 {
+				// The requests are released before their results are known, so the caller's next ones find room.
+				e.releaseRequests(index+1-deliveredCount, pipelines, isLast)
+				e.deliverResults(calls[deliveredCount : index+1])
+				deliveredCount = index + 1
+			}
 		}
 	}
 }
 
-func (e *endpoint) attempt(connection *connection, request platform.FetchRequest) platform.FetchResult {
-	deadline := time.Now().Add(e.timeout)
-	if err := connection.ensureOpen(e.client.ctx, deadline); err != nil {
+// sendRequests returns the result of all calls if they were not sent completely.
+func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure platform.FetchResult, ok bool) {
+	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.timeout)); err != nil {
 		e.logConnectFailure(err)
-		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}
+		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}, false
 	}
-	return connection.exchange(request)
+	return connection.writeRequests(calls)
+}
+
+func (e *endpoint) deliverResults(calls []*call) {
+	if e.verification != nil && slices.ContainsFunc(calls, (*call).isSuccessful) {
+		e.verification.add(calls)
+	} else {
+		e.client.postResults(calls...)
+	}
 }
 
 // logConnectFailure logs at most once per warningInterval. Unlike a result's detail, err names the host.
@@ -126,11 +176,14 @@ func (e *endpoint) logConnectFailure(err error) {
 	}
 }
 
-func (e *endpoint) markIdle(calls chan *call) {
+// releaseRequests ends requestCount requests of the worker that receives from pipelines.
+func (e *endpoint) releaseRequests(requestCount int, pipelines chan []*call, isWorkerIdle bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.busyWorkerCount--
-	e.idleWorkers = append(e.idleWorkers, calls)
+	e.inFlightCount -= requestCount
+	if isWorkerIdle {
+		e.idleWorkers = append(e.idleWorkers, pipelines)
+	}
 	if e.isClosed {
 		e.stopIdleWorkersLocked(len(e.idleWorkers))
 	}
@@ -156,8 +209,8 @@ func (e *endpoint) stopUnusedWorkers() {
 
 // stopIdleWorkersLocked stops the workerCount workers that have been idle longest.
 func (e *endpoint) stopIdleWorkersLocked(workerCount int) {
-	for _, calls := range e.idleWorkers[:workerCount] {
-		close(calls)
+	for _, pipelines := range e.idleWorkers[:workerCount] {
+		close(pipelines)
 	}
 	e.idleWorkers = slices.Delete(e.idleWorkers, 0, workerCount)
 	e.unusedWorkerCount = len(e.idleWorkers)
@@ -167,5 +220,6 @@ func (e *endpoint) close() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isClosed = true
+	e.sendPipelineLocked() // Its worker reports the results.
 	e.stopIdleWorkersLocked(len(e.idleWorkers))
 }

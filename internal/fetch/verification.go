@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,10 +10,12 @@ import (
 )
 
 const (
-	// maxBatchSize bounds the delay of a batch, and the work that one invalid signature causes.
-	maxBatchSize = 128
+	// fullBatchSize is the size from which a larger batch would save little per signature. With the
+	// pipeline depth it bounds the delay of a batch, and the work that one invalid signature causes.
+	fullBatchSize = 48
 	// batchInterval is the least time between two partial batches while replies keep arriving.
-	batchInterval = time.Millisecond
+	batchInterval       = time.Millisecond
+	typicalMessageBytes = 128
 )
 
 // verificationQueue verifies the signatures of one endpoint's replies in batches, and posts each batch
@@ -30,12 +33,12 @@ type verificationQueue struct {
 }
 
 // add verifies a full batch on the calling worker. Verification therefore uses as many cores as it
-// needs, and the queue never exceeds maxBatchSize.
-func (q *verificationQueue) add(added *call) {
+// needs, and the queue stays below fullBatchSize.
+func (q *verificationQueue) add(added []*call) {
 	var fullBatch []*call
 	q.mutex.Lock()
-	q.pending = append(q.pending, added)
-	if len(q.pending) == maxBatchSize {
+	q.pending = append(q.pending, added...)
+	if len(q.pending) >= fullBatchSize {
 		fullBatch, q.pending = q.pending, nil
 	} else if !q.isCollecting {
 		q.isCollecting = true
@@ -63,15 +66,16 @@ func (q *verificationQueue) collectBatches() {
 }
 
 func (q *verificationQueue) verify(batch []*call) {
-	items := make([]signing.SignedMessage, len(batch))
-	var buffer []byte
-	for index, call := range batch {
+	signed := slices.DeleteFunc(slices.Clone(batch), func(call *call) bool { return !call.isSuccessful() })
+	items := make([]signing.SignedMessage, len(signed))
+	buffer := make([]byte, 0, typicalMessageBytes*len(signed))
+	for index, call := range signed {
 		start := len(buffer)
 		buffer = signing.AppendSignedMessage(buffer, call.request.IdempotencyKey, call.request.Body, call.result.Body)
 		items[index] = signing.SignedMessage{Message: buffer[start:], Signature: call.result.Signature}
 	}
 	for index, isValid := range q.verifier.VerifyBatch(items) {
-		if result := &batch[index].result; !isValid {
+		if result := &signed[index].result; !isValid {
 			detail := "the reply's signature matches no configured key"
 			if result.Signature == nil {
 				detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
@@ -79,9 +83,5 @@ func (q *verificationQueue) verify(batch []*call) {
 			*result = platform.FetchResult{Status: platform.FetchInvalidSignature, HTTPStatus: result.HTTPStatus, Detail: detail}
 		}
 	}
-	q.client.config.Post(func() {
-		for _, call := range batch {
-			call.finish()
-		}
-	})
+	q.client.postResults(batch...)
 }

@@ -38,6 +38,10 @@ type Endpoint struct {
 	Headers map[string]string `toml:"headers,omitempty"`
 	// MaxConcurrency limits the requests in flight per group.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
+	// PipelineDepth, if above 1, lets that many requests share one connection and one write. It saves
+	// most of a fetch's CPU time (journal/fetch-client.md). It is off by default because most servers
+	// answer pipelined requests one after another; set it for one that overlaps them. It requires Idempotent.
+	PipelineDepth int `toml:"pipeline_depth,omitempty"`
 	// Timeout limits one attempt.
 	Timeout Duration `toml:"timeout,omitempty"`
 }

@@ -136,6 +136,8 @@ func ValidateEndpoints(endpoints map[string]Endpoint) error {
 	return nil
 }
 
+const maxPipelineDepth = 128
+
 func (e Endpoint) validate(field string) error {
 	if err := validateURL(field+".url", e.URL); err != nil {
 		return err
@@ -150,6 +152,12 @@ func (e Endpoint) validate(field string) error {
 	}
 	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
 		return newFieldError(field+".max_concurrency", "is %d, expected 0 to %d", e.MaxConcurrency, MaxEndpointConcurrency)
+	}
+	if e.PipelineDepth < 0 || e.PipelineDepth > maxPipelineDepth {
+		return newFieldError(field+".pipeline_depth", "is %d, expected 0 to %d", e.PipelineDepth, maxPipelineDepth)
+	}
+	if e.PipelineDepth > 1 && !e.Idempotent {
+		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
 	return e.Timeout.validate(field + ".timeout")
 }

@@ -30,6 +30,9 @@ const (
 	maxKeyBytes = 1024
 	// maxConnections allows 100,000 requests per second at a latency of several seconds.
 	maxConnections = 1 << 20
+	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
+	PipelineDepth         = 64
+	connectionBufferBytes = 20 << 10
 )
 
 // Behavior decides how the feed answers.
@@ -94,9 +97,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	server := fasthttp.Server{
 		Handler: s.handleRequest, Concurrency: maxConnections, MaxRequestBodySize: limits.MaxPayloadBytes,
+		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
 		NoDefaultServerHeader: true, NoDefaultDate: true, Logger: discardLogger{},
 	}
-	if err := server.Serve(listener); ctx.Err() == nil {
+	if err := server.Serve(delayingListener{listener}); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -141,7 +145,7 @@ func (s *Server) handleQuote(request *fasthttp.RequestCtx) error {
 	} else {
 		s.setReply(&request.Response, key, body, answer)
 	}
-	time.Sleep((arrivalAt + behavior.Latency - s.getTime()).ToDuration())
+	request.Conn().(*delayingConnection).delayWritesUntil(s.startTime.Add((arrivalAt + behavior.Latency).ToDuration()))
 	return nil
 }
 

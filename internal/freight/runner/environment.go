@@ -36,11 +36,12 @@ type Options struct {
 	FeedAddress string
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
-	// GroupCount, Settings, EnableProfiling and FetchConcurrency apply to a cluster that is started.
-	GroupCount       int
-	Settings         topology.Settings
-	EnableProfiling  bool
-	FetchConcurrency int
+	// GroupCount, Settings, EnableProfiling and the Fetch fields apply to a cluster that is started.
+	GroupCount         int
+	Settings           topology.Settings
+	EnableProfiling    bool
+	FetchConcurrency   int
+	FetchPipelineDepth int
 	// Shard is the part of each trace that this process plays.
 	Shard trace.Shard
 	// Log receives progress. It must be safe for concurrent use.
@@ -177,9 +178,13 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 	e.cleanups = append(e.cleanups, e.feed.Close)
 	status, err := e.feed.GetStatus(ctx)
 	e.isFeedNonIdempotent = status.Behavior.DisableDeduplication
-	return topology.Endpoint{
+	endpoint = topology.Endpoint{
 		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
-	}, err
+	}
+	if endpoint.Idempotent {
+		endpoint.PipelineDepth = e.FetchPipelineDepth
+	}
+	return endpoint, err
 }
 
 func (e *Environment) startCluster(ctx context.Context, binary string, endpoint topology.Endpoint) (err error) {
