@@ -63,7 +63,7 @@ var defects = []struct {
 		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "message-0" })
 	}},
 	{"1.refusals-have-no-effect", "refused start exists", func(f *fixture) { f.getWrite("probe").Answer = record.Refused }},
-	{"1.refusals-have-no-effect", "refused proof matches", func(f *fixture) { f.getWrite("proof").Answer = record.Refused }},
+	{"1.refusals-have-no-effect", "refused proof matches", func(f *fixture) { f.getWrite("proof-of-forged").Answer = record.Refused }},
 	{"1.lookups-linearizable", "stale state", func(f *fixture) {
 		f.addObservation(600, record.Query, record.Observation{ID: "paid", Status: record.Open})
 	}},
