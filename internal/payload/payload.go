@@ -76,6 +76,11 @@ func (convert transcoder) Transcode(destination io.Writer, source io.Reader) err
 // Marshal encodes value, which must not be cyclic. Equal values have equal encodings, and the result
 // passes Validate. The caller checks the size of the result.
 func Marshal(value any) ([]byte, error) {
+	if source, flat := findFlatStruct(value); flat != nil {
+		if data, ok := flat.encodeCBOR(source); ok {
+			return data, nil
+		}
+	}
 	data, err := encodeMode.Marshal(value)
 	if err != nil {
 		return nil, trimLibraryPrefix(err)
@@ -100,6 +105,9 @@ func unmarshal(data []byte, target any, strict bool) error {
 	}
 	if len(data) == 0 {
 		pointer.Elem().SetZero()
+		return nil
+	}
+	if value, flat := findFlatStruct(target); flat != nil && flat.decodeCBOR(data, value) {
 		return nil
 	}
 	mode := decodeMode

@@ -12,6 +12,9 @@ import (
 
 const (
 	sampleInterval = 10 * time.Millisecond
+	// maxSampleCPUTime is the most that one sample charges. The scheduler preempts a looping task sooner.
+	// More appears when a hypervisor or the kernel stalls the thread, which then counts as running.
+	maxSampleCPUTime = 3 * sampleInterval
 	// A task that holds more than 1/largeMemoryDivisor of the memory limit gets largeMemoryTimeFactor
 	// times the CPU time. Page faults and garbage collection would otherwise end unbounded allocation
 	// at the CPU limit, under the wrong code.
@@ -33,10 +36,11 @@ type watchdog struct {
 	// observing is false if no task was in progress at the previous sample.
 	observing     bool
 	finishedCount uint64
-	// startCPUTime and blockedTime count from the first sample of the task.
-	startCPUTime  time.Duration
-	blockedTime   time.Duration
-	lastHeartbeat time.Time
+	// processCPUTime is the previous sample's. cpuTime and blockedTime count from the task's first sample.
+	processCPUTime time.Duration
+	cpuTime        time.Duration
+	blockedTime    time.Duration
+	lastHeartbeat  time.Time
 }
 
 func newWatchdog(w *worker, settings protocol.Settings) *watchdog {
@@ -66,10 +70,13 @@ func (d *watchdog) inspectWorker() bool {
 		d.observing = false
 		return false
 	}
+	processCPUTime := getCPUTime()
 	if !d.observing || d.finishedCount != w.finishedCount {
 		d.observing, d.finishedCount = true, w.finishedCount
-		d.startCPUTime, d.blockedTime = getCPUTime(), 0
+		d.processCPUTime, d.cpuTime, d.blockedTime = processCPUTime, 0, 0
 	}
+	d.cpuTime += min(processCPUTime-d.processCPUTime, maxSampleCPUTime)
+	d.processCPUTime = processCPUTime
 	if failure := d.checkLimits(); failure != nil {
 		w.flushResultsLocked()
 		w.writeMessage(protocol.KindFailure, failure)
@@ -96,7 +103,7 @@ func (d *watchdog) checkLimits() *programpb.TaskResult {
 	switch {
 	case memoryBytes > d.settings.MemoryLimitBytes:
 		return d.settings.NewMemoryFailure()
-	case getCPUTime()-d.startCPUTime > cpuLimit:
+	case d.cpuTime > cpuLimit:
 		return d.settings.NewCPUFailure()
 	case d.blockedTime > d.settings.TimeLimit:
 		return d.settings.NewBlockedFailure()
