@@ -13,8 +13,12 @@ import (
 )
 
 const (
-	// ReadSessionTimeout is the time in which both phases of a read must end. The coordinator then retries.
-	ReadSessionTimeout = 1500 * time.Millisecond
+	// ReadSessionTimeout is the time in which both phases of a read must end. A retry starts both waits for
+	// prepared transactions again, so it has to cover two commits of an overloaded group.
+	ReadSessionTimeout = 5 * time.Second
+	// AbandonedTimestamp, as the timestamp of a request, closes the session, which would otherwise collect
+	// changes until its timeout.
+	AbandonedTimestamp = -1
 	// maxSessionAddresses bounds the addresses of all open sessions.
 	maxSessionAddresses = 1 << 20
 )
@@ -87,7 +91,13 @@ func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) 
 		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
 	case isOpening && session == nil:
 		r.open(&readSession{id: request.Id, coordinator: from, addresses: request.Addresses, openTime: r.Loop.Now(), blockingGroup: -1})
+	case isOpening && session.phase == readSampled:
+		r.reply(from, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
 	case isOpening:
+	case request.Timestamp == AbandonedTimestamp:
+		if session != nil {
+			r.fail(session, "the coordinator has abandoned the read")
+		}
 	case session == nil:
 		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
 	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
@@ -97,6 +107,8 @@ func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) 
 			entry.MinimumClock = max(entry.MinimumClock, request.Timestamp)
 		}
 		r.beginWait(session, readCompleting, request.Timestamp)
+	case session.phase == readSampled:
+		r.fail(session, "the read session is later than the read's timestamp")
 	}
 }
 

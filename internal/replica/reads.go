@@ -16,6 +16,8 @@ const (
 	readTimeout = 4 * time.Second
 	// readAttemptTimeout leaves a leader the time to say why its session has not ended.
 	readAttemptTimeout = leader.ReadSessionTimeout + 100*time.Millisecond
+	// readResendInterval is when an unanswered request is repeated, in case it was lost or the leader has changed.
+	readResendInterval = 500 * time.Millisecond
 	minReadRetryDelay  = 2 * time.Millisecond
 	maxReadRetryDelay  = 100 * time.Millisecond
 	noLeaderFailure    = "it has no reachable leader"
@@ -87,19 +89,43 @@ func (c *readCoordinator) startAttempt(pending *read) {
 	id := c.config.Loop.Random().Uint64()
 	pending.id, pending.isCompleting, pending.timestamp = id, false, 0
 	c.attempts[id] = pending
-	c.config.Loop.After(readAttemptTimeout, func() {
-		if expired := c.attempts[id]; expired != nil {
-			silent := slices.IndexFunc(expired.parts, func(part readPart) bool { return !part.isAnswered })
-			c.failAttempt(expired, expired.parts[silent].group, noLeaderFailure)
+	c.superviseAttempt(id, readAttemptTimeout)
+	c.beginPhase(pending)
+}
+
+// superviseAttempt repeats the unanswered requests of an attempt, and fails it after remainingTime. A leader
+// that already has a request ignores the repetition, so a session that waits keeps its progress.
+func (c *readCoordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
+	c.config.Loop.After(min(remainingTime, readResendInterval), func() {
+		pending := c.attempts[id]
+		if pending == nil {
+			return
 		}
+		for _, part := range pending.parts {
+			if !part.isAnswered && remainingTime <= readResendInterval {
+				c.failAttempt(pending, part.group, noLeaderFailure)
+				return
+			} else if !part.isAnswered {
+				c.peers.Probe(part.group)
+			}
+		}
+		c.superviseAttempt(id, remainingTime-readResendInterval)
+		c.sendRequests(pending)
 	})
+}
+
+func (c *readCoordinator) beginPhase(pending *read) {
+	for i := range pending.parts {
+		pending.parts[i].isAnswered = false
+	}
 	c.sendRequests(pending)
 }
 
 func (c *readCoordinator) sendRequests(pending *read) {
-	for i := range pending.parts {
-		part := &pending.parts[i]
-		part.isAnswered = false
+	for _, part := range pending.parts {
+		if part.isAnswered {
+			continue
+		}
 		request := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
 		if !pending.isCompleting {
 			request.Addresses = part.addresses
@@ -113,6 +139,9 @@ func (c *readCoordinator) sendRequests(pending *read) {
 
 func (c *readCoordinator) failAttempt(pending *read, group int, failure string) {
 	delete(c.attempts, pending.id)
+	for _, part := range pending.parts {
+		c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: leader.AbandonedTimestamp}}})
+	}
 	if failure == noLeaderFailure {
 		c.peers.Probe(group)
 	}
@@ -141,7 +170,7 @@ func (c *readCoordinator) receive(group int, reply *peerpb.ReadReply) {
 		part.isAnswered, pending.timestamp = true, max(pending.timestamp, reply.Clock)
 		if pending.isAnswered() {
 			pending.isCompleting = true
-			c.sendRequests(pending)
+			c.beginPhase(pending)
 		}
 	case pending.isCompleting && len(reply.Values) == len(part.addresses):
 		part.isAnswered, part.values = true, reply.Values

@@ -2,6 +2,6 @@
 // situation, asserts that it got there, and states what must follow. The simulator's checks run throughout, and
 // at the end of each test require that every replica recovers and that nothing stays held.
 //
-// Each schedule runs under a few seeds, which vary the delays. The flag -seeds sets their number, and -logs
+// A seed varies only the delays. The flag -seeds sets the number of seeds for each schedule, and -logs
 // prints the replicas' logs.
 package schedules

@@ -110,10 +110,10 @@ func (s *scenario) dropChunks(from, to int) {
 	})
 }
 
-// delayAttestations makes one node slow to replay, but not to replicate.
-func (s *scenario) delayAttestations(node *simulator.Node, delay time.Duration) {
+// delayAttestations makes nodes slow to replay, but not to replicate.
+func (s *scenario) delayAttestations(delay time.Duration, nodes ...*simulator.Node) {
 	s.World.SetMessageFilter(func(message simulation.Message) bool {
-		if message.From != node.ID || len(decodeFrame(message).Attestations) == 0 {
+		if !slices.Contains(listIDs(nodes...), message.From) || len(decodeFrame(message).Attestations) == 0 {
 			return true
 		}
 		s.World.After(delay, func() { s.World.Deliver(message) })

@@ -179,7 +179,7 @@ func TestFaultyFollowerDoesNotAddAttestationWait(t *testing.T) {
 		"dead":         func(_ *scenario, follower *simulator.Node) { stopNodes(follower) },
 		"paused":       func(_ *scenario, follower *simulator.Node) { follower.Pause() },
 		"stalled disk": func(_ *scenario, follower *simulator.Node) { follower.SetDiskStalled(true) },
-		"slow":         func(s *scenario, follower *simulator.Node) { s.delayAttestations(follower, 2*wait) },
+		"slow":         func(s *scenario, follower *simulator.Node) { s.delayAttestations(2*wait, follower) },
 	} {
 		// The long wait stands out from the random delays of the simulated disks.
 		runSchedule(t, name, simulator.Options{Settings: topology.Settings{AttestationWait: topology.Duration(wait)}}, func(s *scenario) {

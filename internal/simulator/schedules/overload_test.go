@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/simulation"
 	"github.com/gendry-freight/reprise/internal/simulator"
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/simulator/script"
@@ -171,5 +172,48 @@ func TestPublicationsForUnreachableSubscriberAreBounded(t *testing.T) {
 		s.requireReceipt(local, "proof")
 		s.World.Heal()
 		s.requireReceipt(subscriber, "publication-0")
+	})
+}
+
+func TestReadOfBusyKeyEndsWhileCommitsAreSlow(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		payer, payee := s.createAccount(0, 1000), s.newName("payee", 0)
+
+		// Each transfer stays prepared for 0.9 s, and some always are. The read has to wait for them twice.
+		s.delayAttestations(900*time.Millisecond, s.GetGroup(0)...)
+		for i := range 160 {
+			s.Schedule(time.Duration(i)*50*time.Millisecond, func() { s.startScript(0, newTransfer(payer, payee, 1)) })
+		}
+		s.World.RunFor(time.Second)
+		startTime := s.World.Now()
+		slow := s.waitForRead(s.readOnce(s.GetGroup(0)[0], payer, payee))
+		s.require(slow.err == nil && slow.balances[0]+slow.balances[1] == 1000, "the read ends with %+v", slow)
+		s.require(s.World.Now()-startTime > 1600*time.Millisecond, "the read has not waited twice")
+	})
+}
+
+func TestFailingReadsLeaveNoSessionsInOtherGroups(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		accounts := []string{s.createAccount(0, 1), s.createAccount(1, 1)}
+		stopNodes(s.listPeers(s.WaitForLeader(1))[1:]...)
+		s.WaitUntil("the leader steps down", func() bool { return s.FindLeader(1) == nil })
+
+		// Group 1 refuses each attempt at once. A session that stayed open in group 0 would collect every change.
+		sessionIDs, openCount, peakCount := map[uint64]bool{}, 0, 0
+		s.World.SetMessageFilter(func(message simulation.Message) bool {
+			for _, reply := range decodeFrame(message).ReadReplies {
+				if message.From.Group == 0 && reply.Failure == "" {
+					sessionIDs[reply.Id] = true
+					openCount++
+				} else if message.From.Group == 0 && sessionIDs[reply.Id] {
+					openCount--
+				}
+			}
+			peakCount = max(peakCount, openCount)
+			return true
+		})
+		failed := s.waitForRead(s.readOnce(s.listPeers(s.WaitForLeader(0))[0], accounts...))
+		s.require(strings.Contains(failed.err.GetMessage(), "group 1 cannot serve"), "the read ends with %+v", failed)
+		s.require(len(sessionIDs) > 5 && peakCount <= 2, "%d of %d sessions are open at one time", peakCount, len(sessionIDs))
 	})
 }

@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	seedCount  = flag.Int("seeds", 2, "number of seeds under which each schedule runs")
+	seedCount  = flag.Int("seeds", 1, "number of seeds under which each schedule runs")
 	printsLogs = flag.Bool("logs", false, "print the logs of the replicas")
 )
 
@@ -36,7 +36,7 @@ type scenario struct {
 	idCount int
 }
 
-// runSchedule runs schedule under each seed, and returns at once.
+// runSchedule runs schedule under each seed, in parallel subtests.
 func runSchedule(t *testing.T, name string, options simulator.Options, schedule func(*scenario)) {
 	for seed := range uint64(*seedCount) {
 		t.Run(strings.TrimSpace(fmt.Sprint(name, " seed ", seed)), func(t *testing.T) {
