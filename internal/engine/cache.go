@@ -11,7 +11,7 @@ const (
 	// A record that no entry has used for one to two sweepIntervals leaves the cache.
 	sweepInterval = 12
 	// maxSpareRecords bounds the memory that a burst leaves behind.
-	maxSpareRecords = 4096
+	maxSpareRecords = 2048
 )
 
 // recordHeader is embedded in each record of a numberedTable.
@@ -48,6 +48,7 @@ type numberedTable[T any, P numberedRecord[T]] struct {
 	residents, spare []P
 	// touched lists the records that were used since the end of the previous entry.
 	touched    []P
+	prefetched []P
 	entryCount int
 }
 
@@ -55,6 +56,9 @@ type numberedTable[T any, P numberedRecord[T]] struct {
 func (t *numberedTable[T, P]) create(number uint64) (record P) {
 	if count := len(t.spare); count > 0 {
 		record, t.spare = t.spare[count-1], t.spare[:count-1]
+		memory.Prefetch((*T)(t.spare[:count][max(0, count-3)]))
+		var zero T
+		*record = zero
 	} else {
 		record = new(T)
 	}
@@ -104,10 +108,20 @@ func (t *numberedTable[T, P]) modify(number uint64) P {
 
 // addPrefetch announces a find; see memory.Table.AddPrefetch.
 func (t *numberedTable[T, P]) addPrefetch(number uint64) {
-	if _, isCached := t.cached[number]; !isCached {
+	if record, isCached := t.cached[number]; isCached {
+		memory.Prefetch((*T)(record))
+		t.prefetched = append(t.prefetched, record)
+	} else {
 		var key numberKey
 		t.table.AddPrefetch(key.encode(number))
 	}
+}
+
+// takePrefetched returns the cached records that were announced since the last call.
+func (t *numberedTable[T, P]) takePrefetched() []P {
+	records := t.prefetched
+	t.prefetched = t.prefetched[:0]
+	return records
 }
 
 func (t *numberedTable[T, P]) writeBack(s *State, record P) {
@@ -135,6 +149,9 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 	if t.entryCount++; t.entryCount%sweepInterval != 0 {
 		return
 	}
+	for _, record := range t.residents {
+		memory.Prefetch(record.getHeader())
+	}
 	t.residents = slices.DeleteFunc(t.residents, func(record P) bool {
 		header := record.getHeader()
 		if !header.isEvicted && (header.isRecent || header.isTouched) {
@@ -145,8 +162,6 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 			t.evict(s, record)
 		}
 		if len(t.spare) < maxSpareRecords {
-			var zero T
-			*record = zero
 			t.spare = append(t.spare, record)
 		}
 		return true

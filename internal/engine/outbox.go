@@ -89,11 +89,10 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 	stream.LastReceived++
 	messages, clock := s.decodeChunk(chunk.Content)
 	s.root.Clock = max(s.root.Clock, clock)
-	s.prefetchGroupMessages(int(chunk.Group), messages)
-	for _, message := range messages {
-		s.handleGroupMessage(int(chunk.Group), message)
-		s.drainLocalQueue()
-	}
+	source := int(chunk.Group)
+	applyPrefetched(s, messages,
+		func(batch []*enginepb.GroupMessage) { s.prefetchGroupMessages(source, batch) },
+		func(message *enginepb.GroupMessage) { s.handleGroupMessage(source, message) })
 }
 
 // decodeChunk decodes what sealChunk wrote into scratch memory: the messages, and then the clock.

@@ -164,12 +164,13 @@ func (s *State) decodeProgress(step *enginepb.Step) *programpb.Step {
 }
 
 func (s *State) applySteps(steps []*enginepb.Step) {
-	var decoded [64]*programpb.Step
+	var decoded [PrefetchBatchSize]*programpb.Step
 	for batch := range slices.Chunk(steps, len(decoded)) {
 		for i, step := range batch {
 			decoded[i] = s.decodeProgress(step)
+			s.addStepPrefetch(step, decoded[i])
 		}
-		s.prefetchSelects(decoded[:len(batch)])
+		s.prefetchRecords()
 		for i, step := range batch {
 			s.applyStep(step, decoded[i])
 			s.drainLocalQueue()

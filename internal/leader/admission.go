@@ -42,11 +42,28 @@ func (l *Leader) Submit(submitted *reprisev1.SubmitRequest, done func(*reprisev1
 	a.requests[r.number] = r
 	load := l.measureLoad()
 	for i := range r.writes {
+		if i%engine.PrefetchBatchSize == 0 {
+			a.prefetch(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
+		}
 		w := &r.writes[i]
 		w.refusal = load.check(w)
 		a.add(w)
 	}
 	a.releaseRequest(r)
+}
+
+func (a *admission) prefetch(writes []write) {
+	starts := make([]*enginepb.Start, 0, engine.PrefetchBatchSize)
+	messages := make([]*enginepb.Message, 0, engine.PrefetchBatchSize)
+	for i := range writes {
+		if w := &writes[i]; w.start != nil {
+			starts = append(starts, w.start)
+		} else if w.message != nil {
+			messages = append(messages, w.message)
+		}
+	}
+	a.State.PrefetchStarts(starts)
+	a.State.PrefetchMatches(messages)
 }
 
 func (a *admission) admitScheduledStart(sequence uint64) {

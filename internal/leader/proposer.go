@@ -22,6 +22,7 @@ const (
 	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
 	idleEntryInterval = time.Second
 	auditInterval     = 100 * time.Millisecond
+	fullAuditInterval = 5 * time.Second
 
 	timerBudget = 256
 	// The wake budget shrinks from the maximum as transactions pile up between their match and their
@@ -50,8 +51,8 @@ type proposer struct {
 	open              *proposal
 	sealed, unapplied fifo.Queue[*proposal]
 	// queuedBytes covers all three.
-	queuedBytes                    int
-	lastProposeTime, lastAuditTime time.Duration
+	queuedBytes                                       int
+	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
 }
 
 func (p *proposer) initialize(l *Leader) {
@@ -115,6 +116,7 @@ func (p *proposer) propose(next *proposal) bool {
 	entry.TimerBudget = timerBudget
 	entry.WakeBudget = uint32(min(maxWakeBudget, max(minWakeBudget, wakeWindow-p.getBusyTransactionCount())))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
+	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {
@@ -125,6 +127,9 @@ func (p *proposer) propose(next *proposal) bool {
 	}
 	if entry.Audit {
 		p.lastAuditTime = now
+	}
+	if entry.FullAudit {
+		p.lastFullAuditTime = now
 	}
 	p.lastProposeTime, next.proposeTime = now, now
 	return true

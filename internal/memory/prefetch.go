@@ -1,19 +1,32 @@
 package memory
 
-const (
-	cacheLineBytes = 64
-	// minPrefetchRecords is the size below which a table is assumed to be in the processor's cache.
-	minPrefetchRecords = 1024
-	maxPrefetchBytes   = 8 * cacheLineBytes
-)
+import "unsafe"
 
-// prefetcher loads the memory of many look-ups at once. One look-up is a chain of dependent cache misses.
-// A loop that does one link of many chains has independent loads, which the processor overlaps.
+// One look-up is a chain of dependent cache misses. A loop that does one link of many chains lets the
+// processor overlap them. Nothing in this file affects a result.
+
+const maxPrefetchBytes = 512
+
+// Prefetch starts loading a value into the processor's cache. value may be nil.
+func Prefetch[T any](value *T) {
+	if value != nil {
+		prefetchLines(unsafe.Pointer(value), unsafe.Sizeof(*value))
+	}
+}
+
+// PrefetchSlice starts loading the first elements of a slice.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchLines(unsafe.Pointer(&elements[0]), min(maxPrefetchBytes, uintptr(len(elements))*unsafe.Sizeof(elements[0])))
+	}
+}
+
+// PrefetchString starts loading the first bytes of text.
+func PrefetchString(text string) { PrefetchSlice(unsafe.Slice(unsafe.StringData(text), len(text))) }
+
 type prefetcher struct {
-	probes []probe
-	slots  [][]byte
-	// sink keeps the compiler from removing the loads.
-	sink uint64
+	probes  []probe
+	handles []handle
 }
 
 type probe struct {
@@ -21,38 +34,40 @@ type probe struct {
 	keyHash uint32
 }
 
-// AddPrefetch announces that key will be used soon after the next Prefetch. Neither affects any result.
+// AddPrefetch announces that key will be used soon after the next Prefetch.
 func (t *Table) AddPrefetch(key []byte) {
-	if t.count < minPrefetchRecords {
-		return
-	}
-	if s, keyHash := t.locate(key); len(s.entries) > 0 {
+	if t.count > 0 {
+		s, keyHash := t.locate(key)
+		Prefetch(s)
 		t.prefetcher.probes = append(t.prefetcher.probes, probe{s, keyHash})
 	}
 }
 
 // Prefetch loads the index entries and the records of the announced keys into the processor's cache.
 func (t *Table) Prefetch() {
-	p, sum := &t.prefetcher, uint64(0)
+	p := &t.prefetcher
 	for _, probe := range p.probes {
-		sum += probe.segment.entries[probe.segment.getHome(probe.keyHash)]
+		if s := probe.segment; len(s.entries) > 0 {
+			run := s.entries[s.getHome(probe.keyHash):]
+			PrefetchSlice(run[:min(len(run), 8)])
+		}
 	}
 	for _, probe := range p.probes {
 		s := probe.segment
-		for position := s.getHome(probe.keyHash); s.entries[position] != 0; position = s.getNext(position) {
+		for position := s.getHome(probe.keyHash); len(s.entries) > 0 && s.entries[position] != 0; position = s.getNext(position) {
 			if entry := s.entries[position]; uint32(entry>>32) == probe.keyHash {
-				p.slots = append(p.slots, t.records.get(handle(entry)))
+				chunkIndex, _ := handle(entry).split()
+				Prefetch(&t.records.chunks[chunkIndex])
+				p.handles = append(p.handles, handle(entry))
 				break
 			}
 		}
 	}
-	for _, slot := range p.slots {
-		slot = slot[:min(len(slot), maxPrefetchBytes)]
-		for offset := 0; offset < len(slot); offset += cacheLineBytes {
-			sum += uint64(slot[offset])
-		}
-		sum += uint64(slot[len(slot)-1])
+	for _, h := range p.handles {
+		chunkIndex, slot := h.split()
+		c := &t.records.chunks[chunkIndex]
+		PrefetchSlice(c.getSlot(slot))
+		Prefetch(&c.live[slot/64])
 	}
-	clear(p.slots)
-	p.probes, p.slots, p.sink = p.probes[:0], p.slots[:0], sum
+	p.probes, p.handles = p.probes[:0], p.handles[:0]
 }

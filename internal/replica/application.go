@@ -46,11 +46,13 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	a.clock.ObserveEntry(entry.Time)
 
 	var stateHash uint64
-	if len(result.Replays) > 0 {
+	if len(result.Replays) > 0 || entry.Audit {
 		stateHash = a.state.GetAttestedHash()
 	}
-	if entry.Audit {
+	if entry.FullAudit {
 		a.monitor.recordStateHash(index, a.state.GetHash())
+	} else if entry.Audit {
+		a.monitor.recordStateHash(index, stateHash)
 	}
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)

@@ -3,13 +3,15 @@ package taskqueue
 
 import (
 	"errors"
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/pacer"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 const (
@@ -77,7 +79,11 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	}
 	l := q.lanes[deployment]
 	previousSize := len(l.open.encoded)
-	l.open.encoded = wire.AppendField(l.open.encoded, batchTasksField, task)
+	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
+	size := task.SizeVT()
+	encoded := protowire.AppendVarint(protowire.AppendTag(l.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
+	l.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
+	_, _ = task.MarshalToSizedBufferVT(l.open.encoded[len(encoded):])
 	l.open.callbacks = append(l.open.callbacks, done)
 	q.taskCount++
 	q.byteCount += len(l.open.encoded) - previousSize

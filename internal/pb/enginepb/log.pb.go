@@ -132,7 +132,9 @@ type Entry struct {
 	// Replicas compare their state hashes after this entry.
 	Audit bool `protobuf:"varint,19,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The source of the seeds that programs ask for in this entry.
-	RandomSeed    []byte `protobuf:"bytes,20,opt,name=random_seed,json=randomSeed,proto3" json:"random_seed,omitempty"`
+	RandomSeed []byte `protobuf:"bytes,20,opt,name=random_seed,json=randomSeed,proto3" json:"random_seed,omitempty"`
+	// The audit includes the records of open transactions, which costs a write-back of the caches.
+	FullAudit     bool `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Entry) GetRandomSeed() []byte {
 		return x.RandomSeed
 	}
 	return nil
+}
+
+func (x *Entry) GetFullAudit() bool {
+	if x != nil {
+		return x.FullAudit
+	}
+	return false
 }
 
 // DeploymentChange registers an executable if manifest is set, and activates it otherwise.
@@ -1316,7 +1325,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xd3\a\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xf2\a\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
@@ -1340,7 +1349,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"wakeBudget\x12\x14\n" +
 	"\x05audit\x18\x13 \x01(\bR\x05audit\x12\x1f\n" +
 	"\vrandom_seed\x18\x14 \x01(\fR\n" +
-	"randomSeed\"d\n" +
+	"randomSeed\x12\x1d\n" +
+	"\n" +
+	"full_audit\x18\x15 \x01(\bR\tfullAudit\"d\n" +
 	"\x10DeploymentChange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\"U\n" +
