@@ -20,6 +20,9 @@ func NewCounter(name string) Counter {
 	return Counter{name: name}
 }
 
+// GetName returns the name under which clients read the counter.
+func (c Counter) GetName() string { return c.name }
+
 // Reserve holds amount of the value at key until the transaction ends. It returns
 // [ErrInsufficientFunds] if the committed value minus all reservations is less than amount.
 func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error) {

@@ -2,11 +2,11 @@ package reprise
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
@@ -22,13 +22,16 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 	return Endpoint[Request, Reply]{name: name}
 }
 
+// GetName returns the name under which the operator configures the endpoint.
+func (p Endpoint[Request, Reply]) GetName() string { return p.name }
+
 // Fetch sends request and waits for the reply, which is recorded: replays do not send it again.
 // An abort does not undo the request. Unknown fields of the reply are ignored.
 //
 // Fetch returns [ErrOutcomeUnknown], [ErrInvalidSignature], [ErrFetchFailed] or [ErrUndecodableReply].
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
 	e := tx.execution
-	body, err := json.Marshal(request)
+	body, err := payload.MarshalJSON(request)
 	if err != nil {
 		e.Require(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
@@ -39,7 +42,7 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		return zero, fmt.Errorf("%s: %w", p.name, convertFetchFailure(choice))
 	}
-	reply, err := execution.Decode[Reply](choice.Value, json.Unmarshal)
+	reply, err := execution.Decode[Reply](choice.Value, payload.UnmarshalJSON)
 	if err != nil {
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
 	}

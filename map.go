@@ -34,6 +34,9 @@ func NewMap[Key MapKey, Value any](name string) Map[Key, Value] {
 	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout}
 }
 
+// GetName returns the name under which clients read the map.
+func (m Map[Key, Value]) GetName() string { return m.name }
+
 // WithLockTimeout returns a handle to the same map that waits for a lock for at most timeout.
 func (m Map[Key, Value]) WithLockTimeout(timeout time.Duration) Map[Key, Value] {
 	m.lockTimeout = timeout

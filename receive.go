@@ -32,6 +32,9 @@ func NewChannel[T any](name string) Channel[T] {
 	return Channel[T]{declareSource[T](keyspace.Channel, name)}
 }
 
+// GetName returns the name under which clients send to the channel.
+func (c Channel[T]) GetName() string { return c.source.name }
+
 // Key selects the messages of one key, which has up to 8 parts.
 func (c Channel[T]) Key(parts ...string) ChannelKey[T] {
 	return ChannelKey[T]{c.source.newReceiver(parts)}
@@ -53,6 +56,9 @@ type Topic[T any] struct {
 func NewTopic[T any](name string) Topic[T] {
 	return Topic[T]{declareSource[T](keyspace.Topic, name)}
 }
+
+// GetName returns the name under which clients publish on the topic.
+func (t Topic[T]) GetName() string { return t.source.name }
 
 // Key selects the publications of one key, which has up to 8 parts.
 func (t Topic[T]) Key(parts ...string) TopicKey[T] {

@@ -76,8 +76,8 @@ func WithSender(sender string) MessageOption {
 	}}
 }
 
-// WithMessageID sets the ID by which repeated messages of one key and sender are dropped until the
-// TTL. By default the ID is unique and derived from the transaction ID.
+// WithMessageID sets the ID that receivers see. By default it is unique and derived from the transaction
+// ID. Only the messages of clients are deduplicated by their ID: a program's are all delivered.
 func WithMessageID(id string) MessageOption {
 	return MessageOption{func(effect *programpb.Effect) error {
 		effect.Id = id

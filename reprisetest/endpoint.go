@@ -1,0 +1,102 @@
+package reprisetest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Mock stands in for an endpoint.
+type Mock[Request any] struct {
+	// Latency is the cluster time between a request and its reply. Initially it is zero.
+	Latency time.Duration
+	// Requests lists what the endpoint has received. Replays add nothing to it.
+	Requests []Request
+}
+
+// httpStatusOK spares a test the import of net/http.
+const httpStatusOK = 200
+
+type mockHandler func(body []byte) (choice *programpb.Choice, latency time.Duration)
+
+type delayedReply struct {
+	dueTime int64
+	reply   *enginepb.FetchReply
+}
+
+// MockEndpoint makes handler answer the requests to endpoint, and replaces an earlier mock. handler must
+// not use the cluster. Requests and replies pass through JSON. A fetch without a mock fails the test.
+//
+// If handler returns [reprise.ErrOutcomeUnknown] or [reprise.ErrInvalidSignature], so does the fetch.
+// Any other error becomes [reprise.ErrFetchFailed], with the status and body of a [*reprise.StatusError].
+func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
+	mock := &Mock[Request]{}
+	c.endpoints[endpoint.GetName()] = func(body []byte) (*programpb.Choice, time.Duration) {
+		c.t.Helper()
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			c.t.Fatalf("reprisetest: the request to endpoint %q does not decode: %v", endpoint.GetName(), err)
+		}
+		mock.Requests = append(mock.Requests, request)
+		reply, err := handler(request)
+		if err != nil {
+			return convertFailure(err), mock.Latency
+		}
+		encoded, err := json.Marshal(reply)
+		if err != nil {
+			c.t.Fatalf("reprisetest: the reply of endpoint %q does not encode: %v", endpoint.GetName(), err)
+		}
+		if err := execution.CheckPayloadSize("reply", encoded); err != nil {
+			return convertFailure(err), mock.Latency
+		}
+		return &programpb.Choice{Number: httpStatusOK, Value: encoded}, mock.Latency
+	}
+	return mock
+}
+
+func convertFailure(err error) *programpb.Choice {
+	choice := &programpb.Choice{Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED}
+	statusError, hasStatus := errors.AsType[*reprise.StatusError](err)
+	switch {
+	case errors.Is(err, reprise.ErrOutcomeUnknown):
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+	case errors.Is(err, reprise.ErrInvalidSignature):
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
+	case hasStatus:
+		choice.Number, choice.Value = int64(statusError.StatusCode), statusError.Body
+	default:
+		choice.Detail = fmt.Sprint(err)
+	}
+	return choice
+}
+
+func (c *Cluster) answerFetch(fetch engine.Fetch) {
+	c.t.Helper()
+	handler := c.endpoints[fetch.Operation.Endpoint]
+	if handler == nil {
+		c.t.Fatalf("reprisetest: transaction %q fetches from endpoint %q, which has no mock; call MockEndpoint first",
+			fetch.Transaction.Id, fetch.Operation.Endpoint)
+	}
+	choice, latency := handler(fetch.Operation.Body)
+	choice.Operation = fetch.Operation.Id
+	delayed := delayedReply{c.time + latency.Microseconds(), &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}}
+	index := sort.Search(len(c.delayedReplies), func(index int) bool { return c.delayedReplies[index].dueTime > delayed.dueTime })
+	c.delayedReplies = slices.Insert(c.delayedReplies, index, delayed)
+	c.releaseDueReplies()
+}
+
+func (c *Cluster) releaseDueReplies() {
+	for len(c.delayedReplies) > 0 && c.delayedReplies[0].dueTime <= c.time {
+		c.nextEntry.FetchReplies = append(c.nextEntry.FetchReplies, c.delayedReplies[0].reply)
+		c.delayedReplies = c.delayedReplies[1:]
+	}
+}

@@ -1,0 +1,68 @@
+package reprisetest
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// Send sends value to a channel key as a client does. Name the sender with [reprise.WithSender].
+// A message that repeats the [reprise.WithMessageID] of an earlier one is dropped.
+func Send[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) {
+	c.t.Helper()
+	c.requireNoError(TrySend(c, key, value, options...))
+}
+
+// TrySend is like [Send], but returns the error with which a real cluster refuses the message.
+func TrySend[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) error {
+	c.t.Helper()
+	return c.admitMessage(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, func(tx *reprise.Tx) { key.Send(tx, value, options...) })
+}
+
+// Publish publishes value on a topic key as a client does. It takes the options of [Send].
+func Publish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...reprise.MessageOption) {
+	c.t.Helper()
+	c.requireNoError(TryPublish(c, key, value, options...))
+}
+
+// TryPublish is like [Publish], but returns the error with which a real cluster refuses the publication.
+func TryPublish[T any](c *Cluster, key reprise.TopicKey[T], value T, options ...reprise.MessageOption) error {
+	c.t.Helper()
+	return c.admitMessage(programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, func(tx *reprise.Tx) { key.Publish(tx, value, options...) })
+}
+
+// admitMessage lets the SDK encode the message that emit sends and check it against the limits, and then
+// logs it as a client's message.
+func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*reprise.Tx)) error {
+	c.t.Helper()
+	id := c.prepareSetup(func(tx *reprise.Tx) error {
+		emit(tx)
+		return nil
+	})
+	runtime := c.runtimes[setupDeployment-1]
+	completion := c.decodeStep(runtime.Execute(&programpb.Task{TransactionId: id, Name: setupProgram})).completion
+	if completion.ErrorCode != "" {
+		return errors.New("the message is refused: " + completion.ErrorMessage)
+	}
+	effect := completion.Effects[0]
+	digest := fmt.Sprintf("%q%q%q", effect.Address, effect.Sender, effect.Id)
+	if c.time < c.messageExpiry[digest] {
+		return nil
+	}
+	name, _ := keyspace.SplitAddress(effect.Address)
+	if rejection := runtime.Execute(&programpb.Task{Kind: validationKind, Name: name, Input: effect.Value}).Rejection; rejection != "" {
+		return errors.New("the message is refused: " + rejection)
+	}
+	c.messageExpiry[digest] = math.MaxInt64 // The entry's receipt replaces it.
+	c.nextEntry.Messages = append(c.nextEntry.Messages, &enginepb.Message{
+		Content: &enginepb.MessageContent{Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes},
+		Ttl:     effect.Duration, Consumers: effect.Consumers, Digest: []byte(digest),
+	})
+	c.finishWrite()
+	return nil
+}

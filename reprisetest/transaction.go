@@ -1,0 +1,182 @@
+package reprisetest
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/programtext"
+)
+
+// Transaction is a transaction of a [Cluster], open or ended.
+type Transaction struct {
+	cluster            *Cluster
+	id                 string
+	deployment         uint32
+	hasDefaultDeadline bool
+	// steps lists the executed steps. record is the latest record, of which each step saw a prefix.
+	steps  []executedStep
+	record []byte
+	// operations is indexed by operation ID.
+	operations []*programpb.Operation
+	// lastWait is what the transaction waited for when Wait last skipped time.
+	lastWait           string
+	isNondeterministic bool
+	outcome            *Outcome
+}
+
+// Outcome is the end of a transaction.
+type Outcome struct {
+	// ErrorCode and ErrorMessage are empty after a commit.
+	ErrorCode, ErrorMessage string
+	// Time is the cluster's time at the end.
+	Time   time.Time
+	result []byte
+}
+
+// DecodeResult stores the result of a commit in the variable that target points to.
+func (o Outcome) DecodeResult(target any) error {
+	if o.ErrorCode != "" {
+		return fmt.Errorf("the transaction %v", o)
+	}
+	return payload.Unmarshal(o.result, target)
+}
+
+// String describes the result or the error.
+func (o Outcome) String() string {
+	return programtext.FormatEnding(&programpb.Completion{ErrorCode: o.ErrorCode, ErrorMessage: o.ErrorMessage, Result: o.result})
+}
+
+func (c *Cluster) newTransaction(start *enginepb.Start) *Transaction {
+	return &Transaction{cluster: c, id: start.Id, deployment: start.Deployment, hasDefaultDeadline: start.Duration == 0}
+}
+
+func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
+	x.cluster.t.Helper()
+	x.outcome = &Outcome{
+		ErrorCode: strings.Clone(outcome.ErrorCode), ErrorMessage: strings.Clone(outcome.ErrorMessage),
+		Time: x.cluster.Now(), result: bytes.Clone(outcome.Result),
+	}
+	x.replayLastStep(x.cluster.replayCount)
+}
+
+// findOpen returns the replicated state of the transaction, or nil if it has ended.
+func (x *Transaction) findOpen() *engine.Transaction {
+	x.cluster.t.Helper()
+	x.cluster.runUntilIdle()
+	if number, isOpen := x.cluster.state.FindTransactionNumber(x.id); isOpen {
+		return x.cluster.state.FindTransaction(number)
+	}
+	return nil
+}
+
+// IsOpen reports whether the transaction has not ended yet. It does not skip time.
+func (x *Transaction) IsOpen() bool {
+	x.cluster.t.Helper()
+	return x.findOpen() != nil
+}
+
+// RequireOpen fails the test if the transaction has ended. It does not skip time.
+func (x *Transaction) RequireOpen() {
+	x.cluster.t.Helper()
+	if !x.IsOpen() {
+		x.cluster.t.Fatalf("transaction %q %v, expected it to be open", x.id, x.outcome)
+	}
+}
+
+// DescribeWait says what an open transaction waits for. It returns "" if the transaction has ended.
+func (x *Transaction) DescribeWait() string {
+	x.cluster.t.Helper()
+	t := x.findOpen()
+	if t == nil {
+		return ""
+	}
+	if t.Phase == enginepb.Phase_PHASE_HELD {
+		return "a corrected deployment, because it is held after " + t.Ending.Diagnostic
+	}
+	var descriptions []string
+	for _, pending := range t.Pending {
+		descriptions = append(descriptions, programtext.FormatOperation(x.operations[pending.Id]))
+	}
+	return strings.Join(descriptions, ", and for ")
+}
+
+// Wait skips time until the transaction ends. If only the default deadline ends it, the test fails with
+// a message that says what the transaction waited for.
+func (x *Transaction) Wait() Outcome {
+	x.cluster.t.Helper()
+	wasOpen := x.IsOpen()
+	if x.skipToEnd(); wasOpen && x.hasDefaultDeadline && x.outcome.ErrorCode == abortcode.Deadline {
+		x.cluster.t.Fatalf("transaction %q cannot end: until its default deadline it waits for %s", x.id, x.lastWait)
+	}
+	return *x.outcome
+}
+
+func (x *Transaction) skipToEnd() {
+	x.cluster.t.Helper()
+	for x.IsOpen() {
+		x.lastWait = x.DescribeWait()
+		// Every open transaction has a timer for its deadline.
+		x.cluster.skipToNextEvent(math.MaxInt64)
+	}
+}
+
+func (x *Transaction) describeOutcome() string {
+	if x.outcome.ErrorCode == abortcode.Deadline && x.lastWait != "" {
+		return fmt.Sprintf("%v while it waits for %s", x.outcome, x.lastWait)
+	}
+	return x.outcome.String()
+}
+
+// RequireCommit calls [Transaction.Wait], and fails the test unless the transaction commits with a result
+// that encodes like expectedResult. If expectedResult is nil, any result is accepted.
+func (x *Transaction) RequireCommit(expectedResult any) Outcome {
+	x.cluster.t.Helper()
+	outcome := x.Wait()
+	if outcome.ErrorCode != "" {
+		x.cluster.t.Fatalf("transaction %q %s, expected a commit", x.id, x.describeOutcome())
+	}
+	if expectedResult != nil {
+		expected, err := payload.Marshal(expectedResult)
+		x.cluster.requireNoError(err)
+		if !bytes.Equal(outcome.result, expected) {
+			x.cluster.t.Fatalf("transaction %q %v, expected %s", x.id, outcome, programtext.FormatPayload(expected))
+		}
+	}
+	return outcome
+}
+
+// RequireAbort skips time until the transaction ends, and fails the test unless it aborts with expectedCode.
+func (x *Transaction) RequireAbort(expectedCode string) Outcome {
+	x.cluster.t.Helper()
+	if x.skipToEnd(); x.outcome.ErrorCode != expectedCode || expectedCode == "" {
+		x.cluster.t.Fatalf("transaction %q %s, expected an abort with %s", x.id, x.describeOutcome(), expectedCode)
+	}
+	return *x.outcome
+}
+
+// Cancel aborts the transaction with the code cancelled, unless it has ended.
+func (x *Transaction) Cancel() {
+	x.cluster.t.Helper()
+	x.cluster.requireNoError(x.TryCancel())
+}
+
+// TryCancel is like [Transaction.Cancel], but returns an error if the program has disabled cancellation.
+func (x *Transaction) TryCancel() error {
+	c := x.cluster
+	c.t.Helper()
+	if number, isOpen := c.state.FindTransactionNumber(x.id); isOpen && c.state.FindTransaction(number).CancellationDisabled {
+		return fmt.Errorf("the program of transaction %q has disabled cancellation", x.id)
+	}
+	c.nextEntry.Cancellations = append(c.nextEntry.Cancellations, x.id)
+	c.finishWrite()
+	return nil
+}
