@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/programbuild"
 )
 
 const (
@@ -46,12 +45,8 @@ Set GOARCH to build for nodes of another architecture.`,
 	}
 	command.Flags().StringSliceVar(&addresses, "address", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "the client `HOST:PORT` of any node; repeatable")
 	command.Flags().DurationVar(&timeout, "timeout", defaultDeployTimeout, "the limit for uploading and activating")
+	registerVetFlag(command)
 	return command
-}
-
-func loadProgram(command *cobra.Command, path string) ([]byte, error) {
-	fmt.Fprintf(command.ErrOrStderr(), "Preparing %s...\n", path)
-	return programbuild.Load(command.Context(), path)
 }
 
 // deployExecutable deploys executable and prints the result.

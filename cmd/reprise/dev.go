@@ -36,6 +36,7 @@ package in PROGRAM_DIRECTORY, and serve until Ctrl-C. The nodes end with this co
 	flags.StringVar(&options.cluster.Directory, "data-dir", "", "keep data and logs in `DIRECTORY` (default: a temporary one that is removed)")
 	flags.IntVar(&options.cluster.PreferredClientPort, "port", defaultPort, "the first node's client port; if it is 0 or in use, any free port")
 	options.endpoints.register(flags)
+	registerVetFlag(command)
 	return command
 }
 

@@ -34,5 +34,6 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newDevCommand(), newDeployCommand(), newNodeCommand())
+	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
 	return root
 }

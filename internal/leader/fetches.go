@@ -1,9 +1,6 @@
 package leader
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/signing"
 )
 
 const (
@@ -142,7 +140,7 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 		queue.usedSlotCount++
 		request := platform.FetchRequest{
 			Endpoint:       queue.name,
-			IdempotencyKey: newIdempotencyKey(f.ClusterID, t.Id, job.operation),
+			IdempotencyKey: signing.NewIdempotencyKey(f.ClusterID, t.Id, job.operation),
 			Body:           slices.Clone(operation.Body),
 		}
 		f.Fetcher.Fetch(request, func(result platform.FetchResult) {
@@ -152,16 +150,6 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 			}
 		})
 	}
-}
-
-// newIdempotencyKey is the same on every leader, and differs between clusters that share an endpoint.
-func newIdempotencyKey(clusterID, transactionID string, operation uint32) string {
-	var storage [256]byte
-	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(clusterID))), clusterID...)
-	hash := sha256.Sum256(append(binary.AppendUvarint(buffer, uint64(operation)), transactionID...))
-	var key [32]byte
-	hex.Encode(key[:], hash[:len(key)/2])
-	return string(key[:])
 }
 
 func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result platform.FetchResult) {

@@ -11,10 +11,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/childprocess"
 	"github.com/gendry-freight/reprise/internal/limits"
 )
+
+// Vet uses these settings too, so that it sees the same files as Build and shares its build cache.
+const trimPathFlag = "-trimpath"
+
+var targetEnvironment = []string{"CGO_ENABLED=0", "GOOS=linux"}
 
 // Load returns the executable for path, which is the directory of a main package or an executable.
 func Load(ctx context.Context, path string) ([]byte, error) {
@@ -45,9 +51,9 @@ func Build(ctx context.Context, directory string) ([]byte, error) {
 	}
 	// -buildmode=exe refuses a package other than main. Stack traces need no symbol table (-s).
 	command := exec.CommandContext(ctx, "go", "build",
-		"-buildmode=exe", "-trimpath", "-buildvcs=false", "-ldflags=-s -buildid=", "-o", outputPath, ".")
+		"-buildmode=exe", trimPathFlag, "-buildvcs=false", "-ldflags=-s -buildid=", "-o", outputPath, ".")
 	command.Dir = directory
-	command.Env = append(command.Environ(), "CGO_ENABLED=0", "GOOS=linux", "GOTMPDIR="+filepath.Dir(outputPath))
+	command.Env = slices.Concat(command.Environ(), targetEnvironment, []string{"GOTMPDIR=" + filepath.Dir(outputPath)})
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	if err := childprocess.Run(command, nil); err != nil {

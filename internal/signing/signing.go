@@ -1,7 +1,12 @@
 // Package signing defines what an endpoint signs.
 package signing
 
-import "strconv"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+)
 
 // HTTP headers of a fetch.
 const (
@@ -9,6 +14,17 @@ const (
 	// SignatureHeader carries the Ed25519 signature of a 2xx reply in standard base64.
 	SignatureHeader = "Reprise-Signature"
 )
+
+// NewIdempotencyKey returns the key of a transaction's fetch operation. It is the same on every leader, and
+// differs between clusters that share an endpoint.
+func NewIdempotencyKey(clusterID, transactionID string, operation uint32) string {
+	var storage [256]byte
+	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(clusterID))), clusterID...)
+	hash := sha256.Sum256(append(binary.AppendUvarint(buffer, uint64(operation)), transactionID...))
+	var key [32]byte
+	hex.Encode(key[:], hash[:len(key)/2])
+	return string(key[:])
+}
 
 // AppendSignedMessage appends the bytes that the signature of a reply covers: a version line, the
 // idempotency key and the decimal length of requestBody on a line each, then both bodies.

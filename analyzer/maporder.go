@@ -1,0 +1,272 @@
+package analyzer
+
+import (
+	"fmt"
+	"go/ast"
+	"go/token"
+	"go/types"
+	"slices"
+	"strings"
+)
+
+const mapLoopFormat = "the loop over a map depends on its random order: line %d %s; iterate over slices.Sorted(maps.Keys(m))"
+
+func (w *walker) iteratesMap(expression ast.Expr) bool {
+	_, isMap := getCoreType(w.info.TypeOf(expression)).(*types.Map)
+	return isMap || slices.Contains([]string{"maps.Keys", "maps.Values", "maps.All"}, w.findCalleeID(expression))
+}
+
+// checkMapIterator accepts an iterator over a map that is ranged over, sorted, or collected into a map.
+func (w *walker) checkMapIterator(call *ast.CallExpr) {
+	if depth := len(w.ancestors); depth > 0 {
+		parent := w.ancestors[depth-1]
+		if _, isLoop := parent.(*ast.RangeStmt); isLoop {
+			return
+		}
+		switch w.findCalleeID(parent) {
+		case "slices.Sorted", "slices.SortedFunc", "slices.SortedStableFunc", "maps.Collect", "maps.Insert":
+			return
+		case "slices.Collect", "slices.AppendSeq":
+			if assignment, isAssigned := w.ancestors[max(0, depth-2)].(*ast.AssignStmt); isAssigned && w.isSortedAfter(assignment.Lhs[0], assignment) {
+				return
+			}
+		}
+	}
+	w.addViolation(call, "%s %s", w.findCalleeID(call), iteratesMapOrder)
+}
+
+// isSortedAfter reports whether the first use of slice after statement, apart from len, is to sort it.
+func (w *walker) isSortedAfter(slice ast.Expr, statement ast.Node) (isSorted bool) {
+	text, isDecided := types.ExprString(slice), false
+	ast.PreorderStack(w.ancestors[0], nil, func(syntax ast.Node, ancestors []ast.Node) bool {
+		if isDecided || syntax.End() <= statement.End() || w.findCalleeID(syntax) == "len" {
+			return false
+		}
+		// Another loop may add to the slice before it is sorted.
+		if assignment, isAssignment := syntax.(*ast.AssignStmt); isAssignment && types.ExprString(assignment.Lhs[0]) == text && w.findCalleeID(assignment.Rhs[0]) == "append" {
+			return false
+		}
+		if expression, isExpression := syntax.(ast.Expr); isExpression && types.ExprString(expression) == text {
+			isDecided, isSorted = true, slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
+				id := w.findCalleeID(ancestor)
+				return strings.HasPrefix(id, "slices.Sort") || (strings.HasPrefix(id, "sort.") && w.rules.isMutator(w.findFunction(ancestor.(*ast.CallExpr))))
+			})
+		}
+		return true
+	})
+	return isSorted
+}
+
+// mapLoop checks that every statement of a loop over a map commutes with the other iterations.
+type mapLoop struct {
+	*walker
+	loop *ast.RangeStmt
+	// key is the loop's key variable, or nil.
+	key types.Object
+	// accumulators holds the text of each expression outside the loop that is updated commutatively, and
+	// updates holds the syntax that does so.
+	accumulators []string
+	updates      []ast.Node
+	// effectErrors holds the variables that receive the error of an SDK call.
+	effectErrors []types.Object
+	hasEffects   bool
+	earlyExit    ast.Node
+	isReported   bool
+}
+
+func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
+	if w.isIgnored(loop) {
+		return
+	}
+	m := &mapLoop{walker: w, loop: loop}
+	key, hasKey := loop.Key.(*ast.Ident)
+	if (loop.Key == nil || (hasKey && key.Name == "_")) && loop.Value == nil {
+		return // All iterations are equal.
+	}
+	if hasKey && w.findCalleeID(loop.X) != "maps.Values" {
+		m.key = w.info.ObjectOf(key)
+	}
+	ast.PreorderStack(loop.Body, nil, func(syntax ast.Node, ancestors []ast.Node) bool {
+		m.checkSyntax(syntax, ancestors)
+		return true
+	})
+	if m.earlyExit != nil && (m.hasEffects || len(m.accumulators) > 0) {
+		m.addOrderViolation(m.earlyExit, "ends it after some of the iterations")
+	}
+	ast.Inspect(loop.Body, func(syntax ast.Node) bool {
+		if expression, isExpression := syntax.(ast.Expr); isExpression && slices.Contains(m.accumulators, types.ExprString(expression)) && !slices.Contains(m.updates, syntax) {
+			m.addOrderViolation(syntax, "reads the intermediate value of "+types.ExprString(expression))
+		}
+		return !slices.Contains(m.updates, syntax)
+	})
+}
+
+func (m *mapLoop) newViolation(cause ast.Node, description string) violation {
+	return violation{Position: m.getPosition(m.loop), Message: fmt.Sprintf(mapLoopFormat, m.getPosition(cause).Line, description)}
+}
+
+func (m *mapLoop) addOrderViolation(cause ast.Node, description string) {
+	if !m.isReported && !m.isIgnored(cause) {
+		m.node.Violations, m.isReported = append(m.node.Violations, m.newViolation(cause, description)), true
+	}
+}
+
+func (m *mapLoop) mentions(syntax ast.Node, matches func(types.Object) bool) bool {
+	for part := range ast.Preorder(syntax) {
+		if identifier, isIdentifier := part.(*ast.Ident); isIdentifier && m.info.Uses[identifier] != nil && matches(m.info.Uses[identifier]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *mapLoop) isInner(object types.Object) bool { return containsPosition(m.loop, object.Pos()) }
+
+// isVarying reports whether syntax can differ between iterations.
+func (m *mapLoop) isVarying(syntax ast.Node) bool {
+	return m.mentions(syntax, func(object types.Object) bool { return m.isInner(object) || object == m.key })
+}
+
+// isPrivate reports whether expression belongs to one iteration: it is declared in the loop, or it is
+// an element whose index contains the key.
+func (m *mapLoop) isPrivate(expression ast.Expr) bool {
+	if root, _ := m.findRoot(expression); root == nil || m.isInner(root) {
+		return true
+	}
+	for part := range ast.Preorder(expression) {
+		if element, isElement := part.(*ast.IndexExpr); isElement && m.mentionsKey(element.Index) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *mapLoop) mentionsKey(syntax ast.Node) bool {
+	return m.mentions(syntax, func(object types.Object) bool { return object == m.key })
+}
+
+func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
+	switch syntax := syntax.(type) {
+	case *ast.AssignStmt:
+		for index, target := range syntax.Lhs {
+			m.checkAssignment(syntax, target, syntax.Rhs[min(index, len(syntax.Rhs)-1)], ancestors)
+		}
+	case *ast.IncDecStmt:
+		if !m.isPrivate(syntax.X) {
+			m.addAccumulator(syntax.X, syntax.X)
+		}
+	case *ast.CallExpr:
+		m.checkCall(syntax)
+	case *ast.ReturnStmt:
+		if slices.ContainsFunc(ancestors, isSyntax[*ast.FuncLit]) {
+			return
+		}
+		for _, result := range syntax.Results {
+			// An effect fails only for an invalid amount, and the examples of the SDK return that error.
+			if m.mentions(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
+				m.addOrderViolation(syntax, "returns a value of the first matching entry")
+			}
+		}
+	case *ast.BranchStmt:
+		isNested := slices.ContainsFunc(ancestors, func(ancestor ast.Node) bool {
+			return isSyntax[*ast.ForStmt](ancestor) || isSyntax[*ast.RangeStmt](ancestor) || isSyntax[*ast.CaseClause](ancestor)
+		})
+		if syntax.Tok == token.BREAK && (!isNested || syntax.Label != nil) {
+			m.earlyExit = syntax
+		}
+	}
+}
+
+func isSyntax[T ast.Node](syntax ast.Node) bool {
+	_, matches := syntax.(T)
+	return matches
+}
+
+func (m *mapLoop) addAccumulator(target ast.Expr, updates ...ast.Node) {
+	m.accumulators, m.updates = append(m.accumulators, types.ExprString(target)), append(m.updates, updates...)
+}
+
+func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.Expr, ancestors []ast.Node) {
+	if identifier, isIdentifier := target.(*ast.Ident); isIdentifier && strings.HasPrefix(m.findCalleeID(value), sdkPath+".") {
+		m.effectErrors = append(m.effectErrors, m.info.ObjectOf(identifier))
+		return
+	}
+	if m.isPrivate(target) {
+		root, _ := m.findRoot(target)
+		m.hasEffects = m.hasEffects || (root != nil && !m.isInner(root))
+		return
+	}
+	text := types.ExprString(target)
+	isTarget := func(expression ast.Expr) bool { return types.ExprString(expression) == text }
+	basic, _ := getCoreType(m.info.TypeOf(target)).(*types.Basic)
+	isInteger := basic != nil && basic.Info()&types.IsInteger != 0
+	binary, _ := value.(*ast.BinaryExpr)
+	element, _ := target.(*ast.IndexExpr)
+	switch calleeID := m.findCalleeID(value); {
+	case isInteger && slices.Contains([]token.Token{token.ADD_ASSIGN, token.SUB_ASSIGN, token.MUL_ASSIGN, token.OR_ASSIGN, token.AND_ASSIGN, token.XOR_ASSIGN}, assignment.Tok):
+		m.addAccumulator(target, target)
+	case assignment.Tok != token.ASSIGN:
+		m.addOrderViolation(assignment, "updates "+text+" with an operation that is not commutative and associative")
+	case binary != nil && isTarget(binary.X) && (binary.Op == token.LAND || binary.Op == token.LOR || (isInteger && (binary.Op == token.ADD || binary.Op == token.SUB))):
+		m.addAccumulator(target, target, binary.X)
+	case (calleeID == "min" || calleeID == "max") && slices.ContainsFunc(value.(*ast.CallExpr).Args, isTarget):
+		m.addAccumulator(target, assignment)
+	case calleeID == "append":
+		if m.addAccumulator(target, assignment); !m.isSortedAfter(target, m.loop) {
+			m.addOrderViolation(assignment, "appends to "+text+", which is not sorted next")
+		}
+	case element != nil && m.isSortedAfter(element.X, m.loop):
+		m.addAccumulator(element.X, target)
+	case !m.isVarying(value) && (element == nil || m.isVarying(element.Index) || m.info.Types[element.Index].Value != nil):
+		m.hasEffects = m.hasEffects || element != nil
+	default:
+		// "if value > target { target = value }" keeps an extreme.
+		for _, ancestor := range ancestors {
+			if condition, isIf := ancestor.(*ast.IfStmt); isIf && comparesOperands(condition.Cond, text, types.ExprString(value)) {
+				m.addAccumulator(target, target, condition.Cond)
+				return
+			}
+		}
+		m.addOrderViolation(assignment, "overwrites "+text)
+	}
+}
+
+func comparesOperands(condition ast.Expr, first, second string) bool {
+	for part := range ast.Preorder(condition) {
+		if binary, isBinary := part.(*ast.BinaryExpr); isBinary && slices.Contains([]token.Token{token.LSS, token.LEQ, token.GTR, token.GEQ}, binary.Op) {
+			if left, right := types.ExprString(binary.X), types.ExprString(binary.Y); (left == first && right == second) || (left == second && right == first) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *mapLoop) checkCall(call *ast.CallExpr) {
+	function := m.findFunction(call)
+	if function == nil {
+		// The body of a function value is unknown.
+		if root, _ := m.findRoot(call.Fun); root != nil && slices.ContainsFunc(call.Args, func(argument ast.Expr) bool { return isTransaction(m.info.TypeOf(argument)) }) {
+			m.addOrderViolation(call, "passes the transaction to "+types.ExprString(call.Fun))
+		}
+		return
+	}
+	description, operand := "calls "+getDisplayName(function), m.findFirstOperand(call)
+	switch packagePath := function.Pkg().Path(); {
+	case m.rules.isOrdered(function):
+		m.addOrderViolation(call, description+", whose order is recorded")
+	case packagePath == sdkPath:
+		m.hasEffects = true
+		if (function.Name() == "Send" || function.Name() == "Publish") && !m.isVarying(operand) {
+			m.addOrderViolation(call, description+" on one key, which keeps the order of its messages")
+		}
+	case m.rules.isMutator(function) && !slices.Contains([]string{"maps", "math/big", "sync", "sync/atomic"}, packagePath):
+		if !m.isPrivate(operand) {
+			m.addOrderViolation(call, description+" on "+types.ExprString(operand))
+		}
+	case !m.isIgnored(call):
+		conditional := m.newViolation(call, description+", which makes an SDK call whose order is recorded")
+		conditional.IfOrdered = getID(function)
+		m.node.Violations = append(m.node.Violations, conditional)
+	}
+}

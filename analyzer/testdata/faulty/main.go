@@ -1,0 +1,175 @@
+// Each line with an expect comment has one finding that matches the comment's pattern.
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/analyzer/testdata/library"
+)
+
+var (
+	accounts = reprise.NewCounter("accounts")
+	events   = reprise.NewChannel[event]("events")
+
+	callCount int
+	sequence  atomic.Int64
+	cache     = &library.Cache{}
+	table     = map[string]int{}
+	rate      int
+	region    string
+	getTime   = time.Now   // expect: time.Now.*main.useGlobals -> main.getTime
+	startTime = time.Now() // expect: time.Now.*main.startTime
+	handlers  = map[string]func(){"a": func() {
+		callCount++ // expect: changes main.callCount.*main.handlers
+	}}
+)
+
+func init() {
+	region = os.Getenv("REGION") // expect: os.Getenv.*main.region -> main.init
+}
+
+type event struct{ Time timestamp }
+
+func (event) Validate() error {
+	_, err := os.Stat("") // expect: os.Stat.*event.Validate
+	return err
+}
+
+type timestamp struct{}
+
+func (*timestamp) UnmarshalJSON([]byte) error {
+	time.Sleep(1) // expect: time.Sleep.*UnmarshalJSON
+	return nil
+}
+
+func useSources(tx *reprise.Tx) {
+	_ = rand.IntN(2)      // expect: rand.IntN is a random source
+	_ = cryptorand.Text() // expect: rand.Text is a random source
+	_, _ = http.Get("")   // expect: http.Get does I/O
+	fmt.Println()         // expect: fmt.Println does I/O
+	tx.Go(func() error {
+		defer func() { _ = recover() }() // expect: recover.*useSources.func1.func1
+		return nil
+	})
+}
+
+func useConcurrency(_ *reprise.Tx, channel chan int) {
+	go func() {}()      // expect: go statement
+	channel <- 1        // expect: channel operation
+	<-channel           // expect: channel operation
+	for range channel { // expect: channel operation
+	}
+	select { // expect: select statement
+	case <-channel:
+	default:
+	}
+}
+
+func useGlobals(*reprise.Tx) {
+	callCount++        // expect: changes main.callCount
+	sequence.Add(1)    // expect: changes main.sequence
+	cache.Put("a", 1)  // expect: changes main.cache
+	delete(table, "a") // expect: changes main.table
+	alias := table
+	alias["a"] = 1 // expect: changes main.table
+	_ = rate       // expect: reads main.rate, which main.go:\d+ changes
+	_, _, _ = getTime(), startTime, region
+	handlers["a"]()
+}
+
+type wallClock struct{}
+
+func (wallClock) GetTime() time.Time { return time.Now() } // expect: time.Now.*wallClock.GetTime
+
+type dice struct{}
+
+func (dice) draw() int { return rand.Int() } // expect: rand.Int.*main.drawFrom -> main.dice.draw
+
+func drawFrom[T interface{ draw() int }](source T) int { return source.draw() }
+
+func callLibrary(tx *reprise.Tx, m map[string]int) {
+	library.GetAge(tx.Now())
+	library.ListKeys(m)
+	drawFrom(dice{})
+}
+
+func readBalance(tx *reprise.Tx, key string) int64 { return accounts.Get(tx, key) }
+
+func iterateMaps(tx *reprise.Tx, m map[string]int64, weights map[string]float64) (string, error) {
+	for key, amount := range m { // expect: calls reprise.Counter.Reserve
+		_, _ = accounts.Reserve(tx, key, amount)
+	}
+	for key := range m { // expect: calls main.readBalance
+		readBalance(tx, key)
+	}
+	var text, best string
+	var builder strings.Builder
+	var sum float64
+	var bestAmount, index int64
+	for key := range m { // expect: updates text
+		text += key
+	}
+	for key := range maps.Keys(m) { // expect: calls strings.Builder.WriteString
+		builder.WriteString(key)
+	}
+	for _, weight := range weights { // expect: updates sum
+		sum += weight
+	}
+	for key, amount := range m { // expect: overwrites best
+		if amount > bestAmount {
+			best, bestAmount = key, amount
+		}
+	}
+	for key := range m { // expect: intermediate value of index
+		m[key] = index
+		index++
+	}
+	for key := range m { // expect: ends it after some
+		delete(m, key)
+		_ = accounts.Add(tx, key, 1)
+		break
+	}
+	for _, amount := range m { // expect: on one key
+		events.Key("a").Send(tx, event{}, reprise.WithConsumers(int(amount)))
+	}
+	for key := range m { // expect: returns a value
+		return key, nil
+	}
+	return slices.Collect(maps.Keys(m))[0] + best, nil // expect: maps.Keys has the random order
+}
+
+type service struct {
+	clock        library.Clock
+	getProcessID func() int
+	requestCount int
+}
+
+func (s *service) serve(*reprise.Tx, int) (int, error) {
+	s.requestCount++
+	return s.clock.GetTime().Hour() + s.getProcessID(), nil
+}
+
+func main() {
+	rate = 2
+	capturedCount := 0
+	host, _ := os.Hostname() // expect: os.Hostname.*variable host
+	s := &service{clock: wallClock{}}
+	s.getProcessID = os.Getpid // expect: os.Getpid.*service.serve -> field getProcessID
+	reprise.Serve(
+		reprise.NewProgram("method", s.serve), // expect: changes s,
+		reprise.NewProgram("literal", func(*reprise.Tx, int) (string, error) {
+			capturedCount++ // expect: changes capturedCount
+			return host, nil
+		}),
+	)
+}
