@@ -195,10 +195,10 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.applyCancellation(id, result.Cancellations[i])
 	}
 	for _, fetch := range result.Fetches {
-		c.getFetch(fetch.Operation.Body).isCommitted = true
+		c.addFetchIntent(c.transactions[fetch.Transaction.Id], fetch.Operation.Body)
 	}
 	for _, fetch := range result.Claimed {
-		c.getFetch(fetch.Operation.Body).isClaimed = true
+		c.getFetch(fetch.Operation.Body).claimCount++
 	}
 	// A transaction can receive a message from one that commits in the same entry.
 	outcomeCount := len(g.outcomes)
