@@ -31,12 +31,12 @@ would delay all requests, and a single sender limits a leader's rate.
 
 The own pool. It costs no more than `HostClient`, and gives the guarantees by construction:
 
-- There is one write call per request and no retry code.
+- Each request is passed to one write call, and there is no retry code.
 - A failure before that call, or a plain write of zero bytes, is "not sent". Anything later is "lost".
 - Before reuse, one non-blocking read detects a close, a reset or an unsolicited 408.
 - Connections are reused last in, first out and closed after 2-4 idle seconds, before most servers would.
 
-## The target is missed
+## One request per connection misses the target
 
 `BenchmarkFetch`, GOMAXPROCS=8, three runs, load average 20-30:
 
@@ -52,3 +52,30 @@ The cost falls as the threads get busier: with GOMAXPROCS of 1 or 2 it was 29-30
 
 What remains is that design, at most 20-30 µs per request better, or pipelining, which would make one dropped
 connection lose several requests and so suits only idempotent endpoints.
+
+## Pipelining
+
+A leader starts its fetches in bursts, once per log entry. With `pipeline_depth`, the requests of one turn of the loop
+share a write, and their replies share a read, a signature batch and a callback. No timer is involved. The pool is the
+same; a worker takes a list of requests instead of one. A poller would still pay one write per request, so it was
+not built, and neither was HTTP/2 on a bare framer, which needs flow control and HPACK at both ends.
+
+`BenchmarkFetch`, now with the real mock feed and bursts 4 ms apart; signed, GOMAXPROCS=8, three alternating runs, load average 25:
+
+| Rate | Depth | CPU per fetch | p50 | p99 |
+|---|---|---|---|---|
+| 30,000/s | 1 | 65-78 µs | 7.7-8.5 ms | 10-18 ms |
+| 30,000/s | **64** | 30-35 µs | 9.2-9.5 ms | 14-16 ms |
+| 100,000/s | 1 | 50-55 µs | 8.8-114 ms | 23-140 ms |
+| 100,000/s | **64** | 25-29 µs | 9.5-11.8 ms | 13-26 ms |
+
+That meets the target of 30 µs at the higher rate. In a cluster's profile, verification is now 80% of the fetch goroutines' time.
+The price is 1-2 ms, because one goroutine signs, and one verifies, up to 64 replies in a row.
+
+On a cluster (`freight bench --groups 2 --rate 15000`, three alternating runs, load average 28-43) the feed fell from
+76-93 to 34-45 µs per contract, about half of which is signing. Nodes and workers went from 653, 743 and 592 to 524, 585 and 750 µs,
+which is mostly noise: batches grow, and cost less per contract, whenever the shared machine makes the cluster lag.
+
+The gain needs a server that overlaps pipelined requests. Most do not, so the setting is off by default. The mock feed
+does: it delays the write of its replies instead of sleeping in the handler, until the latency of the last request has passed.
+`--fetch-pipeline-depth 1` measures the cost with an ordinary server.

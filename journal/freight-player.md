@@ -45,3 +45,20 @@ cancelled get a queue, so the common path has no lock.
 Loading 3 million contracts for each rate of a search would take longer than the trials. A single growing trace would have
 to be queried and checked in full after each trial. Instead each trial is its own trace with its own accounts, on top of the
 load, which is checked once at the end. The cost is that the hot accounts of a trial do not carry the load's reservations.
+
+## GOMAXPROCS of a local cluster
+
+I expected idle threads to be a large cost. `freight bench --groups 2 --rate 15000` with one GOMAXPROCS for all
+processes, three alternating rounds at a load average of 26-32, in µs per contract:
+
+| GOMAXPROCS | 2 | 4 | 8 (the nodes' default here) | 16 |
+|---|---|---|---|---|
+| Nodes and workers | 600, 600, 606 | 607, 608, 546 | 608, 617, 557 | 616, 623, 523 |
+| Player | 38, 38, 40 | 44, 44, 37 | 44, 45, 38 | 44, 45, 36 |
+
+The nodes differ by 4% within the two quiet rounds, so the default stays, and a leader keeps its cores. On an idle machine, where
+threads spin more, this has not been measured.
+
+The player used 105 µs per contract at 5,000 per second in one run. With 44 µs at 15,000, that is 0.46 cores plus 13 µs per contract,
+or about 18 µs at 100,000 per second by extrapolation. The generator and the sender take 5 µs of it; most of the rest
+is the client's HTTP exchanges and their wake-ups.

@@ -74,3 +74,17 @@ between a warm cache and a new runtime.
 - **A held step reports no operations or cancellations.** The corrected deployment then has to match
   only the record, not the faulty step.
 - **The random seed belongs to no branch.** Otherwise cancelling the first caller would strand the rest.
+
+## Flat structs bypass the codec libraries
+
+In a cluster's profile, CBOR and JSON took a third of the workers' time, because each of a contract's eight executions decodes
+its input again. Instead of generated code, a struct of strings, integers and booleans gets a cached field list. Whatever
+is unusual in the type or the data goes to the library, so errors do not change, and fuzz tests compare the two.
+
+| One contract in process, four alternating runs | Time | Allocations |
+|---|---|---|
+| Libraries | 38.3, 36.6, 25.9, 44.2 µs | 153 |
+| **Flat path** | 29.7, 28.8, 29.9, 32.4 µs | 114 |
+
+The third run of the libraries presumably had the machine's fast mode. What remains is spread out: the input 15%, allocation 15%,
+the panic that suspends 8%. In a cluster at 12,000 contracts/s, workers use 52-64 µs per contract, of which the tasks take 38-45 µs.

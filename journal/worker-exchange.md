@@ -62,3 +62,16 @@ At full batches a contract costs about 55 µs, twice the starting design's 26 µ
 the cost in process (see step-function.md). An exchange adds a fixed 0.2-0.4 ms here, so batches below
 about 100 tasks are dominated by it. Shared memory would not help, because the cost is waking the other
 process and not copying.
+
+## A raw write of the results: no gain
+
+In an overloaded cluster the runtime's monitor thread took a fifth of the workers' time. I guessed that it was
+retaking the P from the write of the results, and made that a raw call too. In three alternating runs at 12,000
+contracts/s, the monitor had 54-76 samples before and 68-77 after, of about 1,000 in all workers. The change was dropped.
+
+## Saturation must not isolate a task
+
+A task in a batch is run again alone after 50 ms. That counts CPU time and samples without a runnable goroutine, never
+elapsed time. A stall by the hypervisor or inside the kernel can still appear as CPU time, so one sample now charges 30 ms at
+most. This is a precaution; I did not observe such a stall. A pool that shared one core with 12 busy loops for 35 s
+ran 357 batches of 1,800 tasks, and no worker ended.
