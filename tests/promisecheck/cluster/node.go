@@ -112,7 +112,7 @@ func (n *Node) BlockSlots(slots []int) error {
 	if err != nil {
 		return err
 	}
-	httpClient := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	httpClient := http.Client{Timeout: time.Minute, Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := httpClient.Post("http://"+n.ClientAddress+"/debug/partition", "application/json", bytes.NewReader(body))
 	if err != nil {
 		return err

@@ -1,0 +1,49 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator and the unit tests are written with the implementation in view, so they share its assumptions. The check
+had to judge real processes from the docs alone, and several promises concern things that a client cannot see: which
+choice a replica replayed, whether a reply was fetched once, whether replicas agreed.
+
+## Decisions
+
+**Programs disclose their choices.** A request leaves only after the choices before it are committed. A contract
+therefore sends its match, a random number and the time to the feed, and then sends the quote's serial number in a
+second request. The feed draws a new quote for every request, even for a repeated key. With a feed that deduplicates, a
+program that saw two replies would be indistinguishable from one that saw one. The cost: these contracts are longer than
+freight's, and so is their latency.
+
+Printing choices from workers into the nodes' logs would show every replica's replay. It was not built, because the
+leader may execute an uncommitted choice, and a worker cannot tell whether its execution is such a one.
+
+**Reads are checked against timestamps, without a search.** The docs say that a read includes exactly the commits at or
+below its timestamp, so the expected value is a prefix sum. A general linearizability search was not needed. Two further
+claims do not trust the timestamps: one compares with the real-time order of reports, the other with the time at which
+the resuming message was sent.
+
+**Failed writes are often abandoned.** A workload that retries until success cannot tell whether a refusal had an
+effect, and one that resends acknowledged writes repairs a lost one before it is noticed. Half of the failed writes are
+never retried, and a repetition of an acknowledged write must be answered as a duplicate.
+
+**Old disks are tested where they matter.** Restoring two disks beside three healthy nodes loses nothing even in plain
+Raft. The scenario first stops two followers, so that exactly three nodes hold the latest commits, then restores or
+erases two of those and keeps the third down. The four running nodes must not serve.
+
+**No evidence is a failure.** Each claim counts only the cases that could have contradicted it.
+
+## What it found
+
+| Finding | Resolution |
+|---|---|
+| For about 1 s, a leader without a majority answered repetitions of committed writes as duplicates: 29 times in 154,000 transactions | The answer is true. guarantees.md now allows it, and the claim allows exactly that. |
+| A first and only raw request was answered as a duplicate, because the forwarding node had repeated it: 114 times in that run, also for cancellations | api.md now says so. The claim allows it only for forwarded requests during faults. |
+| On separate machines: two clocks of a group were 3 h slow, all five nodes lost power for 5 s, and only those two and one other restarted. Group time lagged by 5.5 s. When the other two returned it jumped, and 35 deadlines and 7 timeouts fired up to 3.9 s early. | Open when this was written. Clock jumps alone, with a partition, or with a restart of all five changed nothing. |
+| A leader whose disk was capped at 10 operations per second kept its leadership for the 8 s of the fault, and contracts took up to 6.6 s | No promise covers a disk that is slow but not stalled. |
+
+The p99 with one follower down was at worst 110 ms in one run and 81 ms in another on a shared machine, against a maximum of
+68 ms without a fault in the first run. On 2-core virtual machines it was 114 to 186 ms, and no different from the seconds
+without a fault. The workload was left as it was.
+
+The checker had two bugs of its own, both false alarms: a product that overflowed for a probe of a whole balance, and a
+demand for progress within a fault of no duration.
