@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/memory"
+	"github.com/gendry-freight/reprise/internal/numbermap"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -43,13 +45,19 @@ type numberedRecord[T any] interface {
 // exact after flush. A record that find returns is valid until the next entry starts.
 type numberedTable[T any, P numberedRecord[T]] struct {
 	table  memory.Table
-	cached map[uint64]P
+	cached numbermap.Map[T]
 	// residents lists the cached records and those evicted since the last sweep. spare is for reuse.
 	residents, spare []P
 	// touched lists the records that were used since the end of the previous entry.
 	touched    []P
 	prefetched []P
 	entryCount int
+	// tagBits is the number of low bits of a key that are not part of its sequence number.
+	tagBits int
+}
+
+func (t *numberedTable[T, P]) getCacheKey(number uint64) uint64 {
+	return bits.RotateLeft64(number, -t.tagBits)
 }
 
 // create adds a record under a number that is not in use.
@@ -62,18 +70,15 @@ func (t *numberedTable[T, P]) create(number uint64) (record P) {
 	} else {
 		record = new(T)
 	}
-	if t.cached == nil {
-		t.cached = map[uint64]P{}
-	}
 	*record.getHeader() = recordHeader{Number: number, modified: true, isTouched: true, isRecent: true}
-	t.cached[number] = record
+	t.cached.Put(t.getCacheKey(number), record)
 	t.residents, t.touched = append(t.residents, record), append(t.touched, record)
 	return record
 }
 
 // find returns the record for reading, or nil.
 func (t *numberedTable[T, P]) find(number uint64) P {
-	if record, isCached := t.cached[number]; isCached {
+	if record := P(t.cached.Get(t.getCacheKey(number))); record != nil {
 		header := record.getHeader()
 		if header.deleted {
 			return nil
@@ -108,7 +113,7 @@ func (t *numberedTable[T, P]) modify(number uint64) P {
 
 // addPrefetch announces a find; see memory.Table.AddPrefetch.
 func (t *numberedTable[T, P]) addPrefetch(number uint64) {
-	if record, isCached := t.cached[number]; isCached {
+	if record := P(t.cached.Get(t.getCacheKey(number))); record != nil {
 		memory.Prefetch((*T)(record))
 		t.prefetched = append(t.prefetched, record)
 	} else {
@@ -141,7 +146,7 @@ func (t *numberedTable[T, P]) evict(s *State, record P) {
 	t.writeBack(s, record)
 	header := record.getHeader()
 	header.isEvicted = true
-	delete(t.cached, header.Number)
+	t.cached.Delete(t.getCacheKey(header.Number))
 }
 
 // beginEntry sweeps the cache now and then. It invalidates every record that find has returned.
@@ -167,7 +172,7 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 		return true
 	})
 	if len(t.residents) == 0 && cap(t.residents) > maxSpareRecords {
-		t.residents, t.touched, t.cached = nil, nil, nil
+		t.residents, t.touched, t.cached = nil, nil, numbermap.Map[T]{}
 	}
 }
 

@@ -80,6 +80,7 @@ type State struct {
 // New returns the initial state of a group.
 func New(group, groupCount int) *State {
 	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, outgoing: make([]outgoingChunk, groupCount)}
+	s.participations.tagBits = homeBits
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
 	}

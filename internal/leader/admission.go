@@ -119,7 +119,8 @@ func (a *admission) admitStart(w *write) {
 		if result.Rejection != "" {
 			w.reject("%s", result.Rejection)
 		}
-		start.Step = newStep(result)
+		start.Step = &enginepb.Step{}
+		fillStep(start.Step, result)
 		if w.request != nil && w.refusal == nil {
 			w.refusal = a.congestion.checkStart(start.Step)
 		}

@@ -4,6 +4,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/numbermap"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -22,7 +23,7 @@ const (
 type stepScheduler struct {
 	*Leader
 	// runs holds, by transaction, the latest step that is executing or proposed.
-	runs     map[uint64]*stepRun
+	runs     numbermap.Map[stepRun]
 	deferred fifo.Queue[uint64]
 }
 
@@ -32,13 +33,14 @@ type stepRun struct {
 	recordHash  uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
 	isConfirmed bool
-	// step is nil until the execution has ended.
-	step *enginepb.Step
+	// step is valid once hasEnded is set.
+	hasEnded bool
+	step     enginepb.Step
 }
 
-func (s *stepScheduler) initialize(l *Leader) { s.Leader, s.runs = l, map[uint64]*stepRun{} }
+func (s *stepScheduler) initialize(l *Leader) { s.Leader = l }
 
-func (s *stepScheduler) getBacklog() int { return len(s.runs) + s.deferred.Len() }
+func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() }
 
 func (s *stepScheduler) hasCapacity() bool {
 	taskCount, byteCount := s.Tasks.GetBacklog()
@@ -50,7 +52,7 @@ func (s *stepScheduler) schedule(t *engine.Transaction) {
 	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) {
 		return
 	}
-	if run := s.runs[t.Number]; run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
+	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
 		return
 	}
 	if s.hasCapacity() {
@@ -63,7 +65,7 @@ func (s *stepScheduler) schedule(t *engine.Transaction) {
 // predict runs a step on a record that t is expected to get, and returns nil if it does not.
 // An unconfirmed run must be passed to confirm or discard.
 func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
-	if !t.IsSuspended() || s.runs[t.Number] != nil || !s.hasCapacity() {
+	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() {
 		return nil
 	}
 	return s.execute(t, record, isConfirmed)
@@ -71,25 +73,26 @@ func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirme
 
 func (s *stepScheduler) execute(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
 	run := &stepRun{transaction: t.Number, deployment: t.Deployment, recordHash: t.HashRecord(record), isConfirmed: isConfirmed}
-	s.runs[t.Number] = run
+	s.runs.Put(t.Number, run)
 	s.Tasks.Add(t.Deployment, t.NewTask(record), func(result *programpb.TaskResult) {
-		run.step = newStep(result)
+		fillStep(&run.step, result)
+		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
 		s.proposeIfReady(run)
 	})
 	return run
 }
 
-func newStep(result *programpb.TaskResult) *enginepb.Step {
+func fillStep(step *enginepb.Step, result *programpb.TaskResult) {
 	switch {
 	case result.FailureCode != "":
-		return &enginepb.Step{Failure: &enginepb.Failure{Code: result.FailureCode, Message: result.FailureMessage}}
+		step.Failure = &enginepb.Failure{Code: result.FailureCode, Message: result.FailureMessage}
 	case result.Rejection != "":
-		return &enginepb.Step{Failure: &enginepb.Failure{
+		step.Failure = &enginepb.Failure{
 			Code: abortcode.ReplayMismatch, Message: "the program rejects the input that it accepted at the start: " + result.Rejection,
-		}}
+		}
 	default:
-		return &enginepb.Step{Progress: result.Step}
+		step.Progress = result.Step
 	}
 }
 
@@ -103,28 +106,28 @@ func (s *stepScheduler) confirm(run *stepRun) {
 
 // discard reports that the command on which a prediction rests was dropped. run may be nil.
 func (s *stepScheduler) discard(run *stepRun) {
-	if run != nil && s.runs[run.transaction] == run {
-		delete(s.runs, run.transaction)
+	if run != nil && s.runs.Get(run.transaction) == run {
+		s.runs.Delete(run.transaction)
 		s.schedule(s.State.FindTransaction(run.transaction))
 	}
 }
 
 func (s *stepScheduler) proposeIfReady(run *stepRun) {
-	if !run.isConfirmed || run.step == nil || s.runs[run.transaction] != run {
+	if !run.isConfirmed || !run.hasEnded || s.runs.Get(run.transaction) != run {
 		return
 	}
-	if s.congestion.tryBlock(run.step) {
-		delete(s.runs, run.transaction)
+	if s.congestion.tryBlock(&run.step) {
+		s.runs.Delete(run.transaction)
 		return
 	}
 	entry := &s.proposer.reserve(len(run.step.Progress)).entry
-	entry.Steps = append(entry.Steps, run.step)
+	entry.Steps = append(entry.Steps, &run.step)
 }
 
 func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
 	for _, step := range entry.Steps {
-		if run := s.runs[step.Transaction]; run != nil && run.recordHash == step.RecordHash {
-			delete(s.runs, step.Transaction)
+		if run := s.runs.Get(step.Transaction); run != nil && run.recordHash == step.RecordHash {
+			s.runs.Delete(step.Transaction)
 		}
 	}
 	for _, t := range result.Runnable {
