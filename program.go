@@ -2,6 +2,7 @@ package reprise
 
 import (
 	"os"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/worker"
@@ -25,5 +26,6 @@ func NewProgram[Input, Result any](name string, function func(*Tx, Input) (Resul
 // Serve executes programs for the node that started this process, and never returns. If the process
 // was started in another way, Serve prints how to deploy it and exits with status 2.
 func Serve(programs ...Program) {
+	time.Local = time.UTC // The machines of a group may be in different time zones.
 	os.Exit(worker.Serve(execution.NewRuntime(programs...)))
 }

@@ -65,6 +65,8 @@ type violation struct {
 	Message  string
 	// IfOrdered, if set, is a node that must reach an ordered SDK call for this to be a violation.
 	IfOrdered string
+	// IfAppended, if set, is a parameter location that the callee must append to for this to be a violation.
+	IfAppended string
 }
 
 // write is a change to a location.
@@ -74,6 +76,8 @@ type write struct {
 	Name string
 	// IfWritten, if set, is a parameter location that the callee must change for this to be a write.
 	IfWritten string
+	// IsAppend is set if the result depends on the order of such writes.
+	IsAppend bool
 	// Owner, if set, is the function of a captured variable. The variable is private to an execution if
 	// a program reaches that function.
 	Owner    string

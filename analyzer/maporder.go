@@ -61,6 +61,8 @@ func (w *walker) isSortedAfter(slice ast.Expr, statement ast.Node) (isSorted boo
 type mapLoop struct {
 	*walker
 	loop *ast.RangeStmt
+	// bodies holds the loop and the local functions that it calls.
+	bodies []ast.Node
 	// key is the loop's key variable, or nil.
 	key types.Object
 	// accumulators holds the text of each expression outside the loop that is updated commutatively, and
@@ -78,7 +80,7 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	if w.isIgnored(loop) {
 		return
 	}
-	m := &mapLoop{walker: w, loop: loop}
+	m := &mapLoop{walker: w, loop: loop, bodies: []ast.Node{loop}}
 	key, hasKey := loop.Key.(*ast.Ident)
 	if (loop.Key == nil || (hasKey && key.Name == "_")) && loop.Value == nil {
 		return // All iterations are equal.
@@ -86,10 +88,7 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 	if hasKey && w.findCalleeID(loop.X) != "maps.Values" {
 		m.key = w.info.ObjectOf(key)
 	}
-	ast.PreorderStack(loop.Body, nil, func(syntax ast.Node, ancestors []ast.Node) bool {
-		m.checkSyntax(syntax, ancestors)
-		return true
-	})
+	m.checkBody(loop.Body)
 	if m.earlyExit != nil && (m.hasEffects || len(m.accumulators) > 0) {
 		m.addOrderViolation(m.earlyExit, "ends it after some of the iterations")
 	}
@@ -98,6 +97,13 @@ func (w *walker) checkMapLoop(loop *ast.RangeStmt) {
 			m.addOrderViolation(syntax, "reads the intermediate value of "+types.ExprString(expression))
 		}
 		return !slices.Contains(m.updates, syntax)
+	})
+}
+
+func (m *mapLoop) checkBody(body ast.Node) {
+	ast.PreorderStack(body, nil, func(syntax ast.Node, ancestors []ast.Node) bool {
+		m.checkSyntax(syntax, ancestors)
+		return true
 	})
 }
 
@@ -120,7 +126,9 @@ func (m *mapLoop) mentions(syntax ast.Node, matches func(types.Object) bool) boo
 	return false
 }
 
-func (m *mapLoop) isInner(object types.Object) bool { return containsPosition(m.loop, object.Pos()) }
+func (m *mapLoop) isInner(object types.Object) bool {
+	return slices.ContainsFunc(m.bodies, func(body ast.Node) bool { return containsPosition(body, object.Pos()) })
+}
 
 // isVarying reports whether syntax can differ between iterations.
 func (m *mapLoop) isVarying(syntax ast.Node) bool {
@@ -142,7 +150,10 @@ func (m *mapLoop) isPrivate(expression ast.Expr) bool {
 }
 
 func (m *mapLoop) mentionsKey(syntax ast.Node) bool {
-	return m.mentions(syntax, func(object types.Object) bool { return object == m.key })
+	return m.mentions(syntax, func(object types.Object) bool {
+		// A parameter of a local function may hold the key.
+		return object == m.key || (m.isInner(object) && !containsPosition(m.loop, object.Pos()))
+	})
 }
 
 func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
@@ -162,7 +173,7 @@ func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 			return
 		}
 		for _, result := range syntax.Results {
-			// An effect fails only for an invalid amount, and the examples of the SDK return that error.
+			// An effect fails only for an invalid amount, so its error may be returned.
 			if m.mentions(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
 				m.addOrderViolation(syntax, "returns a value of the first matching entry")
 			}
@@ -245,8 +256,13 @@ func comparesOperands(condition ast.Expr, first, second string) bool {
 func (m *mapLoop) checkCall(call *ast.CallExpr) {
 	function := m.findFunction(call)
 	if function == nil {
-		// The body of a function value is unknown.
-		if root, _ := m.findRoot(call.Fun); root != nil && slices.ContainsFunc(call.Args, func(argument ast.Expr) bool { return isTransaction(m.info.TypeOf(argument)) }) {
+		root, _ := m.findRoot(call.Fun)
+		if literal := m.literals[root]; literal != nil {
+			if !slices.Contains(m.bodies, ast.Node(literal)) {
+				m.bodies = append(m.bodies, literal)
+				m.checkBody(literal)
+			}
+		} else if root != nil && slices.ContainsFunc(call.Args, func(argument ast.Expr) bool { return isTransaction(m.info.TypeOf(argument)) }) {
 			m.addOrderViolation(call, "passes the transaction to "+types.ExprString(call.Fun))
 		}
 		return
@@ -260,7 +276,7 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		if (function.Name() == "Send" || function.Name() == "Publish") && !m.isVarying(operand) {
 			m.addOrderViolation(call, description+" on one key, which keeps the order of its messages")
 		}
-	case m.rules.isMutator(function) && !slices.Contains([]string{"maps", "math/big", "sync", "sync/atomic"}, packagePath):
+	case m.rules.isAppender(function):
 		if !m.isPrivate(operand) {
 			m.addOrderViolation(call, description+" on "+types.ExprString(operand))
 		}
@@ -268,5 +284,15 @@ func (m *mapLoop) checkCall(call *ast.CallExpr) {
 		conditional := m.newViolation(call, description+", which makes an SDK call whose order is recorded")
 		conditional.IfOrdered = getID(function)
 		m.node.Violations = append(m.node.Violations, conditional)
+		m.visitOperands(call, function, func(operand ast.Expr, location string) {
+			if unary, isAddress := operand.(*ast.UnaryExpr); isAddress {
+				operand = unary.X
+			}
+			if !m.isPrivate(operand) && !m.isSortedAfter(operand, m.loop) {
+				conditional := m.newViolation(call, description+", which appends to "+types.ExprString(operand))
+				conditional.IfAppended = location
+				m.node.Violations = append(m.node.Violations, conditional)
+			}
+		})
 	}
 }

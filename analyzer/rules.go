@@ -130,6 +130,11 @@ func (r *ruleTables) isMutator(function *types.Func) bool {
 	return names != nil && names.MatchString(getLocalName(function))
 }
 
+// isAppender reports whether function is a mutator whose calls do not commute.
+func (r *ruleTables) isAppender(function *types.Func) bool {
+	return r.isMutator(function) && slices.Contains([]string{"bytes", "strings", "io", "fmt", "container/list", "math/rand", "math/rand/v2"}, function.Pkg().Path())
+}
+
 func (r *ruleTables) isOrdered(function *types.Func) bool {
 	return function.Pkg().Path() == sdkPath && r.orderedCalls.MatchString(getLocalName(function))
 }

@@ -14,8 +14,8 @@ type graph struct {
 	nodes map[string]*node
 	// ids is sorted, which makes the findings and their paths reproducible.
 	ids []string
-	// writtenLocations holds the locations that any code changes.
-	writtenLocations map[string]bool
+	// writtenLocations holds the locations that any code changes, and appendedLocations those that it appends to.
+	writtenLocations, appendedLocations map[string]bool
 }
 
 // visit is a node that is reached, and the last step of its path.
@@ -28,7 +28,7 @@ type visit struct {
 }
 
 func buildGraph(summaries []*summary) *graph {
-	g := &graph{nodes: map[string]*node{}, writtenLocations: map[string]bool{}}
+	g := &graph{nodes: map[string]*node{}, writtenLocations: map[string]bool{}, appendedLocations: map[string]bool{}}
 	var methodSets []methodSet
 	for _, s := range summaries {
 		methodSets = append(methodSets, s.MethodSets...)
@@ -46,12 +46,15 @@ func buildGraph(summaries []*summary) *graph {
 		}
 	}
 	g.ids = slices.Sorted(maps.Keys(g.nodes))
-	for previousCount := -1; previousCount != len(g.writtenLocations); {
-		previousCount = len(g.writtenLocations)
+	for previousCount := -1; previousCount != len(g.writtenLocations)+len(g.appendedLocations); {
+		previousCount = len(g.writtenLocations) + len(g.appendedLocations)
 		for _, n := range g.nodes {
 			for _, w := range n.Writes {
 				if g.isWrite(w) {
 					g.writtenLocations[w.Location] = true
+				}
+				if w.IsAppend || g.appendedLocations[w.IfWritten] {
+					g.appendedLocations[w.Location] = true
 				}
 			}
 		}
@@ -186,7 +189,7 @@ func findViolations(summaries []*summary) (findings []Finding) {
 	const advice = "keep state in a Counter or a Map"
 	for _, v := range visits {
 		for _, violation := range v.node.Violations {
-			if violation.IfOrdered == "" || g.reachesOrderedCall(violation.IfOrdered) {
+			if (violation.IfOrdered == "" && violation.IfAppended == "") || g.reachesOrderedCall(violation.IfOrdered) || g.appendedLocations[violation.IfAppended] {
 				addFinding(v, violation.Position, violation.Message)
 			}
 		}

@@ -31,12 +31,14 @@ type summarizer struct {
 	ignoredLines map[sourceLine]bool
 	// aliases maps parameters and local variables to the location that they refer to.
 	aliases map[*types.Var]write
+	// literals maps variables to the function literal that they were last assigned.
+	literals map[types.Object]*ast.FuncLit
 }
 
 func summarizePackage(pass *analysis.Pass) *summary {
 	s := &summarizer{
 		pass: pass, info: pass.TypesInfo, rules: getRuleTables(), summary: &summary{},
-		ignoredLines: map[sourceLine]bool{}, aliases: map[*types.Var]write{},
+		ignoredLines: map[sourceLine]bool{}, aliases: map[*types.Var]write{}, literals: map[types.Object]*ast.FuncLit{},
 	}
 	for _, file := range pass.Files {
 		s.findIgnoredLines(file)

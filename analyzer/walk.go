@@ -31,7 +31,7 @@ func (w *walker) walk(root ast.Node) {
 				w.visitAssignment([]ast.Expr{name}, syntax.Values[index:index+1])
 			}
 		case *ast.IncDecStmt:
-			w.addWrite(syntax.X, false, "")
+			w.addWrite(syntax.X, false, write{})
 		case *ast.CompositeLit:
 			w.visitStructLiteral(syntax)
 		case *ast.RangeStmt:
@@ -173,7 +173,7 @@ func (w *walker) visitFunctionReference(identifier *ast.Ident, function *types.F
 func (w *walker) visitCall(call *ast.CallExpr) {
 	switch w.findCalleeID(call) {
 	case "delete", "clear", "copy":
-		w.addWrite(call.Args[0], true, "")
+		w.addWrite(call.Args[0], true, write{})
 	case "close":
 		w.addChannelViolation(call)
 	case "maps.Keys", "maps.Values", "maps.All":
@@ -186,13 +186,18 @@ func (w *walker) visitCall(call *ast.CallExpr) {
 		return
 	}
 	if operand := w.findFirstOperand(call); operand != nil && w.rules.isMutator(function) {
-		w.addWrite(operand, true, "")
+		w.addWrite(operand, true, write{IsAppend: w.rules.isAppender(function)})
 	}
+	w.visitOperands(call, function, func(operand ast.Expr, location string) { w.addWrite(operand, true, write{IfWritten: location}) })
+}
+
+// visitOperands visits the receiver and the arguments of a call, each with the location of its parameter.
+func (w *walker) visitOperands(call *ast.CallExpr, function *types.Func, visit func(operand ast.Expr, location string)) {
 	if receiver := w.findReceiver(call.Fun); receiver != nil {
-		w.addWrite(receiver, true, getParameterLocation(getID(function), receiverIndex))
+		visit(receiver, getParameterLocation(getID(function), receiverIndex))
 	}
 	for index, argument := range call.Args {
-		w.addWrite(argument, true, getParameterLocation(getID(function), index))
+		visit(argument, getParameterLocation(getID(function), index))
 	}
 }
 

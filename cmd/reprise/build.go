@@ -46,7 +46,7 @@ func registerVetFlag(command *cobra.Command) {
 // loadProgram reads an executable, or builds and vets a directory. Building first leaves compile errors
 // to the compiler, and fills the build cache that vet reads.
 func loadProgram(command *cobra.Command, path string) ([]byte, error) {
-	fmt.Fprintf(command.ErrOrStderr(), "Preparing %s...\n", path)
+	fmt.Fprintf(command.ErrOrStderr(), "Preparing %q...\n", path)
 	executable, err := programbuild.Load(command.Context(), path)
 	if err != nil {
 		return nil, err

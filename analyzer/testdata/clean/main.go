@@ -47,6 +47,23 @@ func (launchError) Error() string { return time.Now().String() }
 
 func repeat(tx *reprise.Tx, attempt func(*reprise.Tx) error) error { return attempt(tx) }
 
+type queue struct{ items []string }
+
+func (q *queue) push(item string) { q.items = append(q.items, item) }
+
+func iterateThroughHelpers(_ *reprise.Tx, amounts map[string]int64, private *library.Cache) []string {
+	var q queue
+	copied := map[string]int64{}
+	store := func(key string, amount int64) { copied[key] = amount }
+	for key, amount := range amounts {
+		q.push(key)
+		store(key, amount)
+		private.Put(key, 1)
+	}
+	slices.Sort(q.items)
+	return q.items
+}
+
 func settle(tx *reprise.Tx, amounts map[string]int64) (string, error) {
 	var keys, values []string
 	var total, largest int64

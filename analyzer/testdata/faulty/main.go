@@ -148,6 +148,21 @@ func iterateMaps(tx *reprise.Tx, m map[string]int64, weights map[string]float64)
 	return slices.Collect(maps.Keys(m))[0] + best, nil // expect: maps.Keys has the random order
 }
 
+type queue struct{ items []string }
+
+func (q *queue) push(item string) { q.items = append(q.items, item) }
+
+func iterateThroughHelpers(tx *reprise.Tx, m map[string]int64) {
+	var q queue
+	for key := range m { // expect: calls main.queue.push, which appends to q
+		q.push(key)
+	}
+	read := func(key string) { accounts.Get(tx, key) }
+	for key := range m { // expect: calls reprise.Counter.Get
+		read(key)
+	}
+}
+
 type service struct {
 	clock        library.Clock
 	getProcessID func() int
