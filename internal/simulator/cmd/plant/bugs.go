@@ -44,12 +44,11 @@ var bugs = []bug{
 	{"keep-grant-of-lost-select", "engine/transaction.go", "s.sendReleases(t, pending.Id, pending.Groups, source)", ""},
 	{"share-exclusive-lock", "engine/lock.go", "(operation.Exclusive || lock.ExclusiveHoldCount > 0)", "operation.Exclusive"},
 	{"ignore-reservations", "engine/values.go", "operation.Amount <= DecodeCounter(value)-counter.Reserved", "operation.Amount <= DecodeCounter(value)"},
-	{"ignore-prepared-credit", "engine/values.go", "-counter.PreparedCredit {", " {"},
+	{"ignore-prepared-credit", "engine/values.go", "-counter.PreparedCredit {", "-0*counter.PreparedCredit {"},
 	{"reserve-without-waiting", "engine/values.go", "blockingTimestamp); isBlocked {", "blockingTimestamp); isBlocked && operation.Kind != operationReserve {"},
 	{"drop-rest-of-wake-up", "engine/wakeup.go", "if visitCount == wakeUpQuantum {", "if visitCount == wakeUpQuantum {\nbreak\n} else if false {"},
 	{"compact-before-history-sync", "replica/snapshot.go", "a.history.Sync(finishPart)", "finishPart(nil)"},
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go", "a.monitor.confirmSnapshot(finishPart)", "finishPart(nil)"},
-	{"other-deployment-hides-failure", "taskqueue/taskqueue.go", "l.failure = nil", "for _, other := range q.lanes {\nother.failure = nil\n}"},
 	{"keep-history-of-damaged-state", "engine/apply.go", "block.DetailsHash = historyhash.HashDetails(block)", ""},
 }

@@ -1,0 +1,27 @@
+# A snapshot waits for a peer's state hash
+
+## Problem
+
+Replicas compare state hashes, and the minority is rebuilt. That assumes independent replicas, but a snapshot is a copy. In simulator
+seeds 2750 and 2895, a leader with an altered balance sent its snapshot to two followers before any majority had a hash to compare.
+Three replicas then agreed on the wrong state, and the two sound ones discarded theirs.
+
+## Options, compared on paper
+
+| Option | Objection |
+|---|---|
+| Count replicas that share a snapshot as one vote | The lineage must be stored, and attestations need the same rule. |
+| Offer a snapshot only once it is confirmed | With two nodes down, the log is already compacted and nobody is left to confirm. |
+| Complete a snapshot only once a majority has the same hash | A follower that hears only the leader never compacts its log. |
+| **Complete it once one peer has had the same hash at a later index** | Two replicas with identical damage confirm each other. |
+
+One peer suffices because no unconfirmed state is ever copied or reloaded, so two replicas can only be damaged independently.
+
+## Details
+
+- The index must be above the snapshot's. The hash at the same index is taken earlier, and 3 of 10,000 schedules altered the state in between.
+- Hashes are taken every 100 ms instead of 500 ms, which shortens the wait. An idle group has an entry every second.
+- A follower that needs the leader's snapshot applies nothing, so its own is never confirmed, and consensus loads no snapshot while it
+  writes one. The follower therefore abandons its own as soon as the leader's arrives. A first version guessed that from 1.5 s
+  with a leader and without progress. It reported a fault in 27% of the schedules, and in seed 101215 the leader was lost first: the node
+  kept saying that it was receiving a snapshot, which hid its request for an operator.
