@@ -20,3 +20,11 @@ Deadlines are judged by entry time. One or two clocks that jump by hours must ne
   which would make deadlines early.
 - A sample counts only if it echoes a recent message. A node that wakes from a pause reads old statuses from its sockets.
 - A new leader waits up to 2 s for three clocks that agree before it accepts three that do not.
+
+## The case that I had accepted was real
+
+I had dismissed the last row's failure as three faults at once. The check on separate machines produced it with two slow clocks and a
+power cut after which only three nodes returned: time lagged by the 5.5 s of downtime, jumped when the others came back, and 35 deadlines
+fired up to 3.9 s early. The log itself is a witness, though: a clock that is behind the last entry is wrong, whatever the others say. Up to two such
+clocks are now left out, and the lowest remaining one counts. What stays undecidable is a clock that is slow by less than the downtime,
+because it looks the same as a correct one beside a fast one.

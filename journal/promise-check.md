@@ -38,7 +38,7 @@ erases two of those and keeps the third down. The four running nodes must not se
 |---|---|
 | For about 1 s, a leader without a majority answered repetitions of committed writes as duplicates: 29 times in 154,000 transactions | The answer is true. guarantees.md now allows it, and the claim allows exactly that. |
 | A first and only raw request was answered as a duplicate, because the forwarding node had repeated it: 114 times in that run, also for cancellations | api.md now says so. The claim allows it only for forwarded requests during faults. |
-| On separate machines: two clocks of a group were 3 h slow, all five nodes lost power for 5 s, and only those two and one other restarted. Group time lagged by 5.5 s. When the other two returned it jumped, and 35 deadlines and 7 timeouts fired up to 3.9 s early. | Open when this was written. Clock jumps alone, with a partition, or with a restart of all five changed nothing. |
+| On separate machines: two clocks of a group were 3 h slow, all five nodes lost power for 5 s, and only those two and one other restarted. Group time lagged by 5.5 s. When the other two returned it jumped, and 35 deadlines and 7 timeouts fired up to 3.9 s early. | Fixed: clocks that are behind the log no longer count (group-time.md). Clock jumps alone, with a partition, or with a restart of all five changed nothing. |
 | A leader whose disk was capped at 10 operations per second kept its leadership for the 8 s of the fault, and contracts took up to 6.6 s | No promise covers a disk that is slow but not stalled. |
 
 The p99 with one follower down was at worst 110 ms in one run and 81 ms in another on a shared machine, against a maximum of

@@ -1,8 +1,9 @@
 // Package groupclock computes the time that a leader writes into log entries, so that two wrong clocks
 // in a group can neither expire transactions early nor stop their expiry.
 //
-// The time is the latest that a majority of the clocks has reached. Because that can lag when a slow
-// clock is among only three, the time also advances with the monotonic clock, from the last entry on.
+// The time is the latest that a majority of the clocks has reached. That can lag when a slow clock is among
+// only three, so up to two clocks that are behind the log do not count, and the time also advances with the
+// monotonic clock, from the last entry on.
 package groupclock
 
 import (
@@ -18,6 +19,8 @@ const (
 	tolerance = 500 * time.Millisecond
 	// maxSampleDelay bounds the time that a usable sample may have spent in queues.
 	maxSampleDelay = time.Second
+	// slowMargin exceeds the distance by which the sample of a correct clock can trail the log.
+	slowMargin     = maxSampleDelay + 2*tolerance
 	sampleLifetime = 5 * time.Second
 	// The monotonic advance is slower than real time by 1/slewDivisor, so that drift cannot accumulate
 	// and a time that is ahead converges.
@@ -97,7 +100,13 @@ func (c *Clock) GetTime() int64 {
 	if len(readings) < platform.Majority {
 		return c.getFloor(now)
 	}
-	estimate := readings[len(readings)-platform.Majority]
+	position := len(readings) - platform.Majority
+	// A clock that is behind the log is known to be wrong. Leaving it out matters after an outage, when the floor
+	// lacks the downtime: a time that lagged would later jump, and end the deadlines set meanwhile early.
+	if slowCount, _ := slices.BinarySearch(readings, c.getFloor(now)-slowMargin.Microseconds()); slowCount < platform.Majority {
+		position = max(position, slowCount)
+	}
+	estimate := readings[position]
 	// The local clock has no message delay in it.
 	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
 		estimate = ownTime
