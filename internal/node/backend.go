@@ -96,6 +96,8 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 type outcomeWatch struct {
 	instance *instance
 	notified chan struct{}
+	// encodedBlock may be read once notified is closed.
+	encodedBlock []byte
 	// cancel is confined to the loop.
 	cancel func()
 }
@@ -103,7 +105,12 @@ type outcomeWatch struct {
 func (b backend) watchOutcome(id string) *outcomeWatch {
 	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{})}
 	if watch.instance != nil {
-		watch.instance.loop.Post(func() { watch.cancel = watch.instance.replica.WatchOutcome(id, func() { close(watch.notified) }) })
+		watch.instance.loop.Post(func() {
+			watch.cancel = watch.instance.replica.WatchOutcome(id, func(encodedBlock []byte) {
+				watch.encodedBlock = encodedBlock
+				close(watch.notified)
+			})
+		})
 	}
 	return watch
 }
@@ -121,6 +128,23 @@ func (w *outcomeWatch) wait(ctx context.Context, deadline time.Time) {
 	case <-w.instance.loop.Done():
 	case <-ctx.Done():
 	}
+}
+
+// getBlock returns the block of the notification if it follows cursor. That spares two trips through a busy loop.
+func (w *outcomeWatch) getBlock(cursor uint64, includeAudit bool) []*historypb.Block {
+	select {
+	case <-w.notified:
+	default:
+		return nil
+	}
+	block := &historypb.Block{}
+	if block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
+		return nil
+	}
+	if !includeAudit {
+		block.Audits = nil
+	}
+	return []*historypb.Block{block}
 }
 
 func (w *outcomeWatch) close() {
@@ -180,6 +204,7 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 		})
 		if err == nil && len(blocks) == 0 {
 			watch.wait(ctx, deadline)
+			blocks = watch.getBlock(cursor, includeAudit)
 		}
 		watch.close()
 		if err != nil {

@@ -163,7 +163,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	n.transport.Reset()
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
-		Loop: loop, Network: n.transport, Executor: workers, Fetcher: fetcher, Logger: config.Logger,
+		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: fetcher, Logger: config.Logger,
 		FileSystem: disk.OS{}, Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger),
 		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 	})

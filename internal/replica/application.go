@@ -23,6 +23,10 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if len(data) == 0 {
 		return
 	}
+	// Applying takes milliseconds under load. The news that this entry is committed must not wait for it.
+	if a.peers.Flush(); a.config.FlushNetwork != nil {
+		a.config.FlushNetwork()
+	}
 	entry := &a.entry
 	entry.ResetVT()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
@@ -56,7 +60,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)
-		a.watchers.notify(result.Block.Outcomes)
+		a.watchers.notify(result.Block.Outcomes, result.EncodedBlock)
 	}
 	if a.history.VerifyNotAhead(a.state.GetTime()); a.stopped {
 		return
@@ -66,6 +70,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	if len(result.Replays) > 0 && (a.leader == nil || !leader.HasExecuted(entry)) {
 		a.replayer.replay(index, stateHash, result.Replays)
+		a.replayer.tasks.Flush()
 	}
 	if a.leader != nil {
 		a.leader.HandleApplied(index, entry, result, stateHash)

@@ -61,7 +61,7 @@ func (r *Replica) updateLeadership() {
 
 func (r *Replica) startLeading(term uint64) {
 	settings := r.getLeaderSettings()
-	r.leadership.tasks = r.newTaskQueue(settings.BatchInterval / 2)
+	r.leadership.tasks = r.newTaskQueue(settings.BatchInterval / 3)
 	r.leaderTerm = term
 	r.leader = leader.New(leader.Config{
 		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,

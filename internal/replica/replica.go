@@ -47,6 +47,8 @@ type Config struct {
 	Executor platform.Executor
 	Fetcher  platform.Fetcher
 	Logger   *slog.Logger
+	// FlushNetwork, unless nil, writes the messages that Network has queued.
+	FlushNetwork func()
 	// Observer is nil outside the simulator.
 	Observer Observer
 
@@ -204,6 +206,10 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 
 // Flush must be called after each batch of loop events.
 func (r *Replica) Flush() {
+	// Workers, endpoints and followers can start on their share while this node applies entries.
+	if r.leader != nil {
+		r.leader.Flush()
+	}
 	r.consensus.Flush()
 	if r.stopped {
 		return

@@ -205,7 +205,7 @@ func (c *Cluster) followOutcomes(group int, cursor uint64) {
 			})
 		}
 		if r.IsServing() && r.GetOutcomeCursor() <= cursor {
-			r.WatchOutcome(replica.AnyTransaction, readBatch)
+			r.WatchOutcome(replica.AnyTransaction, func([]byte) { readBatch() })
 		} else {
 			readBatch()
 		}
