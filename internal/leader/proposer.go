@@ -34,8 +34,8 @@ const (
 
 // proposal is an entry and whoever waits for it.
 type proposal struct {
-	entry     enginepb.Entry
-	byteCount int
+	entry                   enginepb.Entry
+	byteCount, commandCount int
 	// These are parallel to the entry's fields of the same name.
 	starts, messages, cancellations []*write
 	// callbacks get true once the entry is applied, or false if the term ends first.
@@ -70,6 +70,7 @@ func (p *proposer) reserve(byteCount int) *proposal {
 	if p.open == nil {
 		p.open = &proposal{}
 	}
+	p.open.commandCount++
 	p.open.byteCount += byteCount + commandOverheadBytes
 	p.queuedBytes += byteCount + commandOverheadBytes
 	return p.open
@@ -97,7 +98,7 @@ func (p *proposer) requestBackgroundEntry() {
 func (p *proposer) flush() {
 	for p.unapplied.Len() < maxUnappliedEntries {
 		if p.sealed.Len() == 0 {
-			if p.open == nil || !p.pacer.TryAcquire() {
+			if p.open == nil || !p.pacer.TryAcquire(p.open.commandCount) {
 				return
 			}
 			p.seal()

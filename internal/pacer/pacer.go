@@ -8,6 +8,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
+// A batch with fewer than fullCostItemCount items costs a part of a token. Waiting would not fill it when a few
+// transactions each wait for their previous item.
+const fullCostItemCount = 8
+
 // Pacer is a token bucket on a loop.
 type Pacer struct {
 	loop     platform.Loop
@@ -23,12 +27,12 @@ func New(loop platform.Loop, interval time.Duration, burstCount int) *Pacer {
 	return &Pacer{loop: loop, interval: interval, burst: interval * time.Duration(burstCount), fullTime: loop.Now()}
 }
 
-// TryAcquire reports whether a batch may leave now. If not, it wakes the loop when one may.
-func (p *Pacer) TryAcquire() bool {
+// TryAcquire reports whether a batch of itemCount items may leave now. If not, it wakes the loop when one may.
+func (p *Pacer) TryAcquire(itemCount int) bool {
 	now := p.loop.Now()
 	delay := p.fullTime - p.burst - now
 	if delay <= 0 {
-		p.fullTime = max(p.fullTime, now) + p.interval
+		p.fullTime = max(p.fullTime, now) + p.interval*time.Duration(min(max(itemCount, 1), fullCostItemCount))/fullCostItemCount
 		return true
 	}
 	if !p.timerIsSet {

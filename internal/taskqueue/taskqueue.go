@@ -120,7 +120,7 @@ func (q *Queue) Flush() {
 
 func (q *Queue) isPartialBatchDue(l *lane) bool {
 	if l.runningCount == 0 {
-		return l.pacer.TryAcquire()
+		return l.pacer.TryAcquire(len(l.open.callbacks))
 	}
 	delay := l.lastStartTime + overlapDelay - q.config.Loop.Now()
 	if delay > 0 && !l.timerIsSet {
