@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
+
+// minWaitTimeout bounds the number of polls shortly before the deadline of a Wait.
+const minWaitTimeout = 100 * time.Millisecond
 
 // Value is an encoded value of a program's own type. An empty Value is absent.
 type Value []byte
@@ -51,6 +55,12 @@ type Transaction struct {
 	ErrorMessage string
 	// ReleasePending means that an abort was reported before all its reservations were released.
 	ReleasePending bool
+	// Held means that the transaction is open and waits for a migration, because its program panicked after
+	// HoldOnPanic. Diagnostic is then the panic's value and stack.
+	Held       bool
+	Diagnostic string
+	// Deployment is the deployment of an open transaction. It is set if Held is, and by LookupWithAudit.
+	Deployment string
 	// Audit is set on request, until the retention period has passed.
 	Audit *reprisev1.Audit
 }
@@ -61,6 +71,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		Result: source.Result.GetCbor(), Timestamp: source.Timestamp,
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
 		ReleasePending: source.ReleasePending, Audit: source.Audit,
+		Held: source.Held, Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 	}
 }
 
@@ -73,20 +84,26 @@ func convertTransactions(sources []*reprisev1.Transaction) []Transaction {
 }
 
 // Wait returns the transaction with the given id once it has committed or aborted. It fails with
-// ErrNotFound at once if the transaction has not been started.
+// ErrNotFound at once if the transaction has not been started. If the deadline of ctx passes first, it returns
+// the last open state that it has seen, which may be held, together with the error.
 func (c *Client) Wait(ctx context.Context, id string) (Transaction, error) {
 	if err := validation.CheckID(id); err != nil {
 		return Transaction{}, newError(err, nil)
 	}
 	ctx, cancel := c.bindContext(ctx)
 	defer cancel()
+	var last Transaction
 	for {
-		transaction, err := c.router.Wait(ctx, id, limits.DefaultWaitTimeout, false)
-		if err != nil {
-			return Transaction{}, convertError(ctx, err)
+		timeout := limits.DefaultWaitTimeout
+		if deadline, exists := ctx.Deadline(); exists {
+			timeout = min(timeout, max(minWaitTimeout, time.Until(deadline)*9/10))
 		}
-		if transaction.Status != reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN {
-			return convertTransaction(transaction), nil
+		transaction, err := c.router.Wait(ctx, id, timeout, false)
+		if err != nil {
+			return last, convertError(ctx, err)
+		}
+		if last = convertTransaction(transaction); last.Status != StatusOpen {
+			return last, nil
 		}
 	}
 }

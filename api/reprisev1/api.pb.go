@@ -149,6 +149,63 @@ func (TransactionStatus) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
+type DeploymentAction int32
+
+const (
+	DeploymentAction_DEPLOYMENT_ACTION_UNSPECIFIED DeploymentAction = 0
+	// Activates a stored deployment again.
+	DeploymentAction_DEPLOYMENT_ACTION_ROLL_BACK DeploymentAction = 1
+	DeploymentAction_DEPLOYMENT_ACTION_PAUSE     DeploymentAction = 2
+	DeploymentAction_DEPLOYMENT_ACTION_RESUME    DeploymentAction = 3
+	// Refused if a route or an open transaction uses the deployment.
+	DeploymentAction_DEPLOYMENT_ACTION_REMOVE DeploymentAction = 4
+)
+
+// Enum value maps for DeploymentAction.
+var (
+	DeploymentAction_name = map[int32]string{
+		0: "DEPLOYMENT_ACTION_UNSPECIFIED",
+		1: "DEPLOYMENT_ACTION_ROLL_BACK",
+		2: "DEPLOYMENT_ACTION_PAUSE",
+		3: "DEPLOYMENT_ACTION_RESUME",
+		4: "DEPLOYMENT_ACTION_REMOVE",
+	}
+	DeploymentAction_value = map[string]int32{
+		"DEPLOYMENT_ACTION_UNSPECIFIED": 0,
+		"DEPLOYMENT_ACTION_ROLL_BACK":   1,
+		"DEPLOYMENT_ACTION_PAUSE":       2,
+		"DEPLOYMENT_ACTION_RESUME":      3,
+		"DEPLOYMENT_ACTION_REMOVE":      4,
+	}
+)
+
+func (x DeploymentAction) Enum() *DeploymentAction {
+	p := new(DeploymentAction)
+	*p = x
+	return p
+}
+
+func (x DeploymentAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (DeploymentAction) Type() protoreflect.EnumType {
+	return &file_reprise_v1_api_proto_enumTypes[2]
+}
+
+func (x DeploymentAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeploymentAction.Descriptor instead.
+func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
 // Payload is a value of a program's own type. In the JSON encoding of the API it is written as the
 // plain JSON value, and 64-bit integers stay exact.
 type Payload struct {
@@ -678,7 +735,13 @@ type Transaction struct {
 	// The abort was reported before every participant had confirmed the release of its reservations.
 	ReleasePending bool `protobuf:"varint,8,opt,name=release_pending,json=releasePending,proto3" json:"release_pending,omitempty"`
 	// Set on request, until the retention period has passed.
-	Audit         *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
+	// The transaction is open, and waits for a migration because its program panicked after HoldOnPanic.
+	Held bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	// The panic's value and stack, while the transaction is held.
+	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
+	// The deployment of an open transaction, if it is held or the request includes the audit.
+	Deployment    string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +837,27 @@ func (x *Transaction) GetAudit() *Audit {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Transaction) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Transaction) GetDiagnostic() string {
+	if x != nil {
+		return x.Diagnostic
+	}
+	return ""
+}
+
+func (x *Transaction) GetDeployment() string {
+	if x != nil {
+		return x.Deployment
+	}
+	return ""
 }
 
 type Audit struct {
@@ -1786,6 +1870,547 @@ func (x *Deployment) GetPrograms() []string {
 	return nil
 }
 
+type ListDeploymentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Limits the list to one group.
+	Group         *uint32 `protobuf:"varint,1,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeploymentsRequest) Reset() {
+	*x = ListDeploymentsRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeploymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeploymentsRequest) ProtoMessage() {}
+
+func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeploymentsRequest.ProtoReflect.Descriptor instead.
+func (*ListDeploymentsRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListDeploymentsRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+type ListDeploymentsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most recently activated deployment is first.
+	Deployments   []*DeploymentStatus `protobuf:"bytes,1,rep,name=deployments,proto3" json:"deployments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDeploymentsResponse) Reset() {
+	*x = ListDeploymentsResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDeploymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDeploymentsResponse) ProtoMessage() {}
+
+func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDeploymentsResponse.ProtoReflect.Descriptor instead.
+func (*ListDeploymentsResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
+	if x != nil {
+		return x.Deployments
+	}
+	return nil
+}
+
+type DeploymentStatus struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Programs []string               `protobuf:"bytes,2,rep,name=programs,proto3" json:"programs,omitempty"`
+	// "active": it gets the starts of at least one program. "draining": it only has open transactions.
+	// "inactive": it was active and has neither. "staged": it was never active. "paused": it is paused.
+	// "partial": the groups disagree on its programs' routes or on the pause.
+	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The time of the last activation, or zero.
+	ActivationTimeMicros int64 `protobuf:"varint,4,opt,name=activation_time_micros,json=activationTimeMicros,proto3" json:"activation_time_micros,omitempty"`
+	// Includes the held transactions.
+	OpenTransactionCount uint64 `protobuf:"varint,5,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	HeldTransactionCount uint64 `protobuf:"varint,6,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
+	// The groups that store the deployment.
+	Groups        []*GroupDeploymentStatus `protobuf:"bytes,7,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeploymentStatus) Reset() {
+	*x = DeploymentStatus{}
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeploymentStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeploymentStatus) ProtoMessage() {}
+
+func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
+func (*DeploymentStatus) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DeploymentStatus) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeploymentStatus) GetPrograms() []string {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
+func (x *DeploymentStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *DeploymentStatus) GetActivationTimeMicros() int64 {
+	if x != nil {
+		return x.ActivationTimeMicros
+	}
+	return 0
+}
+
+func (x *DeploymentStatus) GetOpenTransactionCount() uint64 {
+	if x != nil {
+		return x.OpenTransactionCount
+	}
+	return 0
+}
+
+func (x *DeploymentStatus) GetHeldTransactionCount() uint64 {
+	if x != nil {
+		return x.HeldTransactionCount
+	}
+	return 0
+}
+
+func (x *DeploymentStatus) GetGroups() []*GroupDeploymentStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupDeploymentStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// As in DeploymentStatus, but never "partial".
+	State                string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	OpenTransactionCount uint64 `protobuf:"varint,3,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
+	HeldTransactionCount uint64 `protobuf:"varint,4,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
+	// The programs that start on the deployment.
+	RoutedPrograms []string `protobuf:"bytes,5,rep,name=routed_programs,json=routedPrograms,proto3" json:"routed_programs,omitempty"`
+	// The channels and topics whose messages the deployment validates.
+	RoutedChannels []string `protobuf:"bytes,6,rep,name=routed_channels,json=routedChannels,proto3" json:"routed_channels,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GroupDeploymentStatus) Reset() {
+	*x = GroupDeploymentStatus{}
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupDeploymentStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupDeploymentStatus) ProtoMessage() {}
+
+func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
+func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GroupDeploymentStatus) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupDeploymentStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *GroupDeploymentStatus) GetOpenTransactionCount() uint64 {
+	if x != nil {
+		return x.OpenTransactionCount
+	}
+	return 0
+}
+
+func (x *GroupDeploymentStatus) GetHeldTransactionCount() uint64 {
+	if x != nil {
+		return x.HeldTransactionCount
+	}
+	return 0
+}
+
+func (x *GroupDeploymentStatus) GetRoutedPrograms() []string {
+	if x != nil {
+		return x.RoutedPrograms
+	}
+	return nil
+}
+
+func (x *GroupDeploymentStatus) GetRoutedChannels() []string {
+	if x != nil {
+		return x.RoutedChannels
+	}
+	return nil
+}
+
+type ChangeDeploymentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An ID or a unique prefix. ROLL_BACK without an ID selects the previous deployment.
+	Id     string           `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Action DeploymentAction `protobuf:"varint,2,opt,name=action,proto3,enum=reprise.v1.DeploymentAction" json:"action,omitempty"`
+	// Limits the change to one group. It requires a complete ID.
+	Group         *uint32 `protobuf:"varint,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeDeploymentRequest) Reset() {
+	*x = ChangeDeploymentRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeDeploymentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeDeploymentRequest) ProtoMessage() {}
+
+func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
+func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ChangeDeploymentRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ChangeDeploymentRequest) GetAction() DeploymentAction {
+	if x != nil {
+		return x.Action
+	}
+	return DeploymentAction_DEPLOYMENT_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeDeploymentRequest) GetGroup() uint32 {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return 0
+}
+
+type MigrateTransactionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The complete ID of the target. It must have been activated or, for a dry run, staged.
+	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	DryRun bool   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The cursor of the previous response, or empty for the first chunk.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrateTransactionsRequest) Reset() {
+	*x = MigrateTransactionsRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrateTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrateTransactionsRequest) ProtoMessage() {}
+
+func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *MigrateTransactionsRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *MigrateTransactionsRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *MigrateTransactionsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *MigrateTransactionsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// MigrateTransactionsResponse describes one chunk. Transactions that are already on the target, or have ended
+// meanwhile, are in no count.
+type MigrateTransactionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty after the last chunk.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The transactions that moved or, in a dry run, would move.
+	MigratedCount uint64 `protobuf:"varint,2,opt,name=migrated_count,json=migratedCount,proto3" json:"migrated_count,omitempty"`
+	// The transactions of programs that the target does not have.
+	OtherProgramCount uint64 `protobuf:"varint,3,opt,name=other_program_count,json=otherProgramCount,proto3" json:"other_program_count,omitempty"`
+	// The transactions that stay on their deployment.
+	Failures      []*MigrationFailure `protobuf:"bytes,4,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrateTransactionsResponse) Reset() {
+	*x = MigrateTransactionsResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrateTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrateTransactionsResponse) ProtoMessage() {}
+
+func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *MigrateTransactionsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *MigrateTransactionsResponse) GetMigratedCount() uint64 {
+	if x != nil {
+		return x.MigratedCount
+	}
+	return 0
+}
+
+func (x *MigrateTransactionsResponse) GetOtherProgramCount() uint64 {
+	if x != nil {
+		return x.OtherProgramCount
+	}
+	return 0
+}
+
+func (x *MigrateTransactionsResponse) GetFailures() []*MigrationFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+type MigrationFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Program       string                 `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationFailure) Reset() {
+	*x = MigrationFailure{}
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationFailure) ProtoMessage() {}
+
+func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
+func (*MigrationFailure) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *MigrationFailure) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *MigrationFailure) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *MigrationFailure) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1794,7 +2419,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2431,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2444,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 type NodeStatus struct {
@@ -1848,7 +2473,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2485,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2498,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -2022,7 +2647,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x17.reprise.v1.WriteResultR\x06starts\x12-\n" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
-	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\xcb\x02\n" +
+	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\x9f\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -2033,7 +2658,15 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x03R\ttimestamp\x12'\n" +
 	"\x0frelease_pending\x18\b \x01(\bR\x0ereleasePending\x12'\n" +
-	"\x05audit\x18\t \x01(\v2\x11.reprise.v1.AuditR\x05audit\"\xc6\x02\n" +
+	"\x05audit\x18\t \x01(\v2\x11.reprise.v1.AuditR\x05audit\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\bR\x04held\x12\x1e\n" +
+	"\n" +
+	"diagnostic\x18\v \x01(\tR\n" +
+	"diagnostic\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\f \x01(\tR\n" +
+	"deployment\"\xc6\x02\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -2106,7 +2739,46 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"Deployment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\bprograms\x18\x02 \x03(\tR\bprograms\"\x16\n" +
+	"\bprograms\x18\x02 \x03(\tR\bprograms\"=\n" +
+	"\x16ListDeploymentsRequest\x12\x19\n" +
+	"\x05group\x18\x01 \x01(\rH\x00R\x05group\x88\x01\x01B\b\n" +
+	"\x06_group\"Y\n" +
+	"\x17ListDeploymentsResponse\x12>\n" +
+	"\vdeployments\x18\x01 \x03(\v2\x1c.reprise.v1.DeploymentStatusR\vdeployments\"\xb1\x02\n" +
+	"\x10DeploymentStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bprograms\x18\x02 \x03(\tR\bprograms\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x124\n" +
+	"\x16activation_time_micros\x18\x04 \x01(\x03R\x14activationTimeMicros\x124\n" +
+	"\x16open_transaction_count\x18\x05 \x01(\x04R\x14openTransactionCount\x124\n" +
+	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x129\n" +
+	"\x06groups\x18\a \x03(\v2!.reprise.v1.GroupDeploymentStatusR\x06groups\"\x81\x02\n" +
+	"\x15GroupDeploymentStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x124\n" +
+	"\x16open_transaction_count\x18\x03 \x01(\x04R\x14openTransactionCount\x124\n" +
+	"\x16held_transaction_count\x18\x04 \x01(\x04R\x14heldTransactionCount\x12'\n" +
+	"\x0frouted_programs\x18\x05 \x03(\tR\x0eroutedPrograms\x12'\n" +
+	"\x0frouted_channels\x18\x06 \x03(\tR\x0eroutedChannels\"\x84\x01\n" +
+	"\x17ChangeDeploymentRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x124\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1c.reprise.v1.DeploymentActionR\x06action\x12\x19\n" +
+	"\x05group\x18\x03 \x01(\rH\x00R\x05group\x88\x01\x01B\b\n" +
+	"\x06_group\"s\n" +
+	"\x1aMigrateTransactionsRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc6\x01\n" +
+	"\x1bMigrateTransactionsResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12%\n" +
+	"\x0emigrated_count\x18\x02 \x01(\x04R\rmigratedCount\x12.\n" +
+	"\x13other_program_count\x18\x03 \x01(\x04R\x11otherProgramCount\x128\n" +
+	"\bfailures\x18\x04 \x03(\v2\x1c.reprise.v1.MigrationFailureR\bfailures\"k\n" +
+	"\x10MigrationFailure\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x18\n" +
+	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xcd\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x14\n" +
@@ -2142,7 +2814,13 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +
 	"\x1cTRANSACTION_STATUS_COMMITTED\x10\x02\x12\x1e\n" +
-	"\x1aTRANSACTION_STATUS_ABORTED\x10\x032\x94\x05\n" +
+	"\x1aTRANSACTION_STATUS_ABORTED\x10\x03*\xaf\x01\n" +
+	"\x10DeploymentAction\x12!\n" +
+	"\x1dDEPLOYMENT_ACTION_UNSPECIFIED\x10\x00\x12\x1f\n" +
+	"\x1bDEPLOYMENT_ACTION_ROLL_BACK\x10\x01\x12\x1b\n" +
+	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x02\x12\x1c\n" +
+	"\x18DEPLOYMENT_ACTION_RESUME\x10\x03\x12\x1c\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x042\x94\x05\n" +
 	"\x0eRepriseService\x12:\n" +
 	"\x05Start\x12\x18.reprise.v1.StartRequest\x1a\x17.reprise.v1.WriteResult\x12;\n" +
 	"\x04Send\x12\x1a.reprise.v1.MessageRequest\x1a\x17.reprise.v1.WriteResult\x12>\n" +
@@ -2153,11 +2831,14 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06Lookup\x12\x19.reprise.v1.LookupRequest\x1a\x1a.reprise.v1.LookupResponse\x12O\n" +
 	"\x0eStreamOutcomes\x12!.reprise.v1.StreamOutcomesRequest\x1a\x18.reprise.v1.OutcomeBatch0\x01\x129\n" +
 	"\x04Read\x12\x17.reprise.v1.ReadRequest\x1a\x18.reprise.v1.ReadResponse\x12C\n" +
-	"\vGetTopology\x12\x1e.reprise.v1.GetTopologyRequest\x1a\x14.reprise.v1.Topology2\xba\x02\n" +
+	"\vGetTopology\x12\x1e.reprise.v1.GetTopologyRequest\x1a\x14.reprise.v1.Topology2\xcf\x04\n" +
 	"\fAdminService\x12;\n" +
 	"\x06Deploy\x12\x19.reprise.v1.DeployRequest\x1a\x16.reprise.v1.Deployment\x12M\n" +
 	"\x0fStageDeployment\x12\".reprise.v1.StageDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12S\n" +
-	"\x12ActivateDeployment\x12%.reprise.v1.ActivateDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12I\n" +
+	"\x12ActivateDeployment\x12%.reprise.v1.ActivateDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12Z\n" +
+	"\x0fListDeployments\x12\".reprise.v1.ListDeploymentsRequest\x1a#.reprise.v1.ListDeploymentsResponse\x12O\n" +
+	"\x10ChangeDeployment\x12#.reprise.v1.ChangeDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12f\n" +
+	"\x13MigrateTransactions\x12&.reprise.v1.MigrateTransactionsRequest\x1a'.reprise.v1.MigrateTransactionsResponse\x12I\n" +
 	"\rGetNodeStatus\x12 .reprise.v1.GetNodeStatusRequest\x1a\x16.reprise.v1.NodeStatusB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
@@ -2172,100 +2853,119 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_reprise_v1_api_proto_goTypes = []any{
-	(ErrorCode)(0),                    // 0: reprise.v1.ErrorCode
-	(TransactionStatus)(0),            // 1: reprise.v1.TransactionStatus
-	(*Payload)(nil),                   // 2: reprise.v1.Payload
-	(*Error)(nil),                     // 3: reprise.v1.Error
-	(*StartRequest)(nil),              // 4: reprise.v1.StartRequest
-	(*MessageRequest)(nil),            // 5: reprise.v1.MessageRequest
-	(*CancelRequest)(nil),             // 6: reprise.v1.CancelRequest
-	(*WriteResult)(nil),               // 7: reprise.v1.WriteResult
-	(*SubmitRequest)(nil),             // 8: reprise.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 9: reprise.v1.SubmitResponse
-	(*Transaction)(nil),               // 10: reprise.v1.Transaction
-	(*Audit)(nil),                     // 11: reprise.v1.Audit
-	(*CounterChange)(nil),             // 12: reprise.v1.CounterChange
-	(*WaitRequest)(nil),               // 13: reprise.v1.WaitRequest
-	(*LookupRequest)(nil),             // 14: reprise.v1.LookupRequest
-	(*LookupResponse)(nil),            // 15: reprise.v1.LookupResponse
-	(*StreamOutcomesRequest)(nil),     // 16: reprise.v1.StreamOutcomesRequest
-	(*OutcomeBatch)(nil),              // 17: reprise.v1.OutcomeBatch
-	(*ReadKey)(nil),                   // 18: reprise.v1.ReadKey
-	(*ReadRequest)(nil),               // 19: reprise.v1.ReadRequest
-	(*ReadValue)(nil),                 // 20: reprise.v1.ReadValue
-	(*ReadResponse)(nil),              // 21: reprise.v1.ReadResponse
-	(*GetTopologyRequest)(nil),        // 22: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                  // 23: reprise.v1.Topology
-	(*GroupAddresses)(nil),            // 24: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),             // 25: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),    // 26: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil), // 27: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                // 28: reprise.v1.Deployment
-	(*GetNodeStatusRequest)(nil),      // 29: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                // 30: reprise.v1.NodeStatus
-	nil,                               // 31: reprise.v1.MessageRequest.AttributesEntry
+	(ErrorCode)(0),                      // 0: reprise.v1.ErrorCode
+	(TransactionStatus)(0),              // 1: reprise.v1.TransactionStatus
+	(DeploymentAction)(0),               // 2: reprise.v1.DeploymentAction
+	(*Payload)(nil),                     // 3: reprise.v1.Payload
+	(*Error)(nil),                       // 4: reprise.v1.Error
+	(*StartRequest)(nil),                // 5: reprise.v1.StartRequest
+	(*MessageRequest)(nil),              // 6: reprise.v1.MessageRequest
+	(*CancelRequest)(nil),               // 7: reprise.v1.CancelRequest
+	(*WriteResult)(nil),                 // 8: reprise.v1.WriteResult
+	(*SubmitRequest)(nil),               // 9: reprise.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 10: reprise.v1.SubmitResponse
+	(*Transaction)(nil),                 // 11: reprise.v1.Transaction
+	(*Audit)(nil),                       // 12: reprise.v1.Audit
+	(*CounterChange)(nil),               // 13: reprise.v1.CounterChange
+	(*WaitRequest)(nil),                 // 14: reprise.v1.WaitRequest
+	(*LookupRequest)(nil),               // 15: reprise.v1.LookupRequest
+	(*LookupResponse)(nil),              // 16: reprise.v1.LookupResponse
+	(*StreamOutcomesRequest)(nil),       // 17: reprise.v1.StreamOutcomesRequest
+	(*OutcomeBatch)(nil),                // 18: reprise.v1.OutcomeBatch
+	(*ReadKey)(nil),                     // 19: reprise.v1.ReadKey
+	(*ReadRequest)(nil),                 // 20: reprise.v1.ReadRequest
+	(*ReadValue)(nil),                   // 21: reprise.v1.ReadValue
+	(*ReadResponse)(nil),                // 22: reprise.v1.ReadResponse
+	(*GetTopologyRequest)(nil),          // 23: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 24: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 25: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 26: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 27: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 28: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 29: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 30: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 31: reprise.v1.ListDeploymentsResponse
+	(*DeploymentStatus)(nil),            // 32: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 33: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 34: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 35: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 36: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 37: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 38: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 39: reprise.v1.NodeStatus
+	nil,                                 // 40: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
-	2,  // 1: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
-	2,  // 2: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	31, // 3: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
-	3,  // 4: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
-	4,  // 5: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
-	5,  // 6: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
-	5,  // 7: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
-	6,  // 8: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
-	7,  // 9: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
-	7,  // 10: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
-	7,  // 11: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
-	7,  // 12: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
+	3,  // 1: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
+	3,  // 2: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
+	40, // 3: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	4,  // 4: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
+	5,  // 5: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
+	6,  // 6: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
+	6,  // 7: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
+	7,  // 8: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
+	8,  // 9: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
+	8,  // 10: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
+	8,  // 11: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
+	8,  // 12: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
 	1,  // 13: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
-	2,  // 14: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
-	11, // 15: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	2,  // 16: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
-	12, // 17: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
-	10, // 18: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
-	10, // 19: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
-	18, // 20: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
-	2,  // 21: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
-	20, // 22: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	24, // 23: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	4,  // 24: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	5,  // 25: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	5,  // 26: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	6,  // 27: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	8,  // 28: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	13, // 29: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	14, // 30: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	16, // 31: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	19, // 32: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	22, // 33: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	25, // 34: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	26, // 35: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	27, // 36: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	29, // 37: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	7,  // 38: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	7,  // 39: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	7,  // 40: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	7,  // 41: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	9,  // 42: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	10, // 43: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	15, // 44: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	17, // 45: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	21, // 46: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	23, // 47: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	28, // 48: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	28, // 49: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	28, // 50: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	30, // 51: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 14: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
+	12, // 15: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
+	3,  // 16: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
+	13, // 17: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
+	11, // 18: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
+	11, // 19: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
+	19, // 20: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
+	3,  // 21: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
+	21, // 22: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
+	25, // 23: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	32, // 24: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	33, // 25: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	2,  // 26: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	37, // 27: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	5,  // 28: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	6,  // 29: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	6,  // 30: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	7,  // 31: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	9,  // 32: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	14, // 33: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	15, // 34: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	17, // 35: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	20, // 36: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	23, // 37: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	26, // 38: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	27, // 39: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	28, // 40: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	30, // 41: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	34, // 42: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	35, // 43: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	38, // 44: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	8,  // 45: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	8,  // 46: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	8,  // 47: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	8,  // 48: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	10, // 49: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	11, // 50: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	16, // 51: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	18, // 52: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	22, // 53: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	24, // 54: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	29, // 55: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	29, // 56: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	29, // 57: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	31, // 58: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	29, // 59: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	36, // 60: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	39, // 61: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	45, // [45:62] is the sub-list for method output_type
+	28, // [28:45] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -2274,14 +2974,16 @@ func file_reprise_v1_api_proto_init() {
 		return
 	}
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[28].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      3,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

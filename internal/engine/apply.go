@@ -25,7 +25,7 @@ type Result struct {
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
-	// DeploymentsChanged is set if a deployment was registered or activated.
+	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
 }
 
@@ -67,6 +67,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
+	applyEach(s, entry.Migrations, s.migrateTransaction)
 	applyEach(s, entry.FetchClaims, s.claimFetch)
 	applyPrefetched(s, entry.Verdicts, s.prefetchVerdicts, s.applyVerdict)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)

@@ -134,6 +134,10 @@ func (s *State) abort(t *Transaction, code, message string) {
 		s.removePending(t, t.Pending[0])
 	}
 	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	if t.IsHeld() {
+		s.GetDeployment(t.Deployment).HeldTransactionCount--
+		message += "; the transaction was held after " + t.Ending.Diagnostic
+	}
 	if t.Ending == nil {
 		t.Ending = &enginepb.Ending{}
 	}

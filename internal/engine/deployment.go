@@ -22,46 +22,62 @@ func (s *State) FindRoute(kind programpb.TaskKind, name string) uint32 {
 	return s.routes[route{kind, name}]
 }
 
-// GetDeployments returns the deployments; number n is at index n-1. The caller must not modify them.
+// GetDeployments returns the deployments in ascending order of number. The caller must not modify them.
 func (s *State) GetDeployments() []*enginepb.Deployment { return s.root.Deployments }
 
-// GetDeployment returns the deployment with the given number, or nil for 0.
+// GetDeployment returns the deployment with the given number, or nil for 0 and for a removed one.
 func (s *State) GetDeployment(number uint32) *enginepb.Deployment {
-	if number == 0 {
-		return nil
+	for _, deployment := range slices.Backward(s.root.Deployments) {
+		if deployment.Number == number {
+			return deployment
+		}
 	}
-	return s.root.Deployments[number-1]
+	return nil
 }
 
 // FindDeployment returns the number of the deployment whose executable has the SHA-256 digest, or 0.
 func (s *State) FindDeployment(digest []byte) uint32 {
-	return uint32(1 + slices.IndexFunc(s.root.Deployments, func(deployment *enginepb.Deployment) bool {
-		return bytes.Equal(deployment.Digest, digest)
-	}))
+	for _, deployment := range s.root.Deployments {
+		if bytes.Equal(deployment.Digest, digest) {
+			return deployment.Number
+		}
+	}
+	return 0
 }
 
 func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	existing := s.GetDeployment(s.FindDeployment(change.Digest))
-	switch {
-	case change.Manifest != nil && existing == nil:
+	if change.Manifest != nil && existing == nil {
+		s.root.LastDeploymentNumber++
 		// A private copy keeps the root from retaining the whole entry.
-		deployment := &enginepb.Deployment{}
-		decode(wire.Encode(&enginepb.Deployment{Digest: change.Digest, Manifest: change.Manifest}), deployment)
-		s.root.Deployments = append(s.root.Deployments, deployment)
-	case change.Manifest == nil && existing != nil:
-		existing.Activation = s.takeSequence()
-		s.buildRoutes()
+		existing = &enginepb.Deployment{}
+		decode(wire.Encode(&enginepb.Deployment{Number: s.root.LastDeploymentNumber, Digest: change.Digest, Manifest: change.Manifest}), existing)
+		s.root.Deployments = append(s.root.Deployments, existing)
 	}
-	s.result.DeploymentsChanged = true
+	switch {
+	case existing == nil:
+		return
+	case change.Manifest != nil:
+		existing.StagingTime = s.root.Time
+	case change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE:
+		existing.Activation, existing.ActivationTime, existing.StagingTime = s.takeSequence(), s.root.Time, 0
+		s.buildRoutes()
+	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
+		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
+	case change.Revision == existing.Revision && !s.IsUsed(existing):
+		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool { return other == existing })
+	}
+	s.root.DeploymentRevision++
+	existing.Revision, s.result.DeploymentsChanged = s.root.DeploymentRevision, true
 }
 
 func (s *State) buildRoutes() {
 	s.routes = map[route]uint32{}
-	for i, deployment := range s.root.Deployments {
+	for _, deployment := range s.root.Deployments {
 		addRoutes := func(kind programpb.TaskKind, names []string) {
 			for _, name := range names {
 				if deployment.Activation > s.GetDeployment(s.FindRoute(kind, name)).GetActivation() {
-					s.routes[route{kind, name}] = uint32(i + 1)
+					s.routes[route{kind, name}] = deployment.Number
 				}
 			}
 		}

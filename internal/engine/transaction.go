@@ -137,6 +137,11 @@ func (s *State) startTransaction(start *enginepb.Start) {
 	s.timers.Insert(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
+		if deployment.Paused && start.Step.Failure == nil {
+			// Another transaction requested the start, or it was admitted before the pause.
+			t.Runnable = true
+			return
+		}
 	}
 	s.advance(t, start.Step.Failure, s.decodeProgress(start.Step))
 }
@@ -180,7 +185,7 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 
 func (s *State) applyStep(step *enginepb.Step, progress *programpb.Step) {
 	t := s.modifyUndecided(step.Transaction)
-	if t == nil || !t.IsRunnable() {
+	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
 	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
@@ -204,6 +209,7 @@ func (s *State) advance(t *Transaction, failure *enginepb.Failure, progress *pro
 	t.CancellationDisabled = t.CancellationDisabled || progress.CancellationDisabled
 	if progress.Held {
 		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: progress.Diagnostic}
+		s.GetDeployment(t.Deployment).HeldTransactionCount++
 		return
 	}
 	for _, operation := range progress.Operations {
@@ -224,6 +230,7 @@ func (s *State) advance(t *Transaction, failure *enginepb.Failure, progress *pro
 	}
 	t.OperationCount += uint32(len(progress.Operations))
 	t.CancellationCount += uint32(len(progress.CancelledOperations))
+	t.CancellationHash = extendCancellationHash(t.CancellationHash, progress.CancelledOperations)
 }
 
 func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {

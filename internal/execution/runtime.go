@@ -98,7 +98,7 @@ func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskRes
 		return
 	}
 	switch task.Kind {
-	case programpb.TaskKind_TASK_KIND_STEP:
+	case programpb.TaskKind_TASK_KIND_STEP, programpb.TaskKind_TASK_KIND_REPLAY:
 		r.executeStep(task, result)
 	case programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE:
 		validateMessage(keyspace.Channel, "channel", task, result)
@@ -115,7 +115,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 		result.Rejection = truncateMessage(fmt.Sprintf("program: %q is not among the deployment's programs %q", task.Name, r.GetManifest().Programs))
 		return
 	}
-	if isLongRecord(task.Record) {
+	if task.Kind == programpb.TaskKind_TASK_KIND_STEP && isLongRecord(task.Record) {
 		r.workspace.stepLongExecution(program, task).encodeStep(task, result)
 		return
 	}

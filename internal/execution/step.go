@@ -82,10 +82,24 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	default:
 		// The engine never learns of the operations of the last step, nor of their cancellation.
 		w.step, step.Completion = w.step[:0], e.encodeCompletion()
-		step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
+		if task.Kind == programpb.TaskKind_TASK_KIND_STEP {
+			step.CancelledOperations = slices.DeleteFunc(newlyCancelledIDs, func(id uint32) bool { return id >= task.KnownOperationCount })
+		}
+	}
+	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
+		w.step, step.Operations, step.CancelledOperations = w.step[:0], e.listUnansweredOperations(), e.cancelledIDs
 	}
 	w.step = wire.Append(w.step, step)
 	result.Step = w.step
+}
+
+func (e *Execution) listUnansweredOperations() (operations []*programpb.Operation) {
+	for id, issued := range e.operations {
+		if !issued.answered {
+			operations = append(operations, &programpb.Operation{Id: uint32(id), Kind: issued.kind, Digest: issued.digest})
+		}
+	}
+	return operations
 }
 
 func (e *Execution) encodeCompletion() []byte {

@@ -113,6 +113,10 @@ func (a *admission) admitStart(w *write) {
 		w.reject("program: no active deployment has a program named %q", start.Program)
 		return
 	}
+	if w.request != nil && a.State.IsPaused(start.Deployment) {
+		w.rejection = a.newPausedError(start)
+		return
+	}
 	w.checkCount++
 	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
 	a.Tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
@@ -154,6 +158,9 @@ func (a *admission) admitMessage(w *write) {
 	})
 	if t, record := a.State.PredictMatch(content); t != nil {
 		w.prediction = a.steps.predict(t, record, false)
+		if t.Deployment != deployment {
+			a.validateForReceiver(w, t)
+		}
 	}
 }
 

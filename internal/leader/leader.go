@@ -74,6 +74,7 @@ type Leader struct {
 	streams    streamManager
 	reads      readServer
 	congestion congestionControl
+	releases   releaseManager
 }
 
 // New starts leading, and resumes whatever the previous leader left unfinished.
@@ -87,6 +88,7 @@ func New(config Config) *Leader {
 	l.streams.initialize(l)
 	l.reads.initialize(l)
 	l.congestion.initialize(l)
+	l.releases.initialize(l)
 
 	transactions, scheduledStarts := l.State.ListLeaderWork()
 	for _, number := range transactions {
@@ -118,6 +120,7 @@ func (l *Leader) tick() {
 	l.streams.tick(now)
 	l.reads.tick(now)
 	l.congestion.tick()
+	l.releases.tick(now)
 	l.after(tickInterval, l.tick)
 }
 
@@ -127,6 +130,7 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.congestion.handleApplied()
 	l.admission.handleApplied(l.proposer.handleApplied(), result)
 	l.steps.handleApplied(entry, result)
+	l.releases.handleApplied(entry)
 	l.fetches.handleApplied(entry, result)
 	l.verdicts.handleApplied(index, entry, result, stateHash)
 	l.streams.handleApplied()
@@ -164,5 +168,6 @@ func (l *Leader) Close() {
 	l.Tasks.Close()
 	l.admission.close()
 	l.proposer.close()
+	l.releases.close()
 	l.reads.close()
 }

@@ -49,7 +49,7 @@ func (s *stepScheduler) hasCapacity() bool {
 
 // schedule makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
 func (s *stepScheduler) schedule(t *engine.Transaction) {
-	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) {
+	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) || s.State.IsPaused(t.Deployment) {
 		return
 	}
 	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
@@ -65,7 +65,7 @@ func (s *stepScheduler) schedule(t *engine.Transaction) {
 // predict runs a step on a record that t is expected to get, and returns nil if it does not.
 // An unconfirmed run must be passed to confirm or discard.
 func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
-	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() {
+	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.State.IsPaused(t.Deployment) {
 		return nil
 	}
 	return s.execute(t, record, isConfirmed)

@@ -80,6 +80,12 @@ func (s *Set) SeekKey(key, minimumRank uint64) (Item, bool) {
 	return item, exists && item.Key == key
 }
 
+// GetLast returns the highest item, or the zero Item for an empty set.
+func (s *Set) GetLast() Item {
+	last, _ := s.getTree().Max()
+	return last
+}
+
 // Scan calls visit for each item in order until it returns false. visit must not modify the set.
 func (s *Set) Scan(visit func(Item) bool) { s.getTree().Scan(visit) }
 

@@ -16,6 +16,8 @@ type Executor interface {
 	// has had its result or one call has passed an error. The results of a call are indexed like the
 	// tasks, and are nil for the tasks of other calls.
 	Execute(path string, batch []byte, deliver func([]*programpb.TaskResult, error))
+	// Release stops the workers of an executable. Its calls in progress may get an error.
+	Release(path string)
 }
 
 // Endpoint is what scheduling needs to know about an external service.

@@ -41,9 +41,9 @@ func (r *Replica) hasActiveExecutables() bool {
 }
 
 func (r *Replica) listStoredDeployments() (numbers []uint32) {
-	for i, deployment := range r.getDeployments() {
+	for _, deployment := range r.getDeployments() {
 		if r.hasExecutable(deployment) {
-			numbers = append(numbers, uint32(i+1))
+			numbers = append(numbers, deployment.Number)
 		}
 	}
 	return numbers
@@ -51,13 +51,13 @@ func (r *Replica) listStoredDeployments() (numbers []uint32) {
 
 // requireExecutables downloads each missing executable from a random peer that has it.
 func (g *groupMonitor) requireExecutables() {
-	for i, deployment := range g.getDeployments() {
+	for _, deployment := range g.getDeployments() {
 		if g.hasExecutable(deployment) {
 			continue
 		}
 		source := platform.NodeID{Group: g.config.Self.Group, Slot: platform.NoSlot}
 		for _, slot := range g.config.Loop.Random().Perm(platform.GroupSize) {
-			if slices.Contains(g.getStatus(slot).GetStoredDeployments(), uint32(i+1)) {
+			if slices.Contains(g.getStatus(slot).GetStoredDeployments(), deployment.Number) {
 				source.Slot = slot
 			}
 		}
@@ -70,6 +70,13 @@ func (r *Replica) StageDeployment(executable []byte, done func(*reprisev1.Deploy
 	if err := r.CheckServing(); err != nil {
 		done(nil, err)
 		return
+	}
+	r.stagingCount++
+	reply := done
+	done = func(staged *reprisev1.Deployment, err *reprisev1.Error) {
+		r.stagingCount--
+		r.cleanedRevision = 0
+		reply(staged, err)
 	}
 	r.executables.Add(executable, func(digest executables.Digest, manifest *programpb.Manifest, err error) {
 		switch {
@@ -91,22 +98,17 @@ func (r *Replica) StageDeployment(executable []byte, done func(*reprisev1.Deploy
 
 // ActivateDeployment routes the programs of a staged deployment to it.
 func (r *Replica) ActivateDeployment(id string, done func(*reprisev1.Deployment, *reprisev1.Error)) {
-	if err := r.CheckServing(); err != nil {
+	deployment, err := r.findDeployment(id)
+	if err != nil {
 		done(nil, err)
 		return
 	}
-	digest, err := hex.DecodeString(id)
-	number := r.state.FindDeployment(digest)
-	if err != nil || number == 0 {
-		done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: group %d has no deployment %q", r.config.Self.Group, id))
-		return
-	}
-	r.waitForCopies(number, r.config.Loop.Now()-stagingGrace, func(err *reprisev1.Error) {
+	r.waitForCopies(deployment.Number, r.config.Loop.Now()-stagingGrace, func(err *reprisev1.Error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		r.changeDeployment(&enginepb.DeploymentChange{Digest: digest}, done)
+		r.changeDeployment(&enginepb.DeploymentChange{Digest: deployment.Digest}, done)
 	})
 }
 
@@ -118,15 +120,22 @@ func (r *Replica) changeDeployment(change *enginepb.DeploymentChange, done func(
 	r.leader.ChangeDeployment(change, func(isApplied bool) {
 		if !isApplied {
 			done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"group %d lost its leader during the deployment; deploy again", r.config.Self.Group))
+				"group %d lost its leader while it changed a deployment; repeat the call", r.config.Self.Group))
 			return
 		}
-		deployment := r.state.GetDeployment(r.state.FindDeployment(change.Digest))
-		done(&reprisev1.Deployment{Id: hex.EncodeToString(change.Digest), Programs: deployment.Manifest.Programs}, nil)
+		if deployment := r.state.GetDeployment(r.state.FindDeployment(change.Digest)); deployment != nil {
+			done(convertDeployment(deployment), nil)
+		} else {
+			done(nil, r.newNotFoundError(hex.EncodeToString(change.Digest)))
+		}
 	})
 }
 
 func (r *Replica) waitForCopies(number uint32, startTime time.Duration, done func(*reprisev1.Error)) {
+	if r.state.GetDeployment(number) == nil {
+		done(reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "group %d has removed the deployment meanwhile", r.config.Self.Group))
+		return
+	}
 	peerCount := r.monitor.countPeers(func(*peerpb.Status) bool { return true })
 	peerCopyCount := r.monitor.countPeers(func(status *peerpb.Status) bool { return slices.Contains(status.StoredDeployments, number) })
 	copyCount := peerCopyCount

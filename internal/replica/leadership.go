@@ -83,6 +83,7 @@ func (r *Replica) stopLeading() {
 func (r *Replica) newTaskQueue(interval time.Duration) *taskqueue.Queue {
 	return taskqueue.New(taskqueue.Config{
 		Loop: r.config.Loop, Executor: r.config.Executor, Interval: interval,
+		IsRemoved: func(deployment uint32) bool { return r.state.GetDeployment(deployment) == nil },
 		FindExecutable: func(deployment uint32) (string, bool) {
 			return r.executables.Find(executables.Digest(r.state.GetDeployment(deployment).Digest))
 		},

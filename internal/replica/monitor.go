@@ -60,6 +60,7 @@ func (g *groupMonitor) initialize(r *Replica) {
 
 func (g *groupMonitor) tick() {
 	g.requireExecutables()
+	g.deleteUnusedExecutables()
 	g.checkExecutor()
 	g.checkStateHashes()
 	if g.stopped {
@@ -83,6 +84,9 @@ func (g *groupMonitor) sendStatus(slot int) {
 		HistoryComplete:   g.state != nil && g.history.IsComplete(),
 		Diverged:          g.isDiverged,
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
+	}
+	if g.IsServing() {
+		status.LeaderDeploymentRevision = g.state.GetDeploymentRevision()
 	}
 	g.clock.FillStatus(slot, status)
 	g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})

@@ -57,7 +57,7 @@ func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transa
 			}
 			// A step that was near a resource limit on the leader may exceed it here. That is no evidence
 			// of another path, so the replica abstains.
-			if result.FailureCode != abortcode.CPULimit && result.FailureCode != abortcode.MemoryLimit {
+			if result.FailureCode != abortcode.CPULimit && result.FailureCode != abortcode.MemoryLimit && result.FailureCode != taskqueue.CodeDeploymentRemoved {
 				hash := engine.HashTransaction(executionHash, step.Completion)
 				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
 				if xxh3.Hash(step.Completion) != loggedHash {

@@ -82,6 +82,10 @@ type Replica struct {
 	// openData lists the data stores that Close must shut down.
 	openData     *dataRegistry
 	appliedIndex uint64
+	// stagingCount counts the executables that are being stored but are not yet registered. cleanedRevision is
+	// the deployment revision for which the unused executables were last deleted.
+	stagingCount    int
+	cleanedRevision uint64
 	// entry is reused for each log entry.
 	entry enginepb.Entry
 	// hasUnflushedEntries is set when entries were applied after the components were last flushed.

@@ -45,8 +45,8 @@ func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.
 		var closed []*reprisev1.Transaction
 		for i, id := range request.Ids {
 			transactions[i] = &reprisev1.Transaction{Id: id, Group: uint32(r.config.Self.Group)}
-			if _, isOpen := r.state.FindTransactionNumber(id); isOpen {
-				transactions[i].Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN
+			if number, isOpen := r.state.FindTransactionNumber(id); isOpen {
+				r.fillOpenTransaction(transactions[i], number, request.IncludeAudit)
 			} else {
 				closedIDs, closed = append(closedIDs, id), append(closed, transactions[i])
 			}

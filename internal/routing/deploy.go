@@ -3,7 +3,6 @@ package routing
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,9 +41,8 @@ func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (
 	return deployment, err
 }
 
-// Deploy stages executable in every group, and only then activates it in every group. The error is
-// OUTCOME_UNKNOWN if the deployment may be active in some groups.
-func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
+// StageInAllGroups stores executable in every group.
+func (r *Router) StageInAllGroups(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
 	deployments, failures := make([]*reprisev1.Deployment, len(r.groups)), make([]error, len(r.groups))
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxConcurrentUploads)
@@ -58,12 +56,21 @@ func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Depl
 		return nil, selectError(err, failures)
 	}
 
-	id := deployments[0].GetId()
-	var activations sync.WaitGroup
-	for group := range r.groups {
-		activations.Go(func() { deployments[group], failures[group] = r.ActivateDeployment(ctx, group, id) })
+	return deployments[0], nil
+}
+
+// Deploy stages executable in every group, and only then activates it in every group. The error is
+// OUTCOME_UNKNOWN if the deployment may be active in some groups.
+func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
+	staged, err := r.StageInAllGroups(ctx, executable)
+	if err != nil {
+		return nil, err
 	}
-	activations.Wait()
+	id, deployments := staged.GetId(), make([]*reprisev1.Deployment, len(r.groups))
+	failures := r.callAllGroups(func(group int) (err error) {
+		deployments[group], err = r.ActivateDeployment(ctx, group, id)
+		return err
+	})
 	failedGroup := slices.IndexFunc(failures, func(err error) bool { return err != nil })
 	if failedGroup < 0 {
 		return deployments[0], nil

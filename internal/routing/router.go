@@ -24,6 +24,9 @@ type Node interface {
 	Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
 	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
 	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
+	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
+	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
+	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	GetNodeStatus(context.Context) (*reprisev1.NodeStatus, error)
 }
 

@@ -62,3 +62,18 @@ func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.De
 func (n *Node) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
 	return n.admin.GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
 }
+
+// ListDeployments returns the deployments of request.Group.
+func (n *Node) ListDeployments(ctx context.Context, request *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	return n.admin.ListDeployments(ctx, request)
+}
+
+// ChangeDeployment changes a deployment in request.Group.
+func (n *Node) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	return n.admin.ChangeDeployment(ctx, request)
+}
+
+// MigrateTransactions performs one chunk of a migration.
+func (n *Node) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return n.admin.MigrateTransactions(ctx, request)
+}

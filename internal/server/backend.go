@@ -26,5 +26,9 @@ type Backend interface {
 	// StageDeployment and ActivateDeployment are idempotent.
 	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
 	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
+	// These three concern the replica's own group, take complete IDs, and are safe to repeat.
+	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
+	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
+	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error)
 }

@@ -118,6 +118,8 @@ func (e *executor) Describe(path string, done func(*programpb.Manifest, error)) 
 	e.loop.After(e.drawDelay(), func() { done(manifest, err) })
 }
 
+func (e *executor) Release(path string) { delete(e.versions, path) }
+
 var errWorkerKilled = errors.New("the simulated worker was killed")
 
 // Execute delivers the results in one part or in two.

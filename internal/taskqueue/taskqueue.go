@@ -26,6 +26,9 @@ const (
 	batchTasksField = 1
 )
 
+// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
+const CodeDeploymentRemoved = "deployment_removed"
+
 var errNotStored = errors.New("the executable is not yet stored on this node")
 
 // Config holds the dependencies of a Queue.
@@ -34,6 +37,8 @@ type Config struct {
 	Executor platform.Executor
 	// FindExecutable returns the path of a deployment's executable if it is stored.
 	FindExecutable func(deployment uint32) (string, bool)
+	// IsRemoved reports whether a deployment no longer exists.
+	IsRemoved func(deployment uint32) bool
 	// Interval is the time between partial batches under sustained load. Zero sends them at once.
 	Interval time.Duration
 }
@@ -41,7 +46,7 @@ type Config struct {
 // Queue runs tasks. A batch that cannot run is retried until the queue is closed.
 type Queue struct {
 	config Config
-	// lanes is indexed by deployment number.
+	// lanes has one element per deployment that has had a task.
 	lanes                []*lane
 	taskCount, byteCount int
 	closed               bool
@@ -65,6 +70,7 @@ type lane struct {
 	pacer  *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
+	taskCount     int
 	lastStartTime time.Duration
 	timerIsSet    bool
 }
@@ -74,10 +80,12 @@ func New(config Config) *Queue { return &Queue{config: config} }
 
 // Add queues a copy of task. done runs on the loop, unless the queue is closed first.
 func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
-	for len(q.lanes) <= int(deployment) {
-		q.lanes = append(q.lanes, &lane{deployment: uint32(len(q.lanes)), pacer: pacer.New(q.config.Loop, q.config.Interval, 8)})
+	l := q.findLane(deployment)
+	if l == nil {
+		l = &lane{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
+		q.lanes = append(slices.DeleteFunc(q.lanes, func(l *lane) bool { return l.taskCount == 0 && q.config.IsRemoved(l.deployment) }), l)
 	}
-	l := q.lanes[deployment]
+	l.taskCount++
 	previousSize := len(l.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
 	size := task.SizeVT()
@@ -90,6 +98,21 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	if len(l.open.callbacks) == maxBatchTasks || len(l.open.encoded) >= maxBatchBytes {
 		l.seal()
 	}
+}
+
+func (q *Queue) findLane(deployment uint32) *lane {
+	for _, l := range q.lanes {
+		if l.deployment == deployment {
+			return l
+		}
+	}
+	return nil
+}
+
+// HasTasks reports whether a deployment has unfinished tasks.
+func (q *Queue) HasTasks(deployment uint32) bool {
+	l := q.findLane(deployment)
+	return l != nil && l.taskCount > 0
 }
 
 // seal sizes the next batch like this one.
@@ -134,6 +157,11 @@ func (q *Queue) run(l *lane, b *batch) {
 	if q.closed {
 		return
 	}
+	if q.config.IsRemoved(l.deployment) {
+		failure := &programpb.TaskResult{FailureCode: CodeDeploymentRemoved, FailureMessage: "the deployment was removed"}
+		q.config.Loop.After(0, func() { q.deliver(l, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks))) })
+		return
+	}
 	path, isStored := q.config.FindExecutable(l.deployment)
 	if !isStored {
 		q.retry(l, b, errNotStored)
@@ -144,21 +172,26 @@ func (q *Queue) run(l *lane, b *batch) {
 			q.retry(l, b, err)
 			return
 		}
-		l.failure = nil
-		// The tasks that remain after the first delivery run apart from the other batches.
-		if !b.hasDelivered {
-			b.hasDelivered = true
-			l.runningCount--
-			q.byteCount -= len(b.encoded)
-		}
-		for i, result := range results {
-			if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
-				b.callbacks[i] = nil
-				q.taskCount--
-				done(result)
-			}
-		}
+		q.deliver(l, b, results)
 	})
+}
+
+func (q *Queue) deliver(l *lane, b *batch, results []*programpb.TaskResult) {
+	l.failure = nil
+	// The tasks that remain after the first delivery run apart from the other batches.
+	if !b.hasDelivered {
+		b.hasDelivered = true
+		l.runningCount--
+		q.byteCount -= len(b.encoded)
+	}
+	for i, result := range results {
+		if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
+			b.callbacks[i] = nil
+			q.taskCount--
+			l.taskCount--
+			done(result)
+		}
+	}
 }
 
 func (q *Queue) retry(l *lane, b *batch, cause error) {

@@ -67,6 +67,15 @@ const (
 	// AdminServiceActivateDeploymentProcedure is the fully-qualified name of the AdminService's
 	// ActivateDeployment RPC.
 	AdminServiceActivateDeploymentProcedure = "/reprise.v1.AdminService/ActivateDeployment"
+	// AdminServiceListDeploymentsProcedure is the fully-qualified name of the AdminService's
+	// ListDeployments RPC.
+	AdminServiceListDeploymentsProcedure = "/reprise.v1.AdminService/ListDeployments"
+	// AdminServiceChangeDeploymentProcedure is the fully-qualified name of the AdminService's
+	// ChangeDeployment RPC.
+	AdminServiceChangeDeploymentProcedure = "/reprise.v1.AdminService/ChangeDeployment"
+	// AdminServiceMigrateTransactionsProcedure is the fully-qualified name of the AdminService's
+	// MigrateTransactions RPC.
+	AdminServiceMigrateTransactionsProcedure = "/reprise.v1.AdminService/MigrateTransactions"
 	// AdminServiceGetNodeStatusProcedure is the fully-qualified name of the AdminService's
 	// GetNodeStatus RPC.
 	AdminServiceGetNodeStatusProcedure = "/reprise.v1.AdminService/GetNodeStatus"
@@ -440,6 +449,12 @@ type AdminServiceClient interface {
 	StageDeployment(context.Context, *reprisev1.StageDeploymentRequest) (*reprisev1.Deployment, error)
 	// Activates a staged deployment in one group.
 	ActivateDeployment(context.Context, *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error)
+	// Returns the deployments of all groups.
+	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
+	// Rolls back to a deployment, or pauses, resumes or removes it, in all groups.
+	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
+	// Moves the next chunk of one group's open transactions to a deployment, or checks whether they could move.
+	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	// Returns the state of the node that receives the request.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
 }
@@ -473,6 +488,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ActivateDeployment")),
 			connect.WithClientOptions(opts...),
 		),
+		listDeployments: connect.NewClient[reprisev1.ListDeploymentsRequest, reprisev1.ListDeploymentsResponse](
+			httpClient,
+			baseURL+AdminServiceListDeploymentsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListDeployments")),
+			connect.WithClientOptions(opts...),
+		),
+		changeDeployment: connect.NewClient[reprisev1.ChangeDeploymentRequest, reprisev1.Deployment](
+			httpClient,
+			baseURL+AdminServiceChangeDeploymentProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ChangeDeployment")),
+			connect.WithClientOptions(opts...),
+		),
+		migrateTransactions: connect.NewClient[reprisev1.MigrateTransactionsRequest, reprisev1.MigrateTransactionsResponse](
+			httpClient,
+			baseURL+AdminServiceMigrateTransactionsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("MigrateTransactions")),
+			connect.WithClientOptions(opts...),
+		),
 		getNodeStatus: connect.NewClient[reprisev1.GetNodeStatusRequest, reprisev1.NodeStatus](
 			httpClient,
 			baseURL+AdminServiceGetNodeStatusProcedure,
@@ -484,10 +517,13 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	deploy             *connect.Client[reprisev1.DeployRequest, reprisev1.Deployment]
-	stageDeployment    *connect.Client[reprisev1.StageDeploymentRequest, reprisev1.Deployment]
-	activateDeployment *connect.Client[reprisev1.ActivateDeploymentRequest, reprisev1.Deployment]
-	getNodeStatus      *connect.Client[reprisev1.GetNodeStatusRequest, reprisev1.NodeStatus]
+	deploy              *connect.Client[reprisev1.DeployRequest, reprisev1.Deployment]
+	stageDeployment     *connect.Client[reprisev1.StageDeploymentRequest, reprisev1.Deployment]
+	activateDeployment  *connect.Client[reprisev1.ActivateDeploymentRequest, reprisev1.Deployment]
+	listDeployments     *connect.Client[reprisev1.ListDeploymentsRequest, reprisev1.ListDeploymentsResponse]
+	changeDeployment    *connect.Client[reprisev1.ChangeDeploymentRequest, reprisev1.Deployment]
+	migrateTransactions *connect.Client[reprisev1.MigrateTransactionsRequest, reprisev1.MigrateTransactionsResponse]
+	getNodeStatus       *connect.Client[reprisev1.GetNodeStatusRequest, reprisev1.NodeStatus]
 }
 
 // Deploy calls reprise.v1.AdminService.Deploy.
@@ -517,6 +553,33 @@ func (c *adminServiceClient) ActivateDeployment(ctx context.Context, req *repris
 	return nil, err
 }
 
+// ListDeployments calls reprise.v1.AdminService.ListDeployments.
+func (c *adminServiceClient) ListDeployments(ctx context.Context, req *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	response, err := c.listDeployments.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ChangeDeployment calls reprise.v1.AdminService.ChangeDeployment.
+func (c *adminServiceClient) ChangeDeployment(ctx context.Context, req *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	response, err := c.changeDeployment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MigrateTransactions calls reprise.v1.AdminService.MigrateTransactions.
+func (c *adminServiceClient) MigrateTransactions(ctx context.Context, req *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	response, err := c.migrateTransactions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNodeStatus calls reprise.v1.AdminService.GetNodeStatus.
 func (c *adminServiceClient) GetNodeStatus(ctx context.Context, req *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
 	response, err := c.getNodeStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -534,6 +597,12 @@ type AdminServiceHandler interface {
 	StageDeployment(context.Context, *reprisev1.StageDeploymentRequest) (*reprisev1.Deployment, error)
 	// Activates a staged deployment in one group.
 	ActivateDeployment(context.Context, *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error)
+	// Returns the deployments of all groups.
+	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
+	// Rolls back to a deployment, or pauses, resumes or removes it, in all groups.
+	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
+	// Moves the next chunk of one group's open transactions to a deployment, or checks whether they could move.
+	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	// Returns the state of the node that receives the request.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
 }
@@ -563,6 +632,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ActivateDeployment")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListDeploymentsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListDeploymentsProcedure,
+		svc.ListDeployments,
+		connect.WithSchema(adminServiceMethods.ByName("ListDeployments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceChangeDeploymentHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceChangeDeploymentProcedure,
+		svc.ChangeDeployment,
+		connect.WithSchema(adminServiceMethods.ByName("ChangeDeployment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceMigrateTransactionsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceMigrateTransactionsProcedure,
+		svc.MigrateTransactions,
+		connect.WithSchema(adminServiceMethods.ByName("MigrateTransactions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetNodeStatusHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
@@ -577,6 +664,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceStageDeploymentHandler.ServeHTTP(w, r)
 		case AdminServiceActivateDeploymentProcedure:
 			adminServiceActivateDeploymentHandler.ServeHTTP(w, r)
+		case AdminServiceListDeploymentsProcedure:
+			adminServiceListDeploymentsHandler.ServeHTTP(w, r)
+		case AdminServiceChangeDeploymentProcedure:
+			adminServiceChangeDeploymentHandler.ServeHTTP(w, r)
+		case AdminServiceMigrateTransactionsProcedure:
+			adminServiceMigrateTransactionsHandler.ServeHTTP(w, r)
 		case AdminServiceGetNodeStatusProcedure:
 			adminServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		default:
@@ -598,6 +691,18 @@ func (UnimplementedAdminServiceHandler) StageDeployment(context.Context, *repris
 
 func (UnimplementedAdminServiceHandler) ActivateDeployment(context.Context, *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.ActivateDeployment is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.ListDeployments is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.ChangeDeployment is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.MigrateTransactions is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {

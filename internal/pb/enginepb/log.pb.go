@@ -25,6 +25,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DeploymentAction int32
+
+const (
+	DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE DeploymentAction = 0
+	DeploymentAction_DEPLOYMENT_ACTION_PAUSE    DeploymentAction = 1
+	DeploymentAction_DEPLOYMENT_ACTION_RESUME   DeploymentAction = 2
+	// Void if a route or an open transaction uses the deployment.
+	DeploymentAction_DEPLOYMENT_ACTION_REMOVE DeploymentAction = 3
+)
+
+// Enum value maps for DeploymentAction.
+var (
+	DeploymentAction_name = map[int32]string{
+		0: "DEPLOYMENT_ACTION_ACTIVATE",
+		1: "DEPLOYMENT_ACTION_PAUSE",
+		2: "DEPLOYMENT_ACTION_RESUME",
+		3: "DEPLOYMENT_ACTION_REMOVE",
+	}
+	DeploymentAction_value = map[string]int32{
+		"DEPLOYMENT_ACTION_ACTIVATE": 0,
+		"DEPLOYMENT_ACTION_PAUSE":    1,
+		"DEPLOYMENT_ACTION_RESUME":   2,
+		"DEPLOYMENT_ACTION_REMOVE":   3,
+	}
+)
+
+func (x DeploymentAction) Enum() *DeploymentAction {
+	p := new(DeploymentAction)
+	*p = x
+	return p
+}
+
+func (x DeploymentAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
+}
+
+func (DeploymentAction) Type() protoreflect.EnumType {
+	return &file_reprise_engine_v1_log_proto_enumTypes[0]
+}
+
+func (x DeploymentAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DeploymentAction.Descriptor instead.
+func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
+}
+
 type GroupMessageKind int32
 
 const (
@@ -88,11 +141,11 @@ func (x GroupMessageKind) String() string {
 }
 
 func (GroupMessageKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_engine_v1_log_proto_enumTypes[0].Descriptor()
+	return file_reprise_engine_v1_log_proto_enumTypes[1].Descriptor()
 }
 
 func (GroupMessageKind) Type() protoreflect.EnumType {
-	return &file_reprise_engine_v1_log_proto_enumTypes[0]
+	return &file_reprise_engine_v1_log_proto_enumTypes[1]
 }
 
 func (x GroupMessageKind) Number() protoreflect.EnumNumber {
@@ -101,7 +154,7 @@ func (x GroupMessageKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GroupMessageKind.Descriptor instead.
 func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{0}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
 // Entry is one batch of commands. They are applied in the order of the fields.
@@ -122,6 +175,7 @@ type Entry struct {
 	Chunks                  []*Chunk      `protobuf:"bytes,11,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	FetchReplies            []*FetchReply `protobuf:"bytes,12,rep,name=fetch_replies,json=fetchReplies,proto3" json:"fetch_replies,omitempty"`
 	Steps                   []*Step       `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
+	Migrations              []*Migration  `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	FetchClaims             []*FetchClaim `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
 	Verdicts                []*Verdict    `protobuf:"bytes,15,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// Finished transactions that every replica replays again.
@@ -260,6 +314,13 @@ func (x *Entry) GetSteps() []*Step {
 	return nil
 }
 
+func (x *Entry) GetMigrations() []*Migration {
+	if x != nil {
+		return x.Migrations
+	}
+	return nil
+}
+
 func (x *Entry) GetFetchClaims() []*FetchClaim {
 	if x != nil {
 		return x.FetchClaims
@@ -316,11 +377,14 @@ func (x *Entry) GetFullAudit() bool {
 	return false
 }
 
-// DeploymentChange registers an executable if manifest is set, and activates it otherwise.
+// DeploymentChange registers an executable if manifest is set, and performs action otherwise.
 type DeploymentChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	Manifest      *programpb.Manifest    `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Digest   []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Manifest *programpb.Manifest    `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Action   DeploymentAction       `protobuf:"varint,3,opt,name=action,proto3,enum=reprise.engine.v1.DeploymentAction" json:"action,omitempty"`
+	// REMOVE is void unless the deployment still has this revision.
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +433,107 @@ func (x *DeploymentChange) GetManifest() *programpb.Manifest {
 	return nil
 }
 
+func (x *DeploymentChange) GetAction() DeploymentAction {
+	if x != nil {
+		return x.Action
+	}
+	return DeploymentAction_DEPLOYMENT_ACTION_ACTIVATE
+}
+
+func (x *DeploymentChange) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Migration moves a running or held transaction to the deployment target, on which the leader has replayed its
+// record. It is void unless source and record_hash equal the transaction's when it is applied.
+type Migration struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Source      uint32                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
+	Target      uint32                 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`
+	RecordHash  uint64                 `protobuf:"fixed64,4,opt,name=record_hash,json=recordHash,proto3" json:"record_hash,omitempty"`
+	// The replay may have gone beyond the last step, so the transaction becomes runnable.
+	NeedsStep            bool `protobuf:"varint,5,opt,name=needs_step,json=needsStep,proto3" json:"needs_step,omitempty"`
+	CancellationDisabled bool `protobuf:"varint,6,opt,name=cancellation_disabled,json=cancellationDisabled,proto3" json:"cancellation_disabled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Migration) Reset() {
+	*x = Migration{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Migration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Migration) ProtoMessage() {}
+
+func (x *Migration) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Migration.ProtoReflect.Descriptor instead.
+func (*Migration) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Migration) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *Migration) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Migration) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Migration) GetRecordHash() uint64 {
+	if x != nil {
+		return x.RecordHash
+	}
+	return 0
+}
+
+func (x *Migration) GetNeedsStep() bool {
+	if x != nil {
+		return x.NeedsStep
+	}
+	return false
+}
+
+func (x *Migration) GetCancellationDisabled() bool {
+	if x != nil {
+		return x.CancellationDisabled
+	}
+	return false
+}
+
 // Exclusion names the one replica whose dissent is ignored for some deployments.
 // It is cleared by an empty list.
 type Exclusion struct {
@@ -382,7 +547,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +559,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +572,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Exclusion) GetSlot() uint32 {
@@ -442,7 +607,7 @@ type Acknowledgment struct {
 
 func (x *Acknowledgment) Reset() {
 	*x = Acknowledgment{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +619,7 @@ func (x *Acknowledgment) String() string {
 func (*Acknowledgment) ProtoMessage() {}
 
 func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +632,7 @@ func (x *Acknowledgment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgment.ProtoReflect.Descriptor instead.
 func (*Acknowledgment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Acknowledgment) GetGroup() uint32 {
@@ -500,7 +665,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +677,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +690,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Start) GetId() string {
@@ -584,7 +749,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +761,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +774,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetContent() *MessageContent {
@@ -653,7 +818,7 @@ type MessageContent struct {
 
 func (x *MessageContent) Reset() {
 	*x = MessageContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +830,7 @@ func (x *MessageContent) String() string {
 func (*MessageContent) ProtoMessage() {}
 
 func (x *MessageContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +843,7 @@ func (x *MessageContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageContent.ProtoReflect.Descriptor instead.
 func (*MessageContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MessageContent) GetAddress() []byte {
@@ -731,7 +896,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +908,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +921,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Chunk) GetGroup() uint32 {
@@ -791,7 +956,7 @@ type ChunkContent struct {
 
 func (x *ChunkContent) Reset() {
 	*x = ChunkContent{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +968,7 @@ func (x *ChunkContent) String() string {
 func (*ChunkContent) ProtoMessage() {}
 
 func (x *ChunkContent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +981,7 @@ func (x *ChunkContent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkContent.ProtoReflect.Descriptor instead.
 func (*ChunkContent) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkContent) GetClock() int64 {
@@ -858,7 +1023,7 @@ type GroupMessage struct {
 
 func (x *GroupMessage) Reset() {
 	*x = GroupMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1035,7 @@ func (x *GroupMessage) String() string {
 func (*GroupMessage) ProtoMessage() {}
 
 func (x *GroupMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1048,7 @@ func (x *GroupMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMessage.ProtoReflect.Descriptor instead.
 func (*GroupMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupMessage) GetKind() GroupMessageKind {
@@ -963,7 +1128,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1140,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1153,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1030,7 +1195,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1207,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1220,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Failure) GetCode() string {
@@ -1082,7 +1247,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1259,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1272,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -1136,7 +1301,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1313,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1326,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -1195,7 +1360,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1372,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1385,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -1272,7 +1437,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1449,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1462,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Verdict) GetTransaction() uint64 {
@@ -1325,7 +1490,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xf2\a\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xb0\b\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
@@ -1340,7 +1505,10 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	" \x03(\tR\rcancellations\x120\n" +
 	"\x06chunks\x18\v \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x12B\n" +
 	"\rfetch_replies\x18\f \x03(\v2\x1d.reprise.engine.v1.FetchReplyR\ffetchReplies\x12-\n" +
-	"\x05steps\x18\r \x03(\v2\x17.reprise.engine.v1.StepR\x05steps\x12@\n" +
+	"\x05steps\x18\r \x03(\v2\x17.reprise.engine.v1.StepR\x05steps\x12<\n" +
+	"\n" +
+	"migrations\x18\x1e \x03(\v2\x1c.reprise.engine.v1.MigrationR\n" +
+	"migrations\x12@\n" +
 	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x126\n" +
 	"\bverdicts\x18\x0f \x03(\v2\x1a.reprise.engine.v1.VerdictR\bverdicts\x12'\n" +
 	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12!\n" +
@@ -1351,10 +1519,21 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vrandom_seed\x18\x14 \x01(\fR\n" +
 	"randomSeed\x12\x1d\n" +
 	"\n" +
-	"full_audit\x18\x15 \x01(\bR\tfullAudit\"d\n" +
+	"full_audit\x18\x15 \x01(\bR\tfullAudit\"\xbd\x01\n" +
 	"\x10DeploymentChange\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\"U\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1c.reprise.program.v1.ManifestR\bmanifest\x12;\n" +
+	"\x06action\x18\x03 \x01(\x0e2#.reprise.engine.v1.DeploymentActionR\x06action\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"\xd2\x01\n" +
+	"\tMigration\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\rR\x06source\x12\x16\n" +
+	"\x06target\x18\x03 \x01(\rR\x06target\x12\x1f\n" +
+	"\vrecord_hash\x18\x04 \x01(\x06R\n" +
+	"recordHash\x12\x1d\n" +
+	"\n" +
+	"needs_step\x18\x05 \x01(\bR\tneedsStep\x123\n" +
+	"\x15cancellation_disabled\x18\x06 \x01(\bR\x14cancellationDisabled\"U\n" +
 	"\tExclusion\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12 \n" +
 	"\vdeployments\x18\x02 \x03(\rR\vdeployments\x12\x12\n" +
@@ -1432,7 +1611,12 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\aVerdict\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
-	"\bmismatch\x18\x03 \x01(\tR\bmismatch*\x9d\x03\n" +
+	"\bmismatch\x18\x03 \x01(\tR\bmismatch*\x8b\x01\n" +
+	"\x10DeploymentAction\x12\x1e\n" +
+	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
+	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
+	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x9d\x03\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -1460,62 +1644,66 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_log_proto_rawDescData
 }
 
-var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
-	(GroupMessageKind)(0),       // 0: reprise.engine.v1.GroupMessageKind
-	(*Entry)(nil),               // 1: reprise.engine.v1.Entry
-	(*DeploymentChange)(nil),    // 2: reprise.engine.v1.DeploymentChange
-	(*Exclusion)(nil),           // 3: reprise.engine.v1.Exclusion
-	(*Acknowledgment)(nil),      // 4: reprise.engine.v1.Acknowledgment
-	(*Start)(nil),               // 5: reprise.engine.v1.Start
-	(*Message)(nil),             // 6: reprise.engine.v1.Message
-	(*MessageContent)(nil),      // 7: reprise.engine.v1.MessageContent
-	(*Chunk)(nil),               // 8: reprise.engine.v1.Chunk
-	(*ChunkContent)(nil),        // 9: reprise.engine.v1.ChunkContent
-	(*GroupMessage)(nil),        // 10: reprise.engine.v1.GroupMessage
-	(*TopicMessage)(nil),        // 11: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 12: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 13: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 14: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 15: reprise.engine.v1.Step
-	(*Verdict)(nil),             // 16: reprise.engine.v1.Verdict
-	(*programpb.Manifest)(nil),  // 17: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 18: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 19: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 20: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 21: reprise.program.v1.Choice
+	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
+	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
+	(*Entry)(nil),               // 2: reprise.engine.v1.Entry
+	(*DeploymentChange)(nil),    // 3: reprise.engine.v1.DeploymentChange
+	(*Migration)(nil),           // 4: reprise.engine.v1.Migration
+	(*Exclusion)(nil),           // 5: reprise.engine.v1.Exclusion
+	(*Acknowledgment)(nil),      // 6: reprise.engine.v1.Acknowledgment
+	(*Start)(nil),               // 7: reprise.engine.v1.Start
+	(*Message)(nil),             // 8: reprise.engine.v1.Message
+	(*MessageContent)(nil),      // 9: reprise.engine.v1.MessageContent
+	(*Chunk)(nil),               // 10: reprise.engine.v1.Chunk
+	(*ChunkContent)(nil),        // 11: reprise.engine.v1.ChunkContent
+	(*GroupMessage)(nil),        // 12: reprise.engine.v1.GroupMessage
+	(*TopicMessage)(nil),        // 13: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 14: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 15: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 16: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 17: reprise.engine.v1.Step
+	(*Verdict)(nil),             // 18: reprise.engine.v1.Verdict
+	(*programpb.Manifest)(nil),  // 19: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 20: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 21: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 22: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 23: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
-	2,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
-	3,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
-	4,  // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
-	5,  // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
-	6,  // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
-	8,  // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	13, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	15, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
-	14, // 8: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	16, // 9: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
-	17, // 10: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	15, // 11: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	7,  // 12: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	18, // 13: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	10, // 14: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	0,  // 15: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	19, // 16: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	20, // 17: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	21, // 18: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	12, // 19: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	11, // 20: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	7,  // 21: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	21, // 22: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	12, // 23: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
+	5,  // 1: reprise.engine.v1.Entry.exclusion:type_name -> reprise.engine.v1.Exclusion
+	6,  // 2: reprise.engine.v1.Entry.acknowledgments:type_name -> reprise.engine.v1.Acknowledgment
+	7,  // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
+	8,  // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
+	10, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
+	15, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	17, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	4,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
+	16, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	18, // 10: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
+	19, // 11: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 12: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	17, // 13: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	9,  // 14: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	20, // 15: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	12, // 16: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 17: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	21, // 18: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	22, // 19: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	23, // 20: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	14, // 21: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	13, // 22: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	9,  // 23: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	23, // 24: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	14, // 25: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -1528,8 +1716,8 @@ func file_reprise_engine_v1_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   16,
+			NumEnums:      2,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,11 +94,15 @@ type Root struct {
 	HistoryHash     uint64 `protobuf:"fixed64,5,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// Indexed by group.
 	Streams []*Stream `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Deployment number n is at index n-1.
-	Deployments   []*Deployment `protobuf:"bytes,7,rep,name=deployments,proto3" json:"deployments,omitempty"`
-	Exclusion     *Exclusion    `protobuf:"bytes,8,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In ascending order of number.
+	Deployments []*Deployment `protobuf:"bytes,7,rep,name=deployments,proto3" json:"deployments,omitempty"`
+	Exclusion   *Exclusion    `protobuf:"bytes,8,opt,name=exclusion,proto3" json:"exclusion,omitempty"`
+	// Numbers are not reused.
+	LastDeploymentNumber uint32 `protobuf:"varint,12,opt,name=last_deployment_number,json=lastDeploymentNumber,proto3" json:"last_deployment_number,omitempty"`
+	// Counts the applied deployment changes.
+	DeploymentRevision uint64 `protobuf:"varint,13,opt,name=deployment_revision,json=deploymentRevision,proto3" json:"deployment_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -187,6 +191,20 @@ func (x *Root) GetExclusion() *Exclusion {
 	return nil
 }
 
+func (x *Root) GetLastDeploymentNumber() uint32 {
+	if x != nil {
+		return x.LastDeploymentNumber
+	}
+	return 0
+}
+
+func (x *Root) GetDeploymentRevision() uint64 {
+	if x != nil {
+		return x.DeploymentRevision
+	}
+	return 0
+}
+
 // Stream is the position of the chunk streams to and from one group.
 type Stream struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -263,8 +281,16 @@ type Deployment struct {
 	// Orders the activations. Zero if it was never activated.
 	Activation           uint64 `protobuf:"varint,3,opt,name=activation,proto3" json:"activation,omitempty"`
 	OpenTransactionCount uint64 `protobuf:"varint,4,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Number               uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	HeldTransactionCount uint64 `protobuf:"varint,6,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
+	Paused               bool   `protobuf:"varint,7,opt,name=paused,proto3" json:"paused,omitempty"`
+	ActivationTime       int64  `protobuf:"varint,8,opt,name=activation_time,json=activationTime,proto3" json:"activation_time,omitempty"`
+	// The time of the last staging. Zero if an activation has followed it.
+	StagingTime int64 `protobuf:"varint,9,opt,name=staging_time,json=stagingTime,proto3" json:"staging_time,omitempty"`
+	// Root.deployment_revision after the last change to this deployment.
+	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Deployment) Reset() {
@@ -325,6 +351,48 @@ func (x *Deployment) GetOpenTransactionCount() uint64 {
 	return 0
 }
 
+func (x *Deployment) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Deployment) GetHeldTransactionCount() uint64 {
+	if x != nil {
+		return x.HeldTransactionCount
+	}
+	return 0
+}
+
+func (x *Deployment) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *Deployment) GetActivationTime() int64 {
+	if x != nil {
+		return x.ActivationTime
+	}
+	return 0
+}
+
+func (x *Deployment) GetStagingTime() int64 {
+	if x != nil {
+		return x.StagingTime
+	}
+	return 0
+}
+
+func (x *Deployment) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Transaction is an open transaction in its home group.
 type Transaction struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -347,9 +415,11 @@ type Transaction struct {
 	// Every group that was sent a request or an effect, in ascending order.
 	Participants []uint32 `protobuf:"varint,14,rep,packed,name=participants,proto3" json:"participants,omitempty"`
 	// Set once the transaction has left PHASE_RUNNING.
-	Ending        *Ending `protobuf:"bytes,15,opt,name=ending,proto3" json:"ending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ending *Ending `protobuf:"bytes,15,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Covers the IDs of the cancellation_count cancelled operations, in order.
+	CancellationHash uint64 `protobuf:"fixed64,20,opt,name=cancellation_hash,json=cancellationHash,proto3" json:"cancellation_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -485,6 +555,13 @@ func (x *Transaction) GetEnding() *Ending {
 		return x.Ending
 	}
 	return nil
+}
+
+func (x *Transaction) GetCancellationHash() uint64 {
+	if x != nil {
+		return x.CancellationHash
+	}
+	return 0
 }
 
 type Ending struct {
@@ -1195,7 +1272,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xcc\x02\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb3\x03\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
@@ -1204,12 +1281,14 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fhistory_hash\x18\x05 \x01(\x06R\vhistoryHash\x123\n" +
 	"\astreams\x18\x06 \x03(\v2\x19.reprise.engine.v1.StreamR\astreams\x12?\n" +
 	"\vdeployments\x18\a \x03(\v2\x1d.reprise.engine.v1.DeploymentR\vdeployments\x12:\n" +
-	"\texclusion\x18\b \x01(\v2\x1c.reprise.engine.v1.ExclusionR\texclusion\"\xaa\x01\n" +
+	"\texclusion\x18\b \x01(\v2\x1c.reprise.engine.v1.ExclusionR\texclusion\x124\n" +
+	"\x16last_deployment_number\x18\f \x01(\rR\x14lastDeploymentNumber\x12/\n" +
+	"\x13deployment_revision\x18\r \x01(\x04R\x12deploymentRevision\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
-	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\"\xb4\x01\n" +
+	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\"\x82\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -1217,7 +1296,14 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"activation\x18\x03 \x01(\x04R\n" +
 	"activation\x124\n" +
-	"\x16open_transaction_count\x18\x04 \x01(\x04R\x14openTransactionCount\"\xaf\x04\n" +
+	"\x16open_transaction_count\x18\x04 \x01(\x04R\x14openTransactionCount\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\rR\x06number\x124\n" +
+	"\x16held_transaction_count\x18\x06 \x01(\x04R\x14heldTransactionCount\x12\x16\n" +
+	"\x06paused\x18\a \x01(\bR\x06paused\x12'\n" +
+	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
+	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\"\xdc\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1237,7 +1323,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x12cancellation_count\x18\f \x01(\rR\x11cancellationCount\x123\n" +
 	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
-	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\"\x9e\x02\n" +
+	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
+	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\"\x9e\x02\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +

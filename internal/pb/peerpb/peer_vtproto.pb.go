@@ -180,6 +180,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderDeploymentRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderDeploymentRevision))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Voter {
 		i--
 		if m.Voter {
@@ -627,6 +632,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.Voter {
 		n += 2
+	}
+	if m.LeaderDeploymentRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderDeploymentRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1307,6 +1315,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Voter = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderDeploymentRevision", wireType)
+			}
+			m.LeaderDeploymentRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderDeploymentRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2500,6 +2527,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Voter = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderDeploymentRevision", wireType)
+			}
+			m.LeaderDeploymentRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderDeploymentRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

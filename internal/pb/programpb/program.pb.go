@@ -225,6 +225,9 @@ const (
 	TaskKind_TASK_KIND_VALIDATE_MESSAGE TaskKind = 1
 	// Checks that input decodes as the type of topic name.
 	TaskKind_TASK_KIND_VALIDATE_PUBLICATION TaskKind = 2
+	// Executes like STEP, for a migration. However the execution ends, its Step lists every operation without a
+	// choice (only id, kind and digest) and every cancellation.
+	TaskKind_TASK_KIND_REPLAY TaskKind = 3
 )
 
 // Enum value maps for TaskKind.
@@ -233,11 +236,13 @@ var (
 		0: "TASK_KIND_STEP",
 		1: "TASK_KIND_VALIDATE_MESSAGE",
 		2: "TASK_KIND_VALIDATE_PUBLICATION",
+		3: "TASK_KIND_REPLAY",
 	}
 	TaskKind_value = map[string]int32{
 		"TASK_KIND_STEP":                 0,
 		"TASK_KIND_VALIDATE_MESSAGE":     1,
 		"TASK_KIND_VALIDATE_PUBLICATION": 2,
+		"TASK_KIND_REPLAY":               3,
 	}
 )
 
@@ -1467,11 +1472,12 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0fEFFECT_KIND_ADD\x10\x01\x12\x15\n" +
 	"\x11EFFECT_KIND_WRITE\x10\x02\x12\x17\n" +
 	"\x13EFFECT_KIND_MESSAGE\x10\x03\x12\x15\n" +
-	"\x11EFFECT_KIND_START\x10\x04*b\n" +
+	"\x11EFFECT_KIND_START\x10\x04*x\n" +
 	"\bTaskKind\x12\x12\n" +
 	"\x0eTASK_KIND_STEP\x10\x00\x12\x1e\n" +
 	"\x1aTASK_KIND_VALIDATE_MESSAGE\x10\x01\x12\"\n" +
-	"\x1eTASK_KIND_VALIDATE_PUBLICATION\x10\x02B9Z7github.com/gendry-freight/reprise/internal/pb/programpbb\x06proto3"
+	"\x1eTASK_KIND_VALIDATE_PUBLICATION\x10\x02\x12\x14\n" +
+	"\x10TASK_KIND_REPLAY\x10\x03B9Z7github.com/gendry-freight/reprise/internal/pb/programpbb\x06proto3"
 
 var (
 	file_reprise_program_v1_program_proto_rawDescOnce sync.Once

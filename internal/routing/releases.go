@@ -1,0 +1,131 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/release"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// migrationTimeout allows for a chunk of slow replays.
+const migrationTimeout = 5 * time.Minute
+
+// callAllGroups runs invoke for each group concurrently, and returns the errors by group.
+func (r *Router) callAllGroups(invoke func(group int) error) []error {
+	failures := make([]error, len(r.groups))
+	var calls sync.WaitGroup
+	for group := range r.groups {
+		calls.Go(func() { failures[group] = invoke(group) })
+	}
+	calls.Wait()
+	return failures
+}
+
+// runChange is runCall for an idempotent request with side effects. Its error is OUTCOME_UNKNOWN if an attempt
+// may have applied.
+func runChange[Response any](ctx context.Context, r *Router, group int, timeout time.Duration, invoke func(context.Context, Node) (*Response, error)) (response *Response, err error) {
+	mayHaveApplied := false
+	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = invoke(ctx, node)
+		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
+		return err
+	}})
+	if mayHaveApplied && rpc.IsRetryable(rpc.DecodeError(err)) {
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "the request may have taken effect in group %d: %v", group, err)
+	}
+	return response, err
+}
+
+// ListDeployments returns the merged deployments of all groups, or of request.Group if it is set.
+func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	lists := make([]*reprisev1.ListDeploymentsResponse, len(r.groups))
+	err := cmp.Or(r.callAllGroups(func(group int) error {
+		if request.Group != nil && int(*request.Group) != group {
+			return nil
+		}
+		return r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+			lists[group], err = node.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{Group: new(uint32(group))})
+			return err
+		}})
+	})...)
+	if err != nil {
+		return nil, err
+	}
+	if request.Group != nil {
+		lists = lists[*request.Group:][:1]
+	}
+	return &reprisev1.ListDeploymentsResponse{Deployments: release.MergeLists(lists)}, nil
+}
+
+// selectDeployment returns the complete ID that request refers to, after checking the action against all groups.
+// A pause or resumption by complete ID needs no list, so it reaches the available groups while another is down.
+func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (string, error) {
+	if validation.CheckDeploymentID(request.Id) == nil && (request.Action == release.Pause || request.Action == release.Resume) {
+		return request.Id, nil
+	}
+	list, err := r.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{})
+	if err != nil {
+		return "", err
+	}
+	status, refusal := release.FindByPrefix(list.Deployments, request.Id)
+	if request.Id == "" && request.Action == release.RollBack {
+		status, refusal = release.FindPrevious(list.Deployments)
+	}
+	if refusal == nil && request.Action == release.RollBack {
+		refusal = release.CheckStored(status, len(r.groups))
+	} else if refusal == nil && request.Action == release.Remove {
+		refusal = release.CheckRemoval(status)
+	}
+	if refusal != nil {
+		return "", refusal
+	}
+	return status.Id, nil
+}
+
+// ChangeDeployment performs request in all groups, or in request.Group if it is set. The error is
+// OUTCOME_UNKNOWN if it may have taken effect in only some.
+func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	if request.Group != nil {
+		return runChange(ctx, r, int(*request.Group), activateTimeout, func(ctx context.Context, node Node) (*reprisev1.Deployment, error) {
+			return node.ChangeDeployment(ctx, request)
+		})
+	}
+	id, err := r.selectDeployment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	deployments := make([]*reprisev1.Deployment, len(r.groups))
+	failures := r.callAllGroups(func(group int) (err error) {
+		deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: request.Action, Group: new(uint32(group))})
+		if err == nil {
+			deployments[group] = deployment
+		} else if request.Action != release.RollBack && rpc.DecodeError(err).Code == rpc.NotFound {
+			return nil // Each group removes a deployment when it no longer needs it.
+		}
+		return err
+	})
+	changed, failure := cmp.Or(deployments...), cmp.Or(failures...)
+	mayHaveApplied := changed != nil || slices.ContainsFunc(failures, func(err error) bool { return err != nil && !rpc.IsRefusal(rpc.DecodeError(err)) })
+	switch {
+	case failure != nil && mayHaveApplied:
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "deployment %s may have changed in only some groups; repeat the call with this ID: %v", id, failure)
+	case failure != nil:
+		return nil, failure
+	case changed == nil && request.Action != release.Remove:
+		return nil, reprisev1.NewError(rpc.NotFound, "id: no group has the deployment %s", id)
+	}
+	return cmp.Or(changed, &reprisev1.Deployment{Id: id}), nil
+}
+
+// MigrateTransactions performs one chunk of a migration.
+func (r *Router) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return runChange(ctx, r, int(request.Group), migrationTimeout, func(ctx context.Context, node Node) (*reprisev1.MigrateTransactionsResponse, error) {
+		return node.MigrateTransactions(ctx, request)
+	})
+}

@@ -1,0 +1,26 @@
+package servertest
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// The tests of these calls run on real replicas.
+var errNotModeled = reprisev1.NewError(rpc.FailedPrecondition, "the test backend does not model releases")
+
+// ListDeployments implements server.Backend.
+func (n *Node) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	return nil, errNotModeled
+}
+
+// ChangeDeployment implements server.Backend.
+func (n *Node) ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	return nil, errNotModeled
+}
+
+// MigrateTransactions implements server.Backend.
+func (n *Node) MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return nil, errNotModeled
+}
