@@ -71,7 +71,7 @@ func convertTransaction(source *reprisev1.Transaction) Transaction {
 		Result: source.Result.GetCbor(), Timestamp: source.Timestamp,
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
 		ReleasePending: source.ReleasePending, Audit: source.Audit,
-		Held: source.Held, Diagnostic: source.Diagnostic, Deployment: source.Deployment,
+		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 	}
 }
 

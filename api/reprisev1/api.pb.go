@@ -737,7 +737,7 @@ type Transaction struct {
 	// Set on request, until the retention period has passed.
 	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The transaction is open, and waits for a migration because its program panicked after HoldOnPanic.
-	Held bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	Held *bool `protobuf:"varint,10,opt,name=held,proto3,oneof" json:"held,omitempty"`
 	// The panic's value and stack, while the transaction is held.
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
@@ -840,8 +840,8 @@ func (x *Transaction) GetAudit() *Audit {
 }
 
 func (x *Transaction) GetHeld() bool {
-	if x != nil {
-		return x.Held
+	if x != nil && x.Held != nil {
+		return *x.Held
 	}
 	return false
 }
@@ -2647,7 +2647,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x17.reprise.v1.WriteResultR\x06starts\x12-\n" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
-	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\x9f\x03\n" +
+	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\xad\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -2658,15 +2658,16 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\rerror_message\x18\x06 \x01(\tR\ferrorMessage\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x03R\ttimestamp\x12'\n" +
 	"\x0frelease_pending\x18\b \x01(\bR\x0ereleasePending\x12'\n" +
-	"\x05audit\x18\t \x01(\v2\x11.reprise.v1.AuditR\x05audit\x12\x12\n" +
+	"\x05audit\x18\t \x01(\v2\x11.reprise.v1.AuditR\x05audit\x12\x17\n" +
 	"\x04held\x18\n" +
-	" \x01(\bR\x04held\x12\x1e\n" +
+	" \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"diagnostic\x18\v \x01(\tR\n" +
 	"diagnostic\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\f \x01(\tR\n" +
-	"deployment\"\xc6\x02\n" +
+	"deploymentB\a\n" +
+	"\x05_held\"\xc6\x02\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
 	"\n" +
@@ -2974,6 +2975,7 @@ func file_reprise_v1_api_proto_init() {
 		return
 	}
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[36].OneofWrappers = []any{}

@@ -572,9 +572,9 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.Held {
+	if m.Held != nil {
 		i--
-		if m.Held {
+		if *m.Held {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2456,7 +2456,7 @@ func (m *Transaction) SizeVT() (n int) {
 		l = m.Audit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Held {
+	if m.Held != nil {
 		n += 2
 	}
 	l = len(m.Diagnostic)
@@ -4706,7 +4706,8 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Held = bool(v != 0)
+			b := bool(v != 0)
+			m.Held = &b
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diagnostic", wireType)
@@ -10230,7 +10231,8 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Held = bool(v != 0)
+			b := bool(v != 0)
+			m.Held = &b
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Diagnostic", wireType)

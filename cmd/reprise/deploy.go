@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -20,52 +20,78 @@ const (
 )
 
 func newDeployCommand() *cobra.Command {
-	var addresses []string
-	var timeout time.Duration
+	var flags clusterFlags
+	var migration migrationFlags
+	var migrates bool
 	command := &cobra.Command{
 		Use:   "deploy DIRECTORY|EXECUTABLE",
 		Short: "Deploy programs to a running cluster",
 		Long: `Deploy the programs of a Go main package, or of a Linux executable, to a running cluster.
 
-New transactions use the new deployment. Open transactions keep the one that started them.
+New transactions use the new deployment. Open transactions keep theirs, unless --migrate moves them.
 Set GOARCH to build for nodes of another architecture.`,
-		Example: "  reprise deploy ./examples/freight --address 127.0.0.1:7400",
+		Example: "  reprise deploy ./examples/freight --address 127.0.0.1:7400\n  reprise deploy ./examples/freight --migrate --dry-run",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if timeout <= 0 {
-				return fmt.Errorf("--timeout is %v, expected a positive duration", timeout)
+			if migration.isDryRun && !migrates {
+				return errors.New("--dry-run requires --migrate")
+			}
+			if err := errors.Join(flags.validate(), migration.validate()); err != nil {
+				return err
 			}
 			executable, err := loadProgram(command, arguments[0])
 			if err != nil {
 				return err
 			}
-			_, err = deployExecutable(command, addresses, executable, timeout)
-			return err
+			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+				deployment, err := uploadExecutable(ctx, command, cluster, executable, migration.isDryRun)
+				switch {
+				case err != nil:
+					return err
+				case !flags.printsJSON:
+					printDeployment(command, deployment)
+				case !migrates:
+					return printJSON(command, deploymentOutput(deployment))
+				}
+				if !migrates {
+					return nil
+				}
+				return migration.run(command, cluster, deployment.ID, flags)
+			})
 		},
 	}
-	command.Flags().StringSliceVar(&addresses, "address", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "the client `HOST:PORT` of any node; repeatable")
-	command.Flags().DurationVar(&timeout, "timeout", defaultDeployTimeout, "the limit for uploading and activating")
+	flags.register(command.Flags(), defaultDeployTimeout)
+	command.Flags().BoolVar(&migrates, "migrate", false, "then move every open transaction that replays on the new deployment to it")
+	migration.register(command.Flags())
 	registerVetFlag(command)
 	return command
 }
 
 // deployExecutable deploys executable and prints the result.
-func deployExecutable(command *cobra.Command, addresses []string, executable []byte, timeout time.Duration) (client.Deployment, error) {
-	ctx, cancel := context.WithTimeout(command.Context(), timeout)
-	defer cancel()
-	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
-	defer cancelConnect()
-	cluster, err := client.New(connectContext, addresses)
-	if err != nil {
-		return client.Deployment{}, fmt.Errorf("connect to the cluster: %w", err)
-	}
-	defer cluster.Close()
+func deployExecutable(command *cobra.Command, addresses []string, executable []byte, timeout time.Duration) (deployment client.Deployment, err error) {
+	err = clusterFlags{addresses: addresses, timeout: timeout}.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
+		if deployment, err = uploadExecutable(ctx, command, cluster, executable, false); err == nil {
+			printDeployment(command, deployment)
+		}
+		return err
+	})
+	return deployment, err
+}
 
-	fmt.Fprintf(command.ErrOrStderr(), "Deploying %.1f MiB...\n", float64(len(executable))/(1<<20))
-	deployment, err := cluster.Deploy(ctx, executable)
+// uploadExecutable also activates executable, unless isDryRun is set.
+func uploadExecutable(ctx context.Context, command *cobra.Command, cluster *client.Client, executable []byte, isDryRun bool) (client.Deployment, error) {
+	upload, activity := cluster.Deploy, "Deploying"
+	if isDryRun {
+		upload, activity = cluster.Stage, "Staging"
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s %.1f MiB...\n", activity, float64(len(executable))/(1<<20))
+	deployment, err := upload(ctx, executable)
 	if err != nil {
 		return client.Deployment{}, fmt.Errorf("deploy: %w", err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Deployment: %s\nPrograms:   %s\n", deployment.ID, strings.Join(deployment.Programs, ", "))
 	return deployment, nil
+}
+
+func printDeployment(command *cobra.Command, deployment client.Deployment) {
+	fmt.Fprintf(command.OutOrStdout(), "Deployment: %s\nPrograms:   %s\n", deployment.ID, strings.Join(deployment.Programs, ", "))
 }

@@ -33,7 +33,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newDevCommand(), newDeployCommand(), newNodeCommand())
+	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand())
 	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
 	return root
 }

@@ -137,7 +137,7 @@ func (c *cluster) applyNext(group int) {
 	result := applyEncoded(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
 		next.Steps = append(next.Steps, &enginepb.Step{
-			Transaction: t.Number, Deployment: 1, RecordHash: t.HashRecord(t.Record), Progress: c.runtime.Execute(t.NewTask(t.Record)).Step,
+			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.runtime.Execute(t.NewTask(t.Record)).Step,
 		})
 	}
 	for _, fetch := range result.Fetches {

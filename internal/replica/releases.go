@@ -37,10 +37,10 @@ func (r *Replica) fillOpenTransaction(transaction *reprisev1.Transaction, number
 		return // The record need not be decoded.
 	}
 	t := r.state.FindTransaction(number)
-	if transaction.Held = t.IsHeld(); transaction.Held {
-		transaction.Diagnostic = strings.Clone(t.Ending.Diagnostic)
+	if t.IsHeld() {
+		transaction.Held, transaction.Diagnostic = new(true), strings.ToValidUTF8(strings.Clone(t.Ending.Diagnostic), "\ufffd")
 	}
-	if includeDeployment || transaction.Held {
+	if includeDeployment || t.IsHeld() {
 		transaction.Deployment = hex.EncodeToString(r.state.GetDeployment(t.Deployment).GetDigest())
 	}
 }

@@ -137,6 +137,8 @@ func readScalar(decoder *jsontext.Decoder, field protoreflect.FieldDescriptor) (
 		}
 		data, err := base64.StdEncoding.DecodeString(text)
 		return protoreflect.ValueOfBytes(data), err
+	case protoreflect.EnumKind:
+		return readEnum(decoder, field.Enum())
 	case protoreflect.Int64Kind:
 		value, err := readInteger(decoder, strconv.ParseInt, math.MinInt64, math.MaxInt64)
 		return protoreflect.ValueOfInt64(value), err
@@ -148,6 +150,22 @@ func readScalar(decoder *jsontext.Decoder, field protoreflect.FieldDescriptor) (
 		return protoreflect.ValueOfUint64(value), err
 	}
 	return protoreflect.Value{}, fmt.Errorf("the protobuf type %s has no JSON decoding", field.Kind())
+}
+
+// readEnum accepts the names that formatEnum writes, in any letter case, except that of the zero value.
+func readEnum(decoder *jsontext.Decoder, enum protoreflect.EnumDescriptor) (protoreflect.Value, error) {
+	text, err := readToken(decoder, "a string", `"`)
+	if err != nil {
+		return protoreflect.Value{}, err
+	}
+	var names []string
+	for index := 1; index < enum.Values().Len(); index++ {
+		number := enum.Values().Get(index).Number()
+		if names = append(names, formatEnum(enum, number)); strings.EqualFold(text, formatEnum(enum, number)) {
+			return protoreflect.ValueOfEnum(number), nil
+		}
+	}
+	return protoreflect.Value{}, fmt.Errorf("expected one of [%s], got %q", strings.Join(names, ", "), payload.Abbreviate(text))
 }
 
 // readInteger accepts a number or, for callers whose numbers are floats, a string of digits.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,6 +13,11 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
 )
+
+// EncodeJSON returns the API's JSON encoding of a response.
+func EncodeJSON(response protoreflect.ProtoMessage) (json.RawMessage, error) {
+	return appendMessage(nil, response.ProtoReflect())
+}
 
 // appendMessage encodes a response or a part of one. It omits only absent fields and empty strings, so
 // that zero amounts, false and empty lists are shown.

@@ -139,6 +139,9 @@ func TestBadJSONRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 		{"AdminService/Deploy", `{}`, "executable: must not be empty"},
 		{"AdminService/Deploy", `{"executable":"!"}`, `field "executable": illegal base64`},
 		{"AdminService/StageDeployment", `{"group":1,"executable":"YQ=="}`, "group: 1 is outside the range 0 to 0"},
+		{"AdminService/ChangeDeployment", `{"id":"a","action":"stop"}`, `expected one of [roll_back, pause, resume, remove], got "stop"`},
+		{"AdminService/ChangeDeployment", `{"id":"a"}`, `action: expected roll_back`},
+		{"AdminService/ChangeDeployment", `{"id":"a","action":"Pause","group":0}`, `id: "a" is not 64`},
 		{"AdminService/ActivateDeployment", `{"id":"latest"}`, `id: "latest" is not 64 lowercase hexadecimal digits`},
 	} {
 		_, body := postJSON(t, group.Nodes[0], test.method, test.body)

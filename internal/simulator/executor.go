@@ -42,6 +42,8 @@ var prologues = [...]func(*reprise.Tx){
 	func(tx *reprise.Tx) { tx.Now() },
 	func(*reprise.Tx) {},
 	func(tx *reprise.Tx) { tx.Random() },
+	// The remaining versions replay the records of version 1.
+	func(*reprise.Tx) {}, func(*reprise.Tx) {}, func(*reprise.Tx) {}, func(*reprise.Tx) {},
 }
 
 // LatestVersion is the highest version that Deploy accepts.

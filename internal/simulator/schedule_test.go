@@ -14,6 +14,7 @@ const fixedSeedCount = 400
 // requiredEvents must each occur in some fixed schedule. Those with the prefix "log: " are log messages of replicas.
 var requiredEvents = []string{
 	"commit of settle", "commit of script", "start by a transaction", "deployment of version 2", "read", "look-up",
+	"migration", "refused migration", "start during a pause",
 	"abort with cancelled", "abort with deadline", "abort with insufficient_funds", "abort with escrow_exceeded",
 	"abort with quote_failed", "abort with overflow", "abort with panic", "abort with cpu_limit", "abort with replay_mismatch",
 	"abort before release", "cancellation disabled", "timeout of OPERATION_KIND_LOCK", "timeout of OPERATION_KIND_SELECT",

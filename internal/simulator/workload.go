@@ -35,12 +35,14 @@ type workload struct {
 	// kinds is this schedule's subset of the script instructions.
 	kinds                    []script.Kind
 	hasVoyage, hasDeployment bool
+	releaseChangeCount       int
 }
 
 var workloadActions = []weighted[func(*workload)]{
 	{(*workload).startContract, 8}, {(*workload).startScript, 12}, {(*workload).startVoyage, 1}, {(*workload).startFundsChain, 1},
 	{(*workload).sendJob, 4}, {(*workload).publishNews, 2}, {(*workload).readKeys, 6}, {(*workload).lookUpTransaction, 3},
-	{(*workload).cancelTransaction, 2}, {(*workload).repeatStart, 2}, {(*workload).submitInvalidWrite, 1}, {(*workload).deployLatestVersion, 1},
+	{(*workload).cancelTransaction, 2}, {(*workload).repeatStart, 2}, {(*workload).submitInvalidWrite, 1}, {(*workload).deploySecondVersion, 1},
+	{(*workload).changeRelease, 1},
 }
 
 // startWorkload schedules actionCount actions within duration, in bursts.
@@ -286,9 +288,9 @@ func (w *workload) submitInvalidWrite() {
 	}
 }
 
-func (w *workload) deployLatestVersion() {
+func (w *workload) deploySecondVersion() {
 	if !w.hasDeployment {
 		w.hasDeployment = true
-		w.Deploy(LatestVersion)
+		w.Deploy(2)
 	}
 }

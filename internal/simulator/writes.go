@@ -94,7 +94,12 @@ func (c *Cluster) sendBatch(group int) {
 	c.SubmitAt(c.drawTarget(group), request, func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 		for i, result := range checker.ListResults(response, err, len(writes)) {
 			write := writes[i]
-			switch result.Error.GetCode() {
+			code := result.Error.GetCode()
+			if code == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION && i < len(request.Starts) {
+				c.coverage["start during a pause"]++
+				code = reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+			}
+			switch code {
 			case reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED, reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 				reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION:
 				c.clients.pendingCount--

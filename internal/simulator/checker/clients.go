@@ -19,8 +19,8 @@ type writeState struct {
 	// effectiveCount counts the attempts that were not refused or reported as duplicates. Each accounts
 	// for at most one of appliedCount, and each of acceptedCount needs one.
 	effectiveCount, appliedCount, acceptedCount int
-	// minimumDeployment was active at the first attempt of a start.
-	minimumDeployment uint32
+	// minimumActivation was acknowledged before the first attempt of a start.
+	minimumActivation uint64
 }
 
 func (c *Checker) getWrite(key writeKey) *writeState {
@@ -51,8 +51,8 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 	var writes []*writeState
 	addAttempt := func(key writeKey) {
 		w := c.getWrite(key)
-		if w.effectiveCount++; w.minimumDeployment == 0 {
-			w.minimumDeployment = c.groups[group].activeDeployment
+		if w.effectiveCount++; w.minimumActivation == 0 {
+			w.minimumActivation = c.groups[group].activation
 		}
 		writes = append(writes, w)
 	}
@@ -100,7 +100,8 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 // ObserveActivation records that a replica acknowledges the activation of the executable with the given digest.
 func (c *Checker) ObserveActivation(group int, digest []byte) {
 	g := c.groups[group]
-	if g.activeDeployment = g.state.FindDeployment(digest); g.state.GetDeployment(g.activeDeployment).GetActivation() == 0 {
+	activation := g.state.GetDeployment(g.state.FindDeployment(digest)).GetActivation()
+	if g.activation = max(g.activation, activation); activation == 0 {
 		Fail(CheckDurability, "group %d acknowledges the activation of %x, which is not committed", group, digest)
 	}
 }

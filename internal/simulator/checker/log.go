@@ -39,8 +39,8 @@ type groupLog struct {
 	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
 	outcomes  []*transaction
 	blockEnds []int
-	// activeDeployment is the number of the deployment whose activation was acknowledged last.
-	activeDeployment uint32
+	// activation is the highest Deployment.activation that was acknowledged.
+	activation uint64
 }
 
 type committedEntry struct{ dataHash, stateHash uint64 }
@@ -179,6 +179,13 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 			c.countEvent("voided step")
 		}
 	}
+	for _, migration := range entry.Migrations {
+		if stored := g.state.FindTransaction(migration.Transaction); stored != nil {
+			t := c.transactions[stored.Id]
+			t.deployments = append(t.deployments, string(g.state.GetDeployment(migration.Target).GetDigest()))
+			c.countEvent("migration")
+		}
+	}
 	if len(entry.ReplayRequests) > 0 {
 		c.countEvent("repeated replay")
 	}
@@ -212,7 +219,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.transactions[stored.Id].isFinished = true
 	}
 	for _, t := range g.outcomes[outcomeCount:] {
-		c.checkOutcome(g, t, now)
+		c.checkOutcome(t, now)
 	}
 	c.checkDeadlines(g, now)
 }

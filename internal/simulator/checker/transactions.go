@@ -28,6 +28,8 @@ type transaction struct {
 	// start is nil until it is committed.
 	start    *enginepb.Start
 	deadline int64
+	// deployments holds the digests of the start's deployment and of the targets of its migrations.
+	deployments []string
 	// groupTimes and commitCount are the time of each group and the number of commits at the start.
 	groupTimes  []int64
 	commitCount int
@@ -111,10 +113,11 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, now int64) {
 	} else {
 		write := c.getWrite(writeKey{id: t.id})
 		write.apply()
-		if start.Deployment < write.minimumDeployment {
-			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the activation of %d", t.id, start.Deployment, write.minimumDeployment)
+		if g.state.GetDeployment(start.Deployment).GetActivation() < write.minimumActivation {
+			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the later activation %d", t.id, start.Deployment, write.minimumActivation)
 		}
 	}
+	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.deadline, t.commitCount = start, now+start.Duration, c.ledger.commitCount
 	if start.Duration == 0 {
 		t.deadline = now + limits.DefaultDeadline.Microseconds()
@@ -215,10 +218,10 @@ func (t *transaction) decodeCompletion() *programpb.Completion {
 	return completion
 }
 
-func (c *Checker) checkOutcome(g *groupLog, t *transaction, now int64) {
+func (c *Checker) checkOutcome(t *transaction, now int64) {
 	c.extendRecord(t, t.audit.Record, now)
-	if expected := g.state.GetDeployment(t.start.Deployment).GetDigest(); !bytes.Equal(t.audit.Deployment, expected) || !bytes.Equal(t.audit.Input, t.start.Input) {
-		Fail(CheckOutcome, "transaction %q ends with another deployment or input than it started with", t.id)
+	if !slices.Contains(t.deployments, string(t.audit.Deployment)) || !bytes.Equal(t.audit.Input, t.start.Input) {
+		Fail(CheckOutcome, "transaction %q ends with another input, or on a deployment that it neither started on nor migrated to", t.id)
 	}
 	if t.outcome.ErrorCode == "" {
 		c.checkCommit(t, now)

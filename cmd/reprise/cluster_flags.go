@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gendry-freight/reprise/client"
+)
+
+// clusterFlags are the flags of a command that calls a running cluster.
+type clusterFlags struct {
+	addresses  []string
+	timeout    time.Duration
+	printsJSON bool
+}
+
+func (f *clusterFlags) register(flags *pflag.FlagSet, defaultTimeout time.Duration) {
+	flags.StringSliceVar(&f.addresses, "address", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "the client `HOST:PORT` of any node; repeatable")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit; for a migration, the limit without progress")
+	flags.BoolVar(&f.printsJSON, "json", false, "print the result as JSON")
+}
+
+func (f clusterFlags) validate() error {
+	if f.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	return nil
+}
+
+// run connects to the cluster and calls action with a context that ends at the timeout.
+func (f clusterFlags) run(command *cobra.Command, action func(context.Context, *client.Client) error) error {
+	if err := f.validate(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
+	defer cancel()
+	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
+	defer cancelConnect()
+	cluster, err := client.New(connectContext, f.addresses)
+	if err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	defer cluster.Close()
+	return action(ctx, cluster)
+}
+
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

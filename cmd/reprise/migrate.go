@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+)
+
+const progressInterval = time.Second
+
+type migrationFlags struct {
+	isDryRun    bool
+	maxFailures int
+}
+
+type migrationOutput struct {
+	ID                string                        `json:"id"`
+	DryRun            bool                          `json:"dry_run"`
+	MigratedCount     uint64                        `json:"migrated_count"`
+	OtherProgramCount uint64                        `json:"other_program_count"`
+	FailedCount       uint64                        `json:"failed_count"`
+	Failures          []*reprisev1.MigrationFailure `json:"failures"`
+}
+
+func newMigrateCommand(flags *clusterFlags) *cobra.Command {
+	var migration migrationFlags
+	command := &cobra.Command{
+		Use: "migrate ID", Short: "Move every open transaction that replays on a deployment to it", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := migration.validate(); err != nil {
+				return err
+			}
+			return flags.run(command, func(_ context.Context, cluster *client.Client) error {
+				return migration.run(command, cluster, arguments[0], *flags)
+			})
+		},
+	}
+	migration.register(command.Flags())
+	return command
+}
+
+func (f *migrationFlags) register(flags *pflag.FlagSet) {
+	flags.BoolVar(&f.isDryRun, "dry-run", false, "report which open transactions would not replay; activate nothing and move none")
+	flags.IntVar(&f.maxFailures, "max-failures", 20, "list at most `COUNT` transactions that do not replay")
+}
+
+func (f *migrationFlags) validate() error {
+	if f.maxFailures <= 0 {
+		return fmt.Errorf("--max-failures is %d, expected a positive count", f.maxFailures)
+	}
+	return nil
+}
+
+// run migrates and prints the report. It fails if a transaction does not replay.
+func (f *migrationFlags) run(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	progressTimer, lastPrintTime := time.AfterFunc(flags.timeout, cancel), time.Now()
+	defer progressTimer.Stop()
+	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
+		if progressTimer.Reset(flags.timeout); time.Since(lastPrintTime) >= progressInterval {
+			lastPrintTime = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "Replayed %d transactions, %d with a mismatch...\n", report.MigratedCount+report.FailedCount, report.FailedCount)
+		}
+	}})
+	if err != nil && report.Deployment != "" {
+		return fmt.Errorf("the migration stopped after %d transactions; repeating it is safe: %w", report.MigratedCount+report.FailedCount, err)
+	} else if err != nil {
+		return fmt.Errorf("migrate: %w", err)
+	}
+	if flags.printsJSON {
+		failures := append([]*reprisev1.MigrationFailure{}, report.Failures...)
+		err = printJSON(command, migrationOutput{report.Deployment, f.isDryRun, report.MigratedCount, report.OtherProgramCount, report.FailedCount, failures})
+	} else {
+		err = f.printReport(command, report)
+	}
+	switch {
+	case err != nil || report.FailedCount == 0:
+		return err
+	case f.isDryRun:
+		return fmt.Errorf("%d open transactions would not replay on deployment %.12s", report.FailedCount, report.Deployment)
+	default:
+		return fmt.Errorf("%d open transactions do not replay on deployment %.12s and keep their deployment; the others have moved", report.FailedCount, report.Deployment)
+	}
+}
+
+func (f *migrationFlags) printReport(command *cobra.Command, report client.MigrationReport) error {
+	table, format := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0), "Migrated: %d\nNot migrated: %d\n"
+	if f.isDryRun {
+		format = "Dry run: nothing was activated or moved.\nWould migrate: %d\nWould not migrate: %d\n"
+	}
+	fmt.Fprintf(table, format, report.MigratedCount, report.FailedCount)
+	if report.OtherProgramCount > 0 {
+		fmt.Fprintf(table, "Of programs that the deployment does not have: %d\n", report.OtherProgramCount)
+	}
+	if report.FailedCount > 0 {
+		fmt.Fprintln(table, "\nTRANSACTION\tPROGRAM\tREASON")
+	}
+	for _, failure := range report.Failures {
+		fmt.Fprintf(table, "%q\t%s\t%s\n", failure.TransactionId, failure.Program, failure.Reason)
+	}
+	if omittedCount := report.FailedCount - uint64(len(report.Failures)); omittedCount > 0 {
+		fmt.Fprintf(table, "... and %d more; raise --max-failures to list them\n", omittedCount)
+	}
+	return table.Flush()
+}

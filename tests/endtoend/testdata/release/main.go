@@ -1,0 +1,54 @@
+// Command release is a program whose version is chosen at link time.
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+)
+
+// version is "1", "2" or "protocol".
+var version string
+
+type approval struct{ Note string }
+
+// Validate is stricter in version 1.
+func (a approval) Validate() error {
+	if version == "1" && a.Note != "" {
+		return errors.New("version 1 accepts no note")
+	}
+	return nil
+}
+
+var approvals = reprise.NewChannel[approval]("approvals")
+
+// order waits for an approval unless kind is "immediate". Version 2 reserves another amount for the kind "changed",
+// and fixes the panic of the kind "faulty".
+func order(tx *reprise.Tx, kind string) (string, error) {
+	tx.HoldOnPanic()
+	amount := int64(1)
+	if kind == "changed" && version == "2" {
+		amount = 2
+	}
+	if _, err := settlement.Accounts.Reserve(tx, "account", amount); err != nil {
+		return "", err
+	}
+	if kind == "faulty" && version == "1" {
+		panic("the bug of version 1")
+	}
+	if kind != "immediate" {
+		approvals.Key(tx.ID()).Receive(tx)
+	}
+	return version, nil
+}
+
+func main() {
+	if version == "protocol" {
+		// The header of an empty frame of worker protocol version 99.
+		_, _ = os.NewFile(4, "responses").Write([]byte{0, 0, 0, 0, 99, 1})
+		return
+	}
+	reprise.Serve(append(settlement.Programs, reprise.NewProgram("order", order))...)
+}
