@@ -25,6 +25,8 @@ type Result struct {
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
+	// LastHeld is the last transaction that the entry put on hold, or nil.
+	LastHeld *Transaction
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
 }
@@ -99,7 +101,7 @@ func (s *State) beginEntry() {
 	r.Fetches, r.Claimed, r.Changes = truncate(r.Fetches), truncate(r.Claimed), truncate(r.Changes)
 	r.Block.Outcomes, r.Block.Messages = truncate(r.Block.Outcomes), truncate(r.Block.Messages)
 	r.Block.Audits = truncate(r.Block.Audits)
-	r.EncodedBlock, r.DeploymentsChanged = nil, false
+	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
 }
 
 // truncate empties a slice for reuse without keeping its elements reachable.

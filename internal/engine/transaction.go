@@ -210,6 +210,7 @@ func (s *State) advance(t *Transaction, failure *enginepb.Failure, progress *pro
 	if progress.Held {
 		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: progress.Diagnostic}
 		s.GetDeployment(t.Deployment).HeldTransactionCount++
+		s.result.LastHeld = t
 		return
 	}
 	for _, operation := range progress.Operations {

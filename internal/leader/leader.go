@@ -130,7 +130,7 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.congestion.handleApplied()
 	l.admission.handleApplied(l.proposer.handleApplied(), result)
 	l.steps.handleApplied(entry, result)
-	l.releases.handleApplied(entry)
+	l.releases.handleApplied(entry, result)
 	l.fetches.handleApplied(entry, result)
 	l.verdicts.handleApplied(index, entry, result, stateHash)
 	l.streams.handleApplied()

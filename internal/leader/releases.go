@@ -12,6 +12,7 @@ import (
 
 const (
 	expiryCheckInterval = time.Second
+	holdLogInterval     = time.Second
 	// resumptionsPerTick is the number of transactions that one tick visits after a pause.
 	resumptionsPerTick = 1024
 )
@@ -23,12 +24,17 @@ type releaseManager struct {
 	isResuming      bool
 	nextResumed     uint64
 	nextExpiryCheck time.Duration
+	nextHoldLogTime time.Duration
 	chunks          []*migrationChunk
 }
 
 func (m *releaseManager) initialize(l *Leader) { m.Leader = l }
 
-func (m *releaseManager) handleApplied(entry *enginepb.Entry) {
+func (m *releaseManager) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+	if t := result.LastHeld; t != nil && t.IsHeld() && m.Loop.Now() >= m.nextHoldLogTime {
+		m.nextHoldLogTime = m.Loop.Now() + holdLogInterval
+		m.Logger.Warn("transaction is held after a panic", "id", t.Id, "program", t.Program, "diagnostic", t.Ending.Diagnostic)
+	}
 	for _, change := range entry.DeploymentChanges {
 		if change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_RESUME {
 			m.isResuming, m.nextResumed = true, 0
