@@ -28,8 +28,8 @@ import (
 
 // The defaults of topology.Settings.
 const (
-	DefaultAttestationWait     = 30 * time.Millisecond
-	DefaultBatchInterval       = 3 * time.Millisecond
+	DefaultAttestationWait     = 20 * time.Millisecond
+	DefaultBatchInterval       = 6 * time.Millisecond
 	DefaultMaxOpenTransactions = 10_000_000
 	DefaultMaxBacklog          = 16_384
 	DefaultMaxOutboxBytes      = 32 << 20
