@@ -151,7 +151,8 @@ func TestSDKLinksNoneOfTheServer(t *testing.T) {
 	const module = "github.com/gendry-freight/reprise"
 	allowedPackages := []string{
 		"", "/internal/abortcode", "/internal/execution", "/internal/keyspace", "/internal/limits",
-		"/internal/payload", "/internal/pb/programpb", "/internal/wire", "/internal/worker", "/internal/worker/protocol",
+		"/internal/payload", "/internal/pb/programpb", "/internal/programtext", "/internal/wire",
+		"/internal/worker", "/internal/worker/protocol",
 	}
 	forbiddenPrefixes := []string{"net/http", "go.etcd.io/", "github.com/cockroachdb/", "connectrpc.com/", "github.com/valyala/"}
 	output, err := exec.Command("go", "list", "-deps", module).Output()

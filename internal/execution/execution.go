@@ -9,7 +9,6 @@ package execution
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
@@ -57,6 +56,8 @@ type Execution struct {
 	pendingCount        int
 	knownOperationCount int
 	cancelledIDs        []uint32
+	// requestLog is nil except in the replay of a migration.
+	requestLog *requestLog
 
 	// main runs on the stack of the scheduler, so a program without branches needs no coroutine.
 	main    branch
@@ -165,7 +166,7 @@ func (e *Execution) recordPanic(value any) {
 	if e.holdOnPanic {
 		e.state = stateHeld
 	}
-	e.diagnostic = truncateMessage(fmt.Sprintf("panic: %v\n\n%s", value, debug.Stack()))
+	e.diagnostic = truncateMessage(fmt.Sprintf("panic: %v\n%s", value, formatPanicStack()))
 }
 
 const goexitDescription = "runtime.Goexit was called"

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
@@ -56,6 +57,9 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	digest := xxh3.Hash(w.scratch)
 	e.operations = append(e.operations, operation{digest: digest, waiter: waiter, kind: request.Kind})
 	e.pendingCount++
+	if e.requestLog != nil {
+		e.requestLog.retainRequest(uint32(id), w.scratch)
+	}
 	if waiter != nil {
 		waiter.waitsForOperation, waiter.operationID = true, uint32(id)
 	}
@@ -135,15 +139,13 @@ func (e *Execution) takeChoice() *operation {
 
 func (e *Execution) checkChoice(choice *programpb.Choice) error {
 	if int64(choice.Operation) >= int64(len(e.operations)) {
-		return fmt.Errorf("it answers operation %d (%v), but the program issued %d operations", choice.Operation, choice.Kind, len(e.operations))
+		return fmt.Errorf("it answers operation %d (%s), but the program issued %d operations", choice.Operation, programtext.FormatKind(choice.Kind), len(e.operations))
 	}
 	switch issued := &e.operations[choice.Operation]; {
 	case issued.answered:
 		return fmt.Errorf("operation %d is answered twice", choice.Operation)
-	case issued.kind != choice.Kind:
-		return fmt.Errorf("operation %d was recorded as %v, but the program issued %v", choice.Operation, choice.Kind, issued.kind)
-	case issued.digest != choice.Digest:
-		return fmt.Errorf("operation %d (%v) was recorded with digest %016x, but the program's request has digest %016x", choice.Operation, choice.Kind, choice.Digest, issued.digest)
+	case issued.kind != choice.Kind || issued.digest != choice.Digest:
+		return e.describeChangedRequest(choice)
 	case !isStatusPermitted(choice.Kind, choice.Status):
 		return fmt.Errorf("operation %d (%v) cannot have status %v", choice.Operation, choice.Kind, choice.Status)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_RANDOM && len(choice.Value) != randomSeedBytes:

@@ -127,11 +127,11 @@ func TestPointerInputIsValidated(t *testing.T) {
 
 func TestDifferentProgramIsMismatch(t *testing.T) {
 	for expectedText, changed := range map[string]func(*reprise.Tx) (any, error){
-		"choice 1: operation 1 (OPERATION_KIND_READ) was recorded with digest": newReader("a", "other", "c"),
-		"choice 1: it answers operation 1":                                     newReader("a"),
-		"choice 2: the program issued 2 operations, but had issued 3":          newReader("a", "b"),
-		"choice 0: operation 0 was recorded as OPERATION_KIND_READ":            func(tx *reprise.Tx) (any, error) { return tx.Now(), nil },
-		"choice 0: it answers operation 0":                                     func(tx *reprise.Tx) (any, error) { tx.HoldOnPanic(); panic("early") },
+		"choice 1: operation 1 (read) was recorded with other arguments": newReader("a", "other", "c"),
+		"choice 1: it answers operation 1":                               newReader("a"),
+		"choice 2: the program issued 2 operations, but had issued 3":    newReader("a", "b"),
+		"choice 0: operation 0 was recorded as read, not as now":         func(tx *reprise.Tx) (any, error) { return tx.Now(), nil },
+		"choice 0: it answers operation 0":                               func(tx *reprise.Tx) (any, error) { tx.HoldOnPanic(); panic("early") },
 	} {
 		x := startProgram(t, newReader("a", "b", "c"))
 		x.Answer(0, &programpb.Choice{})
@@ -258,6 +258,9 @@ func TestPanicAndGoexitAbortWithFixedText(t *testing.T) {
 				x.RequireAbort("panic", "the program panicked")
 				if diagnostic := x.LastStep.Diagnostic; !strings.Contains(diagnostic, expectedDiagnostic) || !strings.Contains(diagnostic, "runtime_test.go") {
 					t.Fatalf("diagnostic is %q", diagnostic)
+				}
+				if lines := strings.Split(x.LastStep.Diagnostic, "\n"); !strings.Contains(lines[2], "TestPanicAndGoexit") || strings.Contains(x.LastStep.Diagnostic, "internal/execution.") {
+					t.Fatalf("the stack does not start at the panic, or has frames of the step function: %q", lines)
 				}
 				if !slices.Equal(x.CancelledIDs, []uint32{1}) {
 					t.Fatalf("cancelled operations are %v", x.CancelledIDs)

@@ -38,6 +38,9 @@ type workspace struct {
 func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
+	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
+		e.requestLog = &requestLog{requests: map[uint32][]byte{}}
+	}
 }
 
 // verifyStep aborts an execution that has suspended or ended if it disagrees with task.
@@ -96,7 +99,8 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 func (e *Execution) listUnansweredOperations() (operations []*programpb.Operation) {
 	for id, issued := range e.operations {
 		if !issued.answered {
-			operations = append(operations, &programpb.Operation{Id: uint32(id), Kind: issued.kind, Digest: issued.digest})
+			request, _ := e.findRequest(uint32(id))
+			operations = append(operations, request)
 		}
 	}
 	return operations

@@ -135,11 +135,15 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 	return fmt.Sprintf("has effect %d: %s", index, FormatEffect(completion.Effects[index]))
 }
 
+// FormatKind returns the name of an operation's kind in lower case, such as "select".
+func FormatKind(kind programpb.OperationKind) string {
+	return strings.ToLower(strings.TrimPrefix(kind.String(), "OPERATION_KIND_"))
+}
+
 // FormatChoice describes a recorded answer.
 func FormatChoice(choice *programpb.Choice) string {
-	kind := strings.ToLower(strings.TrimPrefix(choice.Kind.String(), "OPERATION_KIND_"))
 	status := strings.ToLower(strings.TrimPrefix(choice.Status.String(), "CHOICE_STATUS_"))
-	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, kind, status)
+	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), status)
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text
 	}

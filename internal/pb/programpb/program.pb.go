@@ -226,7 +226,7 @@ const (
 	// Checks that input decodes as the type of topic name.
 	TaskKind_TASK_KIND_VALIDATE_PUBLICATION TaskKind = 2
 	// Executes like STEP, for a migration. However the execution ends, its Step lists every operation without a
-	// choice (only id, kind and digest) and every cancellation.
+	// choice and every cancellation. Beyond 64 KiB of requests, an operation has only its id, kind and digest.
 	TaskKind_TASK_KIND_REPLAY TaskKind = 3
 )
 
