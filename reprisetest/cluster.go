@@ -71,7 +71,8 @@ func New(t testing.TB, programs ...reprise.Program) *Cluster {
 	return c
 }
 
-// Deploy releases a new version of programs. Open transactions keep the version that started them.
+// Deploy releases a new version of programs. Open transactions keep the version that started them,
+// until [Transaction.Migrate].
 func (c *Cluster) Deploy(programs ...reprise.Program) {
 	c.t.Helper()
 	digest := c.registerDeployment(programs...)

@@ -38,7 +38,9 @@ type stepResult struct {
 
 // executedStep is a step that went into the log. Its task has no record.
 type executedStep struct {
-	task       *programpb.Task
+	task *programpb.Task
+	// deployment is the version that executed the step, which a migration does not change.
+	deployment uint32
 	recordSize int
 	result     stepResult
 }
@@ -94,7 +96,7 @@ func (x *Transaction) executeStep(task *programpb.Task) *enginepb.Step {
 		return &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: result.rejection}}
 	}
 	x.record, task.Record = task.Record, nil
-	x.steps = append(x.steps, executedStep{task, len(x.record), result})
+	x.steps = append(x.steps, executedStep{task, x.deployment, len(x.record), result})
 	x.operations = append(x.operations, result.step.Operations...)
 	return &enginepb.Step{Progress: encoded.Step}
 }
@@ -105,7 +107,7 @@ func (x *Transaction) findDifference(stepIndex, replayCount int) string {
 	logged.task.Record = x.record[:logged.recordSize]
 	defer func() { logged.task.Record = nil }()
 	for range replayCount {
-		replayed := x.cluster.decodeStep(x.cluster.runtimes[x.deployment-1].Execute(logged.task))
+		replayed := x.cluster.decodeStep(x.cluster.runtimes[logged.deployment-1].Execute(logged.task))
 		if replayed.isEqual(logged.result) {
 			continue
 		}
