@@ -223,3 +223,10 @@ func TestDeployActivatesOnlyAfterStagingEverywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestValuePrintsAsJSON(t *testing.T) {
+	const expected = `{"a":1} null`
+	if text := fmt.Sprintf("%v %v", client.Value{0xa1, 0x61, 'a', 1}, client.Value(nil)); text != expected {
+		t.Fatalf("text = %s, expected %s", text, expected)
+	}
+}

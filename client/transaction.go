@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
 
@@ -22,6 +23,9 @@ func (v Value) Decode(target any) error { return payload.Unmarshal(v, target) }
 
 // MarshalJSON implements json.Marshaler. Integers stay exact.
 func (v Value) MarshalJSON() ([]byte, error) { return payload.ToJSON(v) }
+
+// String returns the value as JSON.
+func (v Value) String() string { return programtext.FormatPayload(v) }
 
 // Status is the state of a transaction.
 type Status string

@@ -89,6 +89,9 @@ func uploadExecutable(ctx context.Context, command *cobra.Command, cluster *clie
 	if err != nil {
 		return client.Deployment{}, fmt.Errorf("deploy: %w", err)
 	}
+	if !isDryRun {
+		warnIfPaused(ctx, command, cluster, deployment.ID)
+	}
 	return deployment, nil
 }
 

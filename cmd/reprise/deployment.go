@@ -52,6 +52,9 @@ func newChangeCommand(flags *clusterFlags, usage, summary, result string, change
 				if err != nil {
 					return fmt.Errorf("%s: %w", command.Name(), err)
 				}
+				if command.Name() == "rollback" {
+					warnIfPaused(ctx, command, cluster, deployment.ID)
+				}
 				if flags.printsJSON {
 					return printJSON(command, deploymentOutput(deployment))
 				}
@@ -59,6 +62,20 @@ func newChangeCommand(flags *clusterFlags, usage, summary, result string, change
 				return err
 			})
 		},
+	}
+}
+
+// warnIfPaused tells the operator that the deployment with the complete ID id, which has just been activated,
+// runs nothing. The activation has succeeded, so a failed query is only a warning too.
+func warnIfPaused(ctx context.Context, command *cobra.Command, cluster *client.Client, id string) {
+	deployments, err := cluster.ListDeployments(ctx)
+	if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: cannot check whether deployment %.12s is paused: %v\n", id, err)
+	}
+	for _, status := range deployments {
+		if status.Id == id && status.State == release.StatePaused {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s is paused, so its starts are refused and its transactions take no steps until 'reprise deployment resume %.12[1]s'.\n", id)
+		}
 	}
 }
 

@@ -35,5 +35,21 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand())
 	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors makes command and its subcommands show their usage when the positional arguments are invalid.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validateArguments := command.Args; validateArguments != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validateArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s; see '%s --help'", err, command.UseLine(), command.CommandPath())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -62,6 +63,8 @@ func TestInvalidArgumentsAreNamedWithoutSecrets(t *testing.T) {
 		{withNodeFlags("--grup=1"), "unknown flag: --grup; see 'reprise node --help'"},
 		{[]string{"deploy", "main.go"}, "main.go is neither a Linux executable"},
 		{[]string{"deploy", ".", "--timeout=0"}, "--timeout is 0s"},
+		{[]string{"deployment", "pause"}, "usage: reprise deployment pause ID"},
+		{[]string{"deployment", "lst"}, "see 'reprise deployment --help'"},
 		{[]string{"dev", "absent"}, "absent: no such file"},
 		{[]string{"dev", "--groups=-1"}, "group count is -1, expected 1 to 4096"},
 		{[]string{"dev", "--port=65536"}, "--port is 65536"},
@@ -111,5 +114,15 @@ func TestEndpointFlagsKeepSeparatorsInValues(t *testing.T) {
 	}
 	if endpoints, err := flags.parse(); err != nil || !reflect.DeepEqual(endpoints["feed"], expected) {
 		t.Fatalf("parse = %+v, %v; expected %+v", endpoints, err, expected)
+	}
+}
+
+func TestConfigurationPageListsEveryCommand(t *testing.T) {
+	page, err := os.ReadFile("../../docs/configuration.md")
+	testkit.RequireNoError(t, err)
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
+		if path := commands[0].CommandPath(); !strings.Contains(string(page), "| `"+path) {
+			t.Errorf("the command table lacks %q", path)
+		}
 	}
 }

@@ -47,3 +47,13 @@ func TestLoadNamesTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestVetAdvisesTidyWithoutGoSum(t *testing.T) {
+	directory := writeModule(t, "package main\n\nimport _ \"github.com/zeebo/xxh3\"\n\nfunc main() {}\n")
+	module, err := os.ReadFile("../../go.mod")
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, os.WriteFile(filepath.Join(directory, "go.mod"), module, 0o600))
+	if _, err := Vet(t.Context(), directory, "."); err == nil || !strings.Contains(err.Error(), "run 'go mod tidy'") || strings.Contains(err.Error(), "\n") {
+		t.Fatalf("Vet = %v, expected one line that advises go mod tidy", err)
+	}
+}

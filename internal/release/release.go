@@ -123,7 +123,7 @@ func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
 	for _, group := range status.Groups {
 		switch {
 		case len(group.RoutedPrograms) > 0:
-			return reprisev1.NewError(failedPrecondition, "deployment %.12s gets the starts of the programs %q", status.Id, group.RoutedPrograms)
+			return reprisev1.NewError(failedPrecondition, "deployment %.12s gets the starts of the programs %q; deploy or roll back to another one first", status.Id, group.RoutedPrograms)
 		case len(group.RoutedChannels) > 0:
 			return reprisev1.NewError(failedPrecondition, "deployment %.12s is the newest that declares the channels or topics %q", status.Id, group.RoutedChannels)
 		case group.OpenTransactionCount > 0:

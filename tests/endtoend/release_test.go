@@ -143,6 +143,9 @@ func TestReleaseCommands(t *testing.T) {
 	h.start("refused", "order", "immediate")
 	h.requireVersion("refused", "1")
 	h.requireDeployment(second, "paused, 1 open, 0 held")
+	h.requireCommand(true, "reprise deployment resume "+second.id[:12]+"'", "deployment", "rollback")
+	h.requireCommand(true, "is paused", "deploy", second.path)
+	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
 	h.requireCommand(true, "Resumed", "deployment", "resume", second.id)
 	h.requireVersion("plain", "2")
 
