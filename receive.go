@@ -15,7 +15,7 @@ import (
 type Message[T any] struct {
 	Value T
 	ID    string
-	// Sender is the authenticated sender.
+	// Sender is the sender that the message names. Nodes do not authenticate it.
 	Sender     string
 	Attributes map[string]string
 }
@@ -100,7 +100,7 @@ type Receiver[T any] struct {
 	pattern execution.Case
 }
 
-// From restricts the receiver to one authenticated sender, which must not be empty.
+// From restricts the receiver to messages that name sender, which must not be empty.
 func (r Receiver[T]) From(sender string) Receiver[T] {
 	r.pattern.Sender = sender
 	r.pattern.Err = cmp.Or(r.pattern.Err, execution.CheckRequiredText("sender", sender))
