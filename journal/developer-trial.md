@@ -26,7 +26,7 @@ trial saw no wrong result.
 | After the documented "pause, then deploy the fix", `rollback` activated the paused deployment and printed only "Activated". That state refuses every start. | `rollback` and `deploy` warn, and name the `resume` command. |
 | A refused migration said `operation 2 (OPERATION_KIND_SELECT) was recorded with digest ee9f...`, which does not identify a call. | For an answered operation, the reason describes the new request, with keys, amounts and timeouts. releases.md defines the terms. |
 | Compatibility with open transactions could be tested only on a cluster, and a held transaction could not be resumed in a test. | `Transaction.Migrate` and `TryMigrate` in `reprisetest`, which call the engine's own check |
-| A panic's diagnostic had 12 frames, of which the fifth was the program's. | The stack starts at the panic and omits the Go runtime and the step function. |
+| A panic's diagnostic had 13 frames, of which the fifth was the program's. | The stack starts at the panic and omits the Go runtime and the step function. |
 | `vet` before `go mod tidy` printed nine errors, each advising `go get` of an internal package. | One line that advises `go mod tidy` |
 | `client.Value` printed as a list of CBOR bytes. | It prints as JSON. |
 | `accepts 1 arg(s), received 0` did not name the argument, and a refused `remove` named no remedy. | Both do. |
