@@ -24,12 +24,14 @@ const (
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
 
-	timerBudget = 256
-	// The wake budget shrinks from the maximum as transactions pile up between their match and their
-	// verdict, so that a mass wake-up runs as fast as the group can settle it and no faster.
-	minWakeBudget = 32
-	maxWakeBudget = 512
-	wakeWindow    = 2048
+	// Mass wake-ups and bursts of timers get a budget per entry. It grows while entries commit within
+	// commitDelayTarget of the fastest recent one, and shrinks otherwise, so they use the spare capacity only.
+	minBackgroundBudget  = 32
+	maxBackgroundBudget  = 1024
+	backgroundBudgetStep = 2
+	commitDelayTarget    = 4 * time.Millisecond
+	// wakeWindow also stops a wake-up from outrunning workers that are slower than the log.
+	wakeWindow = 2048
 )
 
 // proposal is an entry and whoever waits for it.
@@ -50,13 +52,16 @@ type proposer struct {
 	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
 	open              *proposal
 	sealed, unapplied fifo.Queue[*proposal]
+	backgroundBudget  int
+	// baseCommitDelay follows the lowest recent time from proposal to application.
+	baseCommitDelay time.Duration
 	// queuedBytes covers all three.
 	queuedBytes                                       int
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
 }
 
 func (p *proposer) initialize(l *Leader) {
-	p.Leader = l
+	p.Leader, p.backgroundBudget, p.baseCommitDelay = l, minBackgroundBudget, time.Second
 	p.pacer = pacer.New(l.Loop, l.Settings.BatchInterval, entryBurstCount)
 	p.lastProposeTime, p.lastAuditTime = l.Loop.Now(), l.Loop.Now()
 	p.reserve(0)
@@ -114,8 +119,9 @@ func (p *proposer) flush() {
 func (p *proposer) propose(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
 	entry.FormatVersion, entry.Time = engine.FormatVersion, p.Clock.GetTime()
-	entry.TimerBudget = timerBudget
-	entry.WakeBudget = uint32(min(maxWakeBudget, max(minWakeBudget, wakeWindow-p.getBusyTransactionCount())))
+	// Each command may have set a timer, so timers keep up with any sustained load.
+	entry.TimerBudget = uint32(2*p.backgroundBudget + next.commandCount)
+	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
@@ -152,11 +158,24 @@ func (p *proposer) getCommitDelay() time.Duration {
 func (p *proposer) handleApplied() *proposal {
 	applied := p.unapplied.Pop()
 	p.queuedBytes -= applied.byteCount
+	p.adaptBackgroundBudget(p.Loop.Now() - applied.proposeTime)
 	for _, callback := range applied.callbacks {
 		callback(true)
 	}
 	p.requestBackgroundEntry()
 	return applied
+}
+
+func (p *proposer) adaptBackgroundBudget(commitDelay time.Duration) {
+	p.baseCommitDelay = min(commitDelay, p.baseCommitDelay+(commitDelay-p.baseCommitDelay)/1024)
+	switch {
+	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()):
+		p.backgroundBudget = minBackgroundBudget
+	case commitDelay <= p.baseCommitDelay+commitDelayTarget:
+		p.backgroundBudget = min(maxBackgroundBudget, p.backgroundBudget+backgroundBudgetStep)
+	default:
+		p.backgroundBudget = max(minBackgroundBudget, p.backgroundBudget*7/8)
+	}
 }
 
 func (p *proposer) close() {
