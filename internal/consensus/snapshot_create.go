@@ -48,8 +48,10 @@ type snapshotState struct {
 	outgoing []*outgoingSnapshot
 }
 
+// getSnapshotIntervalBytes weighs writing against catching up: replaying a byte of log takes several times as
+// long as loading a byte of snapshot.
 func (n *Node) getSnapshotIntervalBytes() int64 {
-	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes)
+	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes/2)
 }
 
 func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {

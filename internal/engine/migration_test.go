@@ -77,7 +77,7 @@ func TestCheckReplay(t *testing.T) {
 		"later code differs":           {original, func(tx *reprise.Tx) { original(tx); panic("later") }, ""},
 		"answered operation differs":   {original, func(tx *reprise.Tx) { reserve(tx, 11) }, "replay differs at choice 0"},
 		"pending operation differs":    {original, func(tx *reprise.Tx) { reserve(tx, 10); tx.Sleep(time.Minute) }, "pending operation 1"},
-		"pending kind differs":         {original, func(tx *reprise.Tx) { reserve(tx, 10); tx.Now() }, "issues OPERATION_KIND_NOW"},
+		"pending kind differs":         {original, func(tx *reprise.Tx) { reserve(tx, 10); tx.Now() }, "issues now"},
 		"pending operation is missing": {original, func(tx *reprise.Tx) { reserve(tx, 10) }, "issued 1 operations"},
 		"additional operation":         {original, func(tx *reprise.Tx) { reserve(tx, 10); startSleeper(tx); tx.Sleep(time.Hour) }, "more than the 2 operations"},
 		"panic":                        {original, func(tx *reprise.Tx) { reserve(tx, 10); panic("bug") }, "panic: bug"},

@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"io"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,8 +18,10 @@ const (
 	segmentCount = 256
 	// maxReclaimCount bounds the work of one Reclaim after a long freeze.
 	maxReclaimCount = 1 << 15
-	// maxRecordBytes bounds the allocation that a damaged length can cause in Load.
-	maxRecordBytes = 64 << 20
+	// These bound the allocations that a damaged length or count can cause in Load.
+	maxRecordBytes   = 16 << 20
+	maxPresizedCount = 16 << 20
+	loadBatchSize    = 32
 )
 
 // indexSeed differs between processes, so that clients cannot choose colliding keys. The order of the
@@ -212,7 +215,14 @@ func (t *Table) Freeze() View {
 // Load implements Container.
 func (t *Table) Load(reader *bufio.Reader) error {
 	count, err := binary.ReadUvarint(reader)
+	if size := int(min(count, maxPresizedCount)) / segmentCount * 3 / 2; size > 8 {
+		for i := range t.segments {
+			t.segments[i].resize(size)
+		}
+	}
+	// Records are read in batches, so that their positions in the index can be prefetched.
 	var buffer []byte
+	var lengths [][2]int
 	for ; err == nil && count > 0; count-- {
 		var keyLength, valueLength uint64
 		if keyLength, err = binary.ReadUvarint(reader); err != nil {
@@ -224,11 +234,18 @@ func (t *Table) Load(reader *bufio.Reader) error {
 		if keyLength > maxRecordBytes || valueLength > maxRecordBytes {
 			return fmt.Errorf("%w: a record has a key of %d bytes and a value of %d bytes", ErrMalformed, keyLength, valueLength)
 		}
-		if size := int(keyLength + valueLength); size > cap(buffer) {
-			buffer = make([]byte, size)
+		start, size := len(buffer), int(keyLength+valueLength)
+		buffer, lengths = slices.Grow(buffer, size)[:start+size], append(lengths, [2]int{int(keyLength), size})
+		if _, err = io.ReadFull(reader, buffer[start:]); err != nil {
+			break
 		}
-		if _, err = io.ReadFull(reader, buffer[:keyLength+valueLength]); err == nil {
-			t.Put(buffer[:keyLength], buffer[keyLength:keyLength+valueLength])
+		t.AddPrefetch(buffer[start:][:keyLength])
+		if len(lengths) == loadBatchSize || count == 1 {
+			t.Prefetch()
+			for remaining, i := buffer, 0; i < len(lengths); remaining, i = remaining[lengths[i][1]:], i+1 {
+				t.Put(remaining[:lengths[i][0]], remaining[lengths[i][0]:lengths[i][1]])
+			}
+			buffer, lengths = buffer[:0], lengths[:0]
 		}
 	}
 	return err

@@ -384,7 +384,13 @@ func (f *faultInjector) alterExecutions(node *Node) {
 	}
 	node = f.alteredWorkers[node.ID.Group]
 	node.ExecutionAlteration = drawElement(f.random, AlteredEffects, AlteredChoices)
-	f.beginFault("altered executions", node, func() { node.ExecutionAlteration = NoAlteration })
+	// A faulty machine often stays faulty, and only a lasting fault leads to an exclusion.
+	isLasting := f.drawChance(0.6)
+	f.beginFault("altered executions", node, func() {
+		if !isLasting {
+			node.ExecutionAlteration = NoAlteration
+		}
+	})
 }
 
 func (f *faultInjector) alterState(node *Node) {
