@@ -82,5 +82,5 @@ func (n *Node) learnCommitIndex(reply *consensuspb.ProbeReply) {
 	}
 	// Raft accepts a commit index only from a leader or at its start.
 	n.stopRaft()
-	n.hardState.commit = reply.AppliedIndex
+	n.hardState.commit, n.election.hasTimedOut = reply.AppliedIndex, n.election.leaderlessTicks >= n.electionTicks
 }

@@ -29,6 +29,8 @@ type electionState struct {
 	failureCount int
 	// isExpedited means that the first election was brought forward, or that a leader has been known.
 	isExpedited bool
+	// hasTimedOut means that Raft was stopped only to learn a commit index, after a whole election timeout.
+	hasTimedOut bool
 	// candidateNonce is that of the vote request that raft has handled last.
 	candidateNonce uint64
 
@@ -46,11 +48,11 @@ func (n *Node) restartElectionTimer() {
 	e, random := &n.election, n.config.Loop.Random()
 	e.elapsedTicks = 0
 	third := n.electionTicks / 3
-	switch n.softState.RaftState {
-	case raft.StatePreCandidate:
+	switch state := n.softState.RaftState; {
+	case state == raft.StatePreCandidate || e.hasTimedOut:
 		// A pre-vote disturbs nobody, and often fails only because a peer's lease has a tick left.
-		e.timeoutTicks = heartbeatTicks + random.IntN(third)
-	case raft.StateCandidate:
+		e.timeoutTicks, e.hasTimedOut = heartbeatTicks+random.IntN(third), false
+	case state == raft.StateCandidate:
 		// The growing timeout resolves split votes quickly, and still outlasts the voters' slow disks.
 		ticks := third << min(e.failureCount, maxBackoffDoublings)
 		e.timeoutTicks = ticks + random.IntN(ticks)

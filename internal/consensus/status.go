@@ -15,7 +15,8 @@ const (
 	RoleStarting Role = iota
 	// RoleWaiting means that the node does not run Raft. Status.Reason says why.
 	RoleWaiting
-	// RoleLearner means that the node receives the log but is no voter.
+	// RoleLearner means that the node receives the log but has not recovered: it is no voter, its promotion is
+	// incomplete, or its log has not reached its floor.
 	RoleLearner
 	RoleFollower
 	RoleCandidate
@@ -95,11 +96,17 @@ func (n *Node) getRole() Role {
 		return RoleLeader
 	case n.softState.RaftState != raft.StateFollower:
 		return RoleCandidate
-	case n.membership.isVoter(n.identity.RaftId):
+	case n.isFullVoter():
 		return RoleFollower
 	default:
 		return RoleLearner
 	}
+}
+
+// isFullVoter reports whether the group tolerates two further failures as far as this node is concerned.
+func (n *Node) isFullVoter() bool {
+	slot := n.config.Self.Slot
+	return n.membership.voterIDs[slot] == n.identity.RaftId && !n.membership.isSwapping(slot) && n.diskState == diskCurrent && n.haltReason == ""
 }
 
 func (n *Node) isLeader() bool { return n.softState.RaftState == raft.StateLeader }
@@ -121,16 +128,18 @@ func (n *Node) getReason() string {
 		return "receiving a snapshot from the leader"
 	case n.recovery.reason != "":
 		return n.recovery.reason
+	case n.membership.isSwapping(n.config.Self.Slot):
+		return "waiting for the leader to complete this node's promotion"
 	default:
 		return n.snapshots.fault
 	}
 }
 
 func (n *Node) getVoterSlots() (voterSlots uint8) {
-	for slot, voterID := range n.membership.voterIDs {
+	for slot := range platform.GroupSize {
 		isVoter := n.membership.learnerIDs[slot] == raft.None
 		if slot == n.config.Self.Slot {
-			isVoter = voterID == n.identity.RaftId && n.diskState == diskCurrent && n.haltReason == ""
+			isVoter = n.isFullVoter()
 		} else if n.isLeader() && n.peers[slot].isRecovering {
 			isVoter = false
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -91,10 +90,6 @@ func (r *Replica) ReadOutcomes(cursor uint64, includeAudit bool, done func([]*hi
 // GetStatus returns the state of this replica.
 func (r *Replica) GetStatus() *reprisev1.NodeStatus {
 	status := r.consensus.GetStatus()
-	// In a joint configuration the group still tolerates one failure less, so the node must not look recovered.
-	if status.Role == consensus.RoleFollower && status.Reason == "" && status.VoterSlots&(1<<r.config.Self.Slot) == 0 {
-		status.Role, status.Reason = consensus.RoleLearner, "waiting for the leader to complete this node's promotion"
-	}
 	result := &reprisev1.NodeStatus{
 		Group: uint32(r.config.Self.Group), Slot: uint32(r.config.Self.Slot),
 		Role: status.Role.String(), Reason: status.Reason, Serving: r.CheckServing() == nil,
