@@ -138,7 +138,7 @@ func (w *outcomeWatch) getBlock(cursor uint64, includeAudit bool) []*historypb.B
 		return nil
 	}
 	block := &historypb.Block{}
-	if block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
+	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
 		return nil
 	}
 	if !includeAudit {

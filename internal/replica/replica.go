@@ -210,8 +210,9 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 
 // Flush must be called after each batch of loop events.
 func (r *Replica) Flush() {
-	// Workers, endpoints and followers can start on their share while this node applies entries.
-	if r.leader != nil {
+	// Workers, endpoints and followers can start on their share while this node applies entries. A stopped replica's
+	// state may hold the results of a failed read, which must not reach another group.
+	if r.leader != nil && !r.stopped {
 		r.leader.Flush()
 	}
 	r.consensus.Flush()
