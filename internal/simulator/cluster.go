@@ -65,6 +65,9 @@ type Hooks struct {
 
 // Cluster is a simulated cluster with its clients. A failed check panics, which Run turns into its result.
 type Cluster struct {
+	// settledTime is zero until all replicas have recovered from the last fault.
+	settledTime time.Duration
+
 	// World controls time and the network.
 	World   *simulation.World
 	Checker *checker.Checker
@@ -113,7 +116,7 @@ func newCluster(options Options) *Cluster {
 	}
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
-		GetTrueTime: func() time.Time { return simulation.StartTime.Add(world.Now()) },
+		GetTrueTime: c.getTrueTime,
 	})
 	for group := range options.GroupCount {
 		nodes := make([]*Node, platform.GroupSize)

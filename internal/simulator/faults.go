@@ -17,9 +17,6 @@ const (
 	maxWrongClocks = platform.GroupSize - platform.Majority
 	// maxClockSkew is the error of a clock that counts as correct.
 	maxClockSkew = 50 * time.Millisecond
-	// slowClockLag allows for a group that restarts with fewer than three correct clocks reachable. It continues
-	// from its last entry, and is then behind by its downtime, but never by the hours of the slow clock.
-	slowClockLag = 3 * time.Minute
 )
 
 // faultInjector injects random faults until endTime. Each fault ends by itself.
@@ -291,7 +288,6 @@ func (f *faultInjector) jumpClock(node *Node) {
 	offset := drawElement(f.random, 0, 300*time.Millisecond, 3*time.Second, 2*time.Hour, 2*time.Hour, 400*time.Hour)
 	if f.drawChance(0.5) {
 		offset = -offset
-		f.Checker.AllowTimeLag(node.ID.Group, slowClockLag)
 	}
 	f.logEvent("fault: clock jump", "node", node.ID, "offset", offset)
 	node.SetClockOffset(offset)

@@ -52,9 +52,7 @@ func (c *Cluster) StopFaults() {
 func (c *Cluster) Finish() {
 	c.StopFaults()
 	c.waitUntilIdle()
-	for group := range c.groups {
-		c.Checker.AllowTimeLag(group, 0)
-	}
+	c.settledTime = c.World.Now()
 	c.probeResources()
 	c.probeAbsence()
 	c.waitUntilIdle()

@@ -20,6 +20,9 @@ import (
 const (
 	dataDirectory = "/node"
 	markerPath    = "/run/marker"
+	// fullHashInterval is the number of entries between the full state hashes of the odd slots. That hash flushes the
+	// engine's caches, so only these slots keep unwritten records across entries, as a real node does.
+	fullHashInterval = 32
 )
 
 // Node is a machine that runs a replica. The methods of the Machine inject faults. Like a service manager,
@@ -36,6 +39,7 @@ type Node struct {
 	// downUntil is the time before which the process is not restarted.
 	downUntil time.Duration
 	logFiles  logFileTracker
+	clock     clockState
 	// These three belong to the present process, and are nil until it has loaded a snapshot.
 	history *history.Store
 	state   *engine.State
@@ -56,7 +60,7 @@ func (n *Node) initialize() {
 
 func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simulation.Process, error) {
 	c := n.cluster
-	n.state, n.data, n.history = nil, nil, nil
+	n.state, n.data, n.history, n.clock.hasAppliedRecentEntry = nil, nil, nil, false
 	n.endAlteration()
 	fileSystem := n.trackLogFiles(n.GetFileSystem())
 	opened, err := replica.Open(replica.Config{
@@ -151,7 +155,7 @@ func (o observer) ObserveProposal(data []byte) {
 		o.Crash()
 		return
 	}
-	o.cluster.Checker.ObserveProposal(o.ID.Group, data)
+	o.cluster.Checker.ObserveProposal(o.ID.Group, data, o.getAllowedLag())
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }
 
@@ -166,7 +170,12 @@ func (o observer) ObserveEntry(index uint64, data []byte) {
 }
 
 func (o observer) ObserveApplied(index uint64) {
-	if o.loss.alteration == notAltered {
+	o.recordEntryTime(o.state.GetTime())
+	if o.loss.alteration != notAltered {
+		return
+	}
+	o.cluster.Checker.ObserveAttestedHash(o.ID, index, o.state.GetAttestedHash())
+	if o.ID.Slot%2 == 0 || index%fullHashInterval == 0 {
 		o.cluster.Checker.ObserveStateHash(o.ID, index, o.state.GetHash())
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
 )
 
-const fixedSeedCount = 400
+const fixedSeedCount = 600
 
 // requiredEvents must each occur in some fixed schedule. Those with the prefix "log: " are log messages of replicas.
 var requiredEvents = []string{

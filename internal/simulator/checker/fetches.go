@@ -47,7 +47,7 @@ func (c *Checker) ObserveFetch(node platform.NodeID, request platform.FetchReque
 
 func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 	f := c.getFetch(body)
-	if f.intentCount++; f.intentCount > 1 && !t.hasAlteredExecution {
+	if f.intentCount++; f.intentCount > 1 && !t.hasAlteredLeaderExecution {
 		Fail(CheckFetch, "transaction %q issues the request %s a second time", t.id, body)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	// proposal. The lead is the tolerance within which clocks agree; the lag adds the age of a sample.
 	maxTimeLead = 500 * time.Millisecond
 	maxTimeLag  = 1500 * time.Millisecond
+	// maxTimeGain bounds how much more log time than true time passes between two entries, and therefore how
+	// early a deadline, timeout or TTL ends.
+	maxTimeGain = 700 * time.Millisecond
 )
 
 // groupLog is the committed log of one group, and the state that results from it.
@@ -28,12 +31,12 @@ type groupLog struct {
 	// stateHash is the hash at lastIndex, and stateHashes holds every earlier one too.
 	stateHash   uint64
 	stateHashes map[uint64]bool
-	// proposalTimes holds the true time of each proposal, by the hash of its data.
-	proposalTimes map[uint64]int64
+	// proposals is keyed by the hash of the entry's data.
+	proposals map[uint64]proposal
 	// syncedTails holds what each machine has synced to its log behind the last committed entry.
 	syncedTails [platform.GroupSize][]byte
-	// allowedLag is added to maxTimeLag.
-	allowedLag time.Duration
+	// minimumLead is the lowest lead of an entry over the true time, not counting an allowed lag.
+	minimumLead time.Duration
 
 	openTransactions []*transaction
 	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
@@ -43,12 +46,18 @@ type groupLog struct {
 	activation uint64
 }
 
-type committedEntry struct{ dataHash, stateHash uint64 }
+type committedEntry struct{ dataHash, stateHash, attestedHash uint64 }
+
+type proposal struct {
+	trueTime int64
+	// allowedLag is added to maxTimeLag.
+	allowedLag time.Duration
+}
 
 func newGroupLog(group, groupCount int) *groupLog {
 	g := &groupLog{
 		group: group, state: engine.New(group, groupCount), blockEnds: []int{0},
-		entries: map[uint64]committedEntry{}, proposalTimes: map[uint64]int64{},
+		entries: map[uint64]committedEntry{}, proposals: map[uint64]proposal{}, minimumLead: maxTimeLead,
 	}
 	g.state.AttachData(&memoryData{values: map[string][]byte{}})
 	g.stateHash = g.state.GetHash()
@@ -82,18 +91,15 @@ func (c *Checker) GetState(group int) *engine.State { return c.groups[group].sta
 // GetLastIndex returns the highest index that a replica of the group has applied.
 func (c *Checker) GetLastIndex(group int) uint64 { return c.groups[group].lastIndex }
 
-// AllowTimeLag lets the time of the group's next entries be behind by lag more than usual.
-func (c *Checker) AllowTimeLag(group int, lag time.Duration) { c.groups[group].allowedLag = lag }
-
 // ObserveLogSync records bytes that have become durable in the log files of a machine.
 func (c *Checker) ObserveLogSync(node platform.NodeID, data []byte) {
 	tail := &c.groups[node.Group].syncedTails[node.Slot]
 	*tail = append(*tail, data...)
 }
 
-// ObserveProposal records that a leader proposes an entry.
-func (c *Checker) ObserveProposal(group int, data []byte) {
-	c.groups[group].proposalTimes[xxh3.Hash(data)] = c.getTrueTime()
+// ObserveProposal records that a leader proposes an entry, whose time may be behind by allowedLag more than usual.
+func (c *Checker) ObserveProposal(group int, data []byte, allowedLag time.Duration) {
+	c.groups[group].proposals[xxh3.Hash(data)] = proposal{c.getTrueTime(), allowedLag}
 }
 
 // ObserveEntry checks that a replica applies the committed entry, and reports whether it is the first to do so.
@@ -110,12 +116,12 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 		entry := &enginepb.Entry{}
 		decodeMessage(bytes.Clone(data), entry)
 		g.checkMajoritySync(node, entry)
-		g.checkEntryTime(entry, g.proposalTimes[dataHash])
+		g.checkEntryTime(entry, g.proposals[dataHash])
 		c.applyEntry(g, entry)
 		g.stateHash = g.state.GetHash()
 		g.stateHashes[g.stateHash] = true
 	}
-	g.entries[index] = committedEntry{dataHash, g.stateHash}
+	g.entries[index] = committedEntry{dataHash, g.stateHash, g.state.GetAttestedHash()}
 	return true
 }
 
@@ -123,6 +129,13 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 func (c *Checker) ObserveStateHash(node platform.NodeID, index, stateHash uint64) {
 	if expected := c.groups[node.Group].entries[index].stateHash; stateHash != expected {
 		Fail(CheckStateHash, "node %v has the state hash %016x at index %d, expected %016x", node, stateHash, index, expected)
+	}
+}
+
+// ObserveAttestedHash checks the hash of a replica's uncached containers after the entry at index.
+func (c *Checker) ObserveAttestedHash(node platform.NodeID, index, attestedHash uint64) {
+	if expected := c.groups[node.Group].entries[index].attestedHash; attestedHash != expected {
+		Fail(CheckStateHash, "node %v has the attested hash %016x at index %d, expected %016x", node, attestedHash, index, expected)
 	}
 }
 
@@ -155,12 +168,17 @@ func (g *groupLog) checkMajoritySync(node platform.NodeID, entry *enginepb.Entry
 	}
 }
 
-func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposalTime int64) {
-	lead := time.Duration(max(entry.Time, g.state.GetTime())-proposalTime) * time.Microsecond
-	if lead > maxTimeLead || -lead > maxTimeLag+g.allowedLag {
+func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposed proposal) {
+	lead := time.Duration(max(entry.Time, g.state.GetTime())-proposed.trueTime) * time.Microsecond
+	if lead > maxTimeLead || -lead > maxTimeLag+proposed.allowedLag {
 		Fail(CheckTime, "the time of group %d at index %d differs from the true time by %v; the limits are -%v and %v",
-			g.group, g.lastIndex, lead, maxTimeLag+g.allowedLag, maxTimeLead)
+			g.group, g.lastIndex, lead, maxTimeLag+proposed.allowedLag, maxTimeLead)
 	}
+	if gain := lead - g.minimumLead; gain > maxTimeGain {
+		Fail(CheckTime, "the time of group %d at index %d has gained %v on the true time, so deadlines end early; the limit is %v",
+			g.group, g.lastIndex, gain, maxTimeGain)
+	}
+	g.minimumLead = min(g.minimumLead, lead+proposed.allowedLag)
 }
 
 // applyEntry passes a committed entry to the state machine and to the models.
@@ -179,13 +197,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 			c.countEvent("voided step")
 		}
 	}
-	for _, migration := range entry.Migrations {
-		if stored := g.state.FindTransaction(migration.Transaction); stored != nil {
-			t := c.transactions[stored.Id]
-			t.deployments = append(t.deployments, string(g.state.GetDeployment(migration.Target).GetDigest()))
-			c.countEvent("migration")
-		}
-	}
+	migrating := c.addMigrationTargets(g, entry.Migrations)
 	if len(entry.ReplayRequests) > 0 {
 		c.countEvent("repeated replay")
 	}
@@ -195,6 +207,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 
 	result := g.state.Apply(entry)
 
+	g.resolveMigrations(migrating)
 	if g.state.HasWakeUps() {
 		c.countEvent("wake-up spans entries")
 	}

@@ -28,7 +28,7 @@ type transaction struct {
 	// start is nil until it is committed.
 	start    *enginepb.Start
 	deadline int64
-	// deployments holds the digests of the start's deployment and of the targets of its migrations.
+	// deployments holds the digest of the present deployment and, during an entry, those of its migrations' targets.
 	deployments []string
 	// groupTimes and commitCount are the time of each group and the number of commits at the start.
 	groupTimes  []int64
@@ -43,10 +43,11 @@ type transaction struct {
 	audit      *historypb.Audit
 
 	executions []execution
-	// hasAlteredExecution and hasExhaustedWorker record injected faults.
-	hasAlteredExecution, hasExhaustedWorker bool
-	isCancelled                             bool
-	overdueEntryCount                       int
+	// These three record injected faults. Only a leader's execution can issue operations.
+	hasAlteredExecution, hasAlteredLeaderExecution, hasExhaustedWorker bool
+
+	isCancelled       bool
+	overdueEntryCount int
 }
 
 type operationKey struct {
@@ -95,7 +96,7 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 	case NoExecutionFault:
 		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
 	case AlteredExecution:
-		t.hasAlteredExecution = true
+		t.hasAlteredExecution, t.hasAlteredLeaderExecution = true, t.hasAlteredLeaderExecution || mayDiffer
 	case ExhaustedWorker:
 		t.hasExhaustedWorker = true
 	}
@@ -127,6 +128,37 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, now int64) {
 	}
 	t.addOperations(start.Step, now)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
+}
+
+// addMigrationTargets notes the targets of migrations that may turn out to be void, and returns their transactions.
+func (c *Checker) addMigrationTargets(g *groupLog, migrations []*enginepb.Migration) (migrating []*transaction) {
+	for _, migration := range migrations {
+		stored := g.state.FindTransaction(migration.Transaction)
+		if stored == nil {
+			continue
+		}
+		t := c.transactions[stored.Id]
+		migrating = append(migrating, t)
+		if !t.isFinished && slices.Contains(t.deployments, string(g.state.GetDeployment(migration.Source).GetDigest())) {
+			t.deployments = append(t.deployments, string(g.state.GetDeployment(migration.Target).GetDigest()))
+			c.countEvent("migration")
+		}
+	}
+	return migrating
+}
+
+// resolveMigrations binds each transaction that is still open to the one deployment that the entry has left it on.
+func (g *groupLog) resolveMigrations(migrating []*transaction) {
+	for _, t := range migrating {
+		if number, isOpen := g.state.FindTransactionNumber(t.id); isOpen {
+			deployment := g.state.FindTransaction(number).Deployment
+			digest := string(g.state.GetDeployment(deployment).GetDigest())
+			if !slices.Contains(t.deployments, digest) {
+				Fail(CheckOutcome, "transaction %q is on deployment %d, which is not the target of a valid migration", t.id, deployment)
+			}
+			t.deployments = []string{digest}
+		}
+	}
 }
 
 // addOperations notes the operations of a step that may turn out to be void.
@@ -221,7 +253,7 @@ func (t *transaction) decodeCompletion() *programpb.Completion {
 func (c *Checker) checkOutcome(t *transaction, now int64) {
 	c.extendRecord(t, t.audit.Record, now)
 	if !slices.Contains(t.deployments, string(t.audit.Deployment)) || !bytes.Equal(t.audit.Input, t.start.Input) {
-		Fail(CheckOutcome, "transaction %q ends with another input, or on a deployment that it neither started on nor migrated to", t.id)
+		Fail(CheckOutcome, "transaction %q ends with another input, or on another deployment than that of its start or last migration", t.id)
 	}
 	if t.outcome.ErrorCode == "" {
 		c.checkCommit(t, now)

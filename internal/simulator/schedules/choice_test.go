@@ -175,7 +175,7 @@ func TestLeaderDiesDuringFetch(t *testing.T) {
 }
 
 func TestLeaderDiesDuringMassWakeUp(t *testing.T) {
-	const waiterCount = 1200
+	const waiterCount = 2400
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		// The waiters are in group 0, and the topic key belongs to group 1.
 		key := s.newName("voyage", 1)
@@ -187,12 +187,21 @@ func TestLeaderDiesDuringMassWakeUp(t *testing.T) {
 		s.WaitUntil("all wait", func() bool { return state.GetUsage().OpenTransactionCount == waiterCount })
 		s.World.RunFor(settleTime)
 
-		// The leader dies with a part of the waiters matched. A second publication must not overtake the first.
+		// The leader, and then its successor, dies with a part of the waiters matched. No later publication may overtake the first.
 		s.Publish(newMessage(script.NewsTopic, key, "first"))
-		s.injectAtEntry(&s.Hooks.OnCommit, 0, func(*enginepb.Entry) bool { return state.HasWakeUps() }, func(*simulator.Node) { s.failGroup(0, false) })
-		matchedCount := state.GetUsage().LeaderWorkCount
-		s.require(state.HasWakeUps() && matchedCount > 0 && matchedCount < waiterCount, "%d waiters are matched at the crash", matchedCount)
-		s.Publish(newMessage(script.NewsTopic, key, "second"))
+		var crashedTerm uint64
+		for _, nextID := range []string{"second", "third"} {
+			s.injectAtEntry(&s.Hooks.OnCommit, 0, func(*enginepb.Entry) bool {
+				leader := s.FindLeader(0)
+				return state.HasWakeUps() && leader != nil && leader.GetStatus().Term > crashedTerm
+			}, func(*simulator.Node) {
+				crashedTerm = s.FindLeader(0).GetStatus().Term
+				stopNodes(s.FindLeader(0))
+			})
+			matchedCount := state.GetUsage().LeaderWorkCount
+			s.require(state.HasWakeUps() && matchedCount > 0 && matchedCount < waiterCount, "%d waiters are matched at the crash", matchedCount)
+			s.Publish(newMessage(script.NewsTopic, key, nextID))
+		}
 		for _, id := range ids {
 			s.requireReceipt(id, "first")
 		}

@@ -55,3 +55,31 @@ func TestClockJumpsChangeNoOutcome(t *testing.T) {
 		}
 	}
 }
+
+// The time check allows the lag only in the case that docs/guarantees.md excludes, and only up to the clock's error.
+func TestSlowClockAfterOutage(t *testing.T) {
+	const downtime = 10 * time.Second
+	for _, offset := range []time.Duration{-3 * time.Second, -3 * time.Hour} {
+		runSchedule(t, fmt.Sprint(offset), simulator.Options{}, func(s *scenario) {
+			leader := s.WaitForLeader(0)
+			survivors := s.listPeers(leader)[:2]
+			survivors[0].SetClockOffset(offset)
+			s.commitTransactions(0, 1)
+			stopNodes(append(s.listPeers(leader)[2:], leader)...)
+			s.World.RunFor(downtime)
+			for _, node := range survivors {
+				node.Call(node.GetReplica().StepDown)
+			}
+			restartNodes(leader)
+			s.commitTransactions(0, 1)
+			lag := leader.GetWallTime().Sub(time.UnixMicro(s.Checker.GetState(0).GetTime()))
+			s.require(s.FindLeader(0) == leader, "the restarted node does not lead")
+			s.require(lag < time.Second || (offset > -downtime && lag < time.Second-offset), "the time lags by %v", lag)
+			restartNodes(s.ListNodes()...)
+			s.World.RunFor(2 * time.Second)
+			s.commitTransactions(0, 1)
+			lag = leader.GetWallTime().Sub(time.UnixMicro(s.Checker.GetState(0).GetTime()))
+			s.require(lag < time.Second, "the time lags by %v although all nodes are back", lag)
+		})
+	}
+}

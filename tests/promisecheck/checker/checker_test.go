@@ -103,6 +103,9 @@ var defects = []struct {
 	{"4.bad-signatures-rejected", "replayed quote used", func(f *fixture) { f.getWrite("paid").Input.Behavior = schema.Replayed }},
 	{"5.no-acknowledgment", "write in an outage", func(f *fixture) { f.getWrite("delayed-proof").Answer = record.Accepted }},
 	{"5.no-acknowledgment", "duplicate of a write in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "delayed-proof", "delayed") }},
+	{"5.no-acknowledgment", "open transaction reported as ended in an outage", func(f *fixture) {
+		f.addWrite(6500, record.Duplicate, record.Write{Kind: record.Cancel, ID: "delayed"})
+	}},
 	{"5.no-read", "read in an outage", func(f *fixture) { f.addRead(7000, []schema.Key{accountKey("carrier")}, 500) }},
 	{"5.no-progress", "resumption in an outage", func(f *fixture) { f.getFetch(9210).Received = toTime(7000) }},
 	{"5.no-progress", "commit in an outage", delayReport("delayed", 7000)},

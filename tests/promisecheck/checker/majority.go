@@ -24,10 +24,22 @@ func isWithoutMajority(call record.Call, fault *record.Fault) bool {
 
 // mayPredate reports whether what a duplicate answer to write asserts can have been durable at time.
 func (x *index) mayPredate(write *record.Write, time record.Time) bool {
-	if t := x.byID[write.ID]; write.Kind == record.Cancel && t != nil {
-		return t.starts.getEarliestEffect() < time
+	t := x.byID[write.ID]
+	if write.Kind != record.Cancel || t == nil {
+		return x.getRequests(write).getEarliestEffect() < time
 	}
-	return x.getRequests(write).getEarliestEffect() < time
+	// The duplicate of a cancellation asserts that the transaction has ended, not only that it has started.
+	earliestEnd := t.starts.getEarliestEffect()
+	switch {
+	case t.getCode() == "cancelled":
+		earliestEnd = max(earliestEnd, t.cancels.getEarliestEffect())
+	case t.getCode() == "deadline":
+		earliestDeadline, _ := t.getDeadlineRange()
+		earliestEnd = max(earliestEnd, earliestDeadline.Add(-clockTolerance))
+	case t.isCommitted():
+		earliestEnd = max(earliestEnd, t.getEarliestResumption())
+	}
+	return earliestEnd < time
 }
 
 // requireNoAcknowledgment judges the writes for the fault's group that could reach no majority. Only the
