@@ -33,6 +33,7 @@ func main() {
 	reprise.Serve(
 		newLoop("read", func(tx *reprise.Tx, _ int) error { counts.Get(tx, tx.ID()); return nil }),
 		newLoop("receive", func(tx *reprise.Tx, _ int) error { items.Key(tx.ID()).Receive(tx); return nil }),
+		reprise.NewProgram("compete", func(tx *reprise.Tx, key string) (int, error) { return items.Key(key).Receive(tx).Value, nil }),
 		newLoop("send", func(tx *reprise.Tx, index int) error {
 			items.Key(strings.TrimPrefix(tx.ID(), "send-")).Send(tx, index)
 			return nil
