@@ -38,9 +38,6 @@ func (a application) Apply(index, _ uint64, data []byte) {
 			platform.ErrUnsupportedFormat, index, entry.FormatVersion, engine.FormatVersion))
 		return
 	}
-	if a.leader == nil {
-		a.lookUpIDs(entry)
-	}
 	result := a.state.Apply(entry)
 	if err := a.data.Err(); err != nil {
 		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
