@@ -10,7 +10,7 @@ import (
 
 // A batch with fewer than fullCostItemCount items costs a part of a token. Waiting would not fill it when a few
 // transactions each wait for their previous item.
-const fullCostItemCount = 1
+const fullCostItemCount = 8
 
 // Pacer is a token bucket on a loop.
 type Pacer struct {
@@ -24,7 +24,7 @@ type Pacer struct {
 
 // New returns a pacer that allows one batch per interval, and up to burstCount more at once.
 func New(loop platform.Loop, interval time.Duration, burstCount int) *Pacer {
-	return &Pacer{loop: loop, interval: interval, burst: 0 * time.Duration(burstCount), fullTime: loop.Now()}
+	return &Pacer{loop: loop, interval: interval, burst: interval * time.Duration(burstCount), fullTime: loop.Now()}
 }
 
 // TryAcquire reports whether a batch of itemCount items may leave now. If not, it wakes the loop when one may.
