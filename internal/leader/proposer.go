@@ -119,8 +119,8 @@ func (p *proposer) flush() {
 func (p *proposer) propose(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
 	entry.FormatVersion, entry.Time = engine.FormatVersion, p.Clock.GetTime()
-	// Each command may have set a timer, so timers keep up with any sustained load.
-	entry.TimerBudget = uint32(2*p.backgroundBudget + next.commandCount)
+	// A transaction takes several commands, and may leave a timer. So timers keep up with a sustained load.
+	entry.TimerBudget = uint32(p.backgroundBudget + next.commandCount/8)
 	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
