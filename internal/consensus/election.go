@@ -144,7 +144,7 @@ func (n *Node) tickLeader() {
 	})
 	// A backlog alone is no reason to transfer, because the followers have to apply the same entries.
 	if !e.canLead && n.tickCount >= e.nextTransferTick && !n.hasBacklog() {
-		n.transferLeadership(false)
+		n.transferLeadership(false, platform.NoSlot)
 	}
 }
 
@@ -153,13 +153,21 @@ func (n *Node) tickLeader() {
 func (n *Node) StepDown() {
 	n.election.abstainUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
 	n.election.canLead = false
-	n.transferLeadership(true)
+	n.transferLeadership(true, platform.NoSlot)
+	n.scheduleWake()
+}
+
+// OfferLeadership transfers leadership, if this node has it, to the peer in slot, provided that the peer
+// can lead and is not behind. ChangeRole reports the result.
+func (n *Node) OfferLeadership(slot int) {
+	n.transferLeadership(false, slot)
 	n.scheduleWake()
 }
 
 // transferLeadership picks the current voter with the longest log among those that can lead. If there
-// is none and isMandatory is true, it picks among the other active voters.
-func (n *Node) transferLeadership(isMandatory bool) {
+// is none and isMandatory is true, it picks among the other active voters. Unless requiredSlot is
+// platform.NoSlot, it considers no other slot.
+func (n *Node) transferLeadership(isMandatory bool, requiredSlot int) {
 	if n.election.isTransferring {
 		return
 	}
@@ -169,6 +177,9 @@ func (n *Node) transferLeadership(isMandatory bool) {
 	}
 	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
 		slot := getSlot(raftID)
+		if requiredSlot != platform.NoSlot && slot != requiredSlot {
+			return
+		}
 		canLead := n.peers[slot].canLead && progress.Match >= n.election.recentCommits[0]
 		if raftID != n.membership.voterIDs[slot] || !n.isActive(raftID) || progress.State == tracker.StateSnapshot || !canLead && !isMandatory {
 			return

@@ -104,6 +104,10 @@ func Run(ctx context.Context, config Config) error {
 		tuneGarbageCollector(groupContext)
 		return nil
 	})
+	group.Go(func() error {
+		n.reportStealTime(groupContext)
+		return nil
+	})
 	return errors.Join(group.Wait(), n.transport.Close())
 }
 

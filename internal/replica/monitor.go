@@ -28,6 +28,9 @@ type groupMonitor struct {
 	isDiverged     bool
 	divergenceTime time.Duration
 	confirmation   snapshotConfirmation
+	stealPercent   uint32
+	// lastOfferTime is when this replica last offered its leadership because of stealPercent.
+	lastOfferTime time.Duration
 }
 
 type member struct {
@@ -68,6 +71,7 @@ func (g *groupMonitor) tick() {
 	}
 	g.checkConfirmation()
 	g.updateLeadership()
+	g.checkStealTime()
 	for slot := range platform.GroupSize {
 		if slot != g.config.Self.Slot {
 			g.sendStatus(slot)
@@ -82,6 +86,7 @@ func (g *groupMonitor) sendStatus(slot int) {
 		StateHashes:       ownHashes[max(0, len(ownHashes)-reportedHashCount):],
 		StoredDeployments: g.listStoredDeployments(),
 		HistoryComplete:   g.state != nil && g.history.IsComplete(),
+		StealPercent:      g.stealPercent,
 		Diverged:          g.isDiverged,
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
 	}

@@ -155,8 +155,10 @@ type Status struct {
 	Voter             bool     `protobuf:"varint,8,opt,name=voter,proto3" json:"voter,omitempty"`
 	// The sender's Root.deployment_revision if it serves as leader, and zero otherwise.
 	LeaderDeploymentRevision uint64 `protobuf:"varint,12,opt,name=leader_deployment_revision,json=leaderDeploymentRevision,proto3" json:"leader_deployment_revision,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The share of the CPU time that the sender's machine recently needed and its hypervisor withheld.
+	StealPercent  uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -248,6 +250,13 @@ func (x *Status) GetVoter() bool {
 func (x *Status) GetLeaderDeploymentRevision() uint64 {
 	if x != nil {
 		return x.LeaderDeploymentRevision
+	}
+	return 0
+}
+
+func (x *Status) GetStealPercent() uint32 {
+	if x != nil {
+		return x.StealPercent
 	}
 	return 0
 }
@@ -583,7 +592,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
-	"\f_leader_slot\"\x89\x03\n" +
+	"\f_leader_slot\"\xae\x03\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -593,7 +602,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x10history_complete\x18\x06 \x01(\bR\x0fhistoryComplete\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x14\n" +
 	"\x05voter\x18\b \x01(\bR\x05voter\x12<\n" +
-	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\"5\n" +
+	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x12#\n" +
+	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x01\n" +
