@@ -93,6 +93,9 @@ type Config struct {
 	// The remaining fields are optional.
 
 	Logger *slog.Logger
+	// ExpectsProposal reports that Propose will be called within milliseconds. Followers then learn a new
+	// commit index from that append, or at the latest with the next heartbeat.
+	ExpectsProposal func() bool
 	// SnapshotLogBytes is the least log volume between two snapshots.
 	SnapshotLogBytes int64
 	// SegmentBytes is wal.Config.SegmentBytes.

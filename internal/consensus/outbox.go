@@ -83,9 +83,17 @@ func isSameAppend(first, second *raftpb.Message) bool {
 		first.GetCommit() == second.GetCommit() && len(first.Entries) == len(second.Entries)
 }
 
+// isUrgent is false for an append without entries, which the next append can replace.
+func isUrgent(message *raftpb.Message) bool {
+	return message.GetType() != raftpb.MsgApp || len(message.Entries) > 0
+}
+
 // sendOutbox sends the collected messages. An append that goes to several followers is encoded once.
 func (n *Node) sendOutbox() {
 	messages := n.outbox.messages
+	if n.config.ExpectsProposal != nil && !slices.ContainsFunc(messages, isUrgent) && n.config.ExpectsProposal() {
+		return
+	}
 	for i, message := range messages {
 		if message == nil {
 			continue

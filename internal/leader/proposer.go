@@ -142,6 +142,9 @@ func (p *proposer) propose(next *proposal) bool {
 	return true
 }
 
+// HasUnproposedCommands reports whether an entry will be proposed within the batch interval.
+func (l *Leader) HasUnproposedCommands() bool { return l.proposer.open != nil }
+
 // getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
 func (l *Leader) getBusyTransactionCount() int {
 	return l.steps.getBacklog() + l.verdicts.undecidedCount
