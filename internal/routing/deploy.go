@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxConcurrentUploads bounds the copies of an executable that are in flight.
-	maxConcurrentUploads = 4
+	// uploadWindowBytes bounds the copies of an executable that are in flight, except for minConcurrentUploads.
+	uploadWindowBytes    = 256 << 20
+	minConcurrentUploads = 4
 	stageTimeout         = 5 * time.Minute
 	activateTimeout      = time.Minute
 )
@@ -45,7 +46,7 @@ func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (
 func (r *Router) StageInAllGroups(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
 	deployments, failures := make([]*reprisev1.Deployment, len(r.groups)), make([]error, len(r.groups))
 	uploads, uploadContext := errgroup.WithContext(ctx)
-	uploads.SetLimit(maxConcurrentUploads)
+	uploads.SetLimit(max(minConcurrentUploads, uploadWindowBytes/max(1, len(executable))))
 	for group := range r.groups {
 		uploads.Go(func() error {
 			deployments[group], failures[group] = r.StageDeployment(uploadContext, group, executable)
