@@ -34,8 +34,9 @@ var allSlots = []int{0, 1, 2, 3, 4}
 // testCluster is one simulated group, and the checks that hold in every schedule: all nodes apply the
 // same entries, a term has one leader, and the proposals of a term are applied without gaps.
 type testCluster struct {
-	t     testing.TB
-	world *simulation.World
+	expectsProposal bool
+	t               testing.TB
+	world           *simulation.World
 
 	// These fields configure the processes.
 	snapshotLogBytes       int64
@@ -173,6 +174,7 @@ func (c *testCluster) buildConfig(slot int) Config {
 		ClusterID: testClusterID, Self: getNodeID(slot), FileSystem: machine.GetFileSystem(), Directory: testDirectory,
 		MarkerFileSystem: machine.GetMarkerFileSystem(), MarkerPath: "/run/marker", BootID: machine.GetBootID(),
 		SnapshotLogBytes: c.snapshotLogBytes, SegmentBytes: 16 << 10, Logger: c.buildLogger(slot),
+		ExpectsProposal: func() bool { return c.expectsProposal },
 	}
 }
 

@@ -91,6 +91,35 @@ func TestBatchCostsThreeMessagesPerFollower(t *testing.T) {
 	}
 }
 
+func TestCommitIndexWaitsForExpectedProposal(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.world.SetTiming(simulation.Timing{MaxJobDelay: time.Microsecond})
+	c.world.SetNetworkConditions(simulation.NetworkConditions{MinDelay: 100 * time.Microsecond, MaxDelay: 100 * time.Microsecond})
+	leader, appendCount := c.waitForLeader(), 0
+	c.dropMessages(func(message simulation.Message) bool {
+		if hasRaftType(message, raftpb.MsgApp) {
+			appendCount++
+		}
+		return false
+	})
+	c.world.RunFor(time.Second)
+	node := c.getProcess(leader).node
+	c.waitUntil("the tick before a heartbeat", time.Second, func() bool { return node.tickCount%heartbeatTicks == 1 })
+	c.waitUntil("a heartbeat is sent", time.Second, func() bool { return node.tickCount%heartbeatTicks == 0 })
+	c.world.RunFor(5 * time.Millisecond)
+
+	c.expectsProposal, appendCount = true, 0
+	for range 3 {
+		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.world.RunFor(5 * time.Millisecond)
+	}
+	if appendCount != 3*4 {
+		c.fail("3 proposals took %d appends, expected 12", appendCount)
+	}
+	// The expected proposal never comes, so a heartbeat must deliver the last commit index.
+	c.waitUntil("the followers apply every entry", time.Second, c.isConverged)
+}
+
 func TestFlushBoundsAppliedEntries(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	c.call(c.waitForLeader(), func(p *testProcess) {

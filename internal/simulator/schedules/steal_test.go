@@ -1,0 +1,35 @@
+package schedules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/simulator"
+)
+
+func setStealPercent(percent uint32, nodes ...*simulator.Node) {
+	for _, node := range nodes {
+		node.Post(0, func() { node.GetReplica().SetStealPercent(percent) })
+	}
+}
+
+func TestLeaderWithStealTimeHandsOver(t *testing.T) {
+	runSchedule(t, "handover", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+
+		// Replicas that share a machine report the same value.
+		setStealPercent(40, followers...)
+		s.World.RunFor(time.Second)
+		setStealPercent(40, leader)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with the same steal time")
+
+		setStealPercent(12, followers[0])
+		setStealPercent(2, followers[2])
+		successor := s.waitForSuccessor(leader)
+		s.require(successor == followers[2], "node %v leads, expected %v, which has the least steal time", successor.ID, followers[2].ID)
+		s.commitTransactions(0, 3)
+	})
+}
