@@ -27,8 +27,8 @@ const (
 	// messageOverheadBytes is added to each payload's size, so that both limits also bound the count.
 	messageOverheadBytes = 128
 	// Flush writes by itself if it has at most maxDirectWriteCount links, and then to those with at most
-	// maxDirectWriteBytes. That saves CPU, but occupies the loop (journal/peer-transport.md).
-	maxDirectWriteCount = 8
+	// maxDirectWriteBytes. That saves wake-ups, but occupies the loop (journal/scale-out.md).
+	maxDirectWriteCount = 64
 	maxDirectWriteBytes = 64 << 10
 	bufferBytes         = 32 << 10
 	// maxConcurrentHandshakes limits accepted connections that have not identified themselves.
