@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/fifo"
-	"github.com/gendry-freight/reprise/internal/pacer"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -15,13 +14,6 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// Under sustained load, chunks leave in rounds, with one frame per destination. A round takes
-	// roundIntervalPerGroup for each other group, which bounds the frames that a leader sends and receives
-	// per second, and at most maxRoundInterval, which bounds the delay (journal/scale-out.md).
-	roundIntervalPerGroup = 200 * time.Microsecond
-	maxRoundInterval      = 10 * time.Millisecond
-	// roundBurstCount lets the chunks of a few transactions pass without pacing on an idle group.
-	roundBurstCount = 8
 )
 
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
@@ -33,7 +25,6 @@ type streamManager struct {
 	streams []stream
 	// hasWork is set when a chunk may be ready to send.
 	hasWork bool
-	pacer   *pacer.Pacer
 }
 
 type stream struct {
@@ -52,7 +43,6 @@ type stream struct {
 
 func (m *streamManager) initialize(l *Leader) {
 	m.Leader, m.streams, m.hasWork = l, make([]stream, l.GroupCount), true
-	m.pacer = pacer.New(l.Loop, min(time.Duration(l.GroupCount-1)*roundIntervalPerGroup, maxRoundInterval), roundBurstCount)
 	for group := range m.streams {
 		position := l.State.GetStream(group)
 		m.streams[group] = stream{
@@ -69,13 +59,10 @@ func (m *streamManager) flush() {
 	if !m.hasWork {
 		return
 	}
-	isRoundStarted := false
+	m.hasWork = false
 	for group := range m.streams {
 		s, position := &m.streams[group], m.State.GetStream(group)
 		for s.lastSent < position.LastSent && s.bytesInFlight < streamWindowBytes {
-			if isRoundStarted = isRoundStarted || m.pacer.TryAcquire(m.GroupCount); !isRoundStarted {
-				return
-			}
 			chunk := &enginepb.Chunk{Sequence: s.lastSent + 1, Content: m.State.GetChunk(group, s.lastSent+1)}
 			if !m.sendFrame(group, chunk) {
 				break
@@ -88,7 +75,6 @@ func (m *streamManager) flush() {
 			s.bytesInFlight += len(chunk.Content)
 		}
 	}
-	m.hasWork = false
 }
 
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
