@@ -34,10 +34,14 @@ type fetchScheduler struct {
 
 type endpointQueue struct {
 	name string
-	// First attempts and retries take turns, so that the backlog of an outage does not delay new requests.
-	first, retries fifo.Queue[fetchJob]
-	retryIsNext    bool
-	usedSlotCount  int
+	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
+	// The two take turns, and the backlog is paced like a mass wake-up, so that it does not delay new requests
+	// when an endpoint recovers.
+	fresh, backlog fifo.Queue[fetchJob]
+	backlogIsNext  bool
+	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
+	backlogCredit int
+	usedSlotCount int
 }
 
 type fetchJob struct {
@@ -72,13 +76,14 @@ func (f *fetchScheduler) resume(t *engine.Transaction) {
 func (f *fetchScheduler) enqueue(fetch engine.Fetch) {
 	job := fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id}
 	if _, isConfigured := f.Fetcher.GetEndpoint(fetch.Operation.Endpoint); isConfigured {
-		f.getQueue(fetch.Operation.Endpoint).first.Push(job)
+		f.getQueue(fetch.Operation.Endpoint).fresh.Push(job)
 	} else {
 		f.proposeUnconfigured(job, fetch.Operation.Endpoint)
 	}
 }
 
 func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+	f.renewCredit()
 	for _, fetch := range result.Fetches {
 		f.enqueue(fetch)
 	}
@@ -93,20 +98,41 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 	}
 }
 
+// renewCredit is called for each applied entry, and for each tick without entries.
+func (f *fetchScheduler) renewCredit() {
+	for _, queue := range f.endpoints {
+		queue.backlogCredit = f.proposer.backgroundBudget
+	}
+}
+
+func (f *fetchScheduler) hasBacklog() bool {
+	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.backlog.Len() > 0 })
+}
+
 func (f *fetchScheduler) flush() {
 	for _, queue := range f.endpoints {
-		if queue.first.Len()+queue.retries.Len() == 0 {
-			continue
+		if queue.fresh.Len()+queue.backlog.Len() > 0 {
+			f.startJobs(queue)
 		}
-		endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
-		for queue.first.Len()+queue.retries.Len() > 0 && (queue.usedSlotCount < endpoint.MaxConcurrency || !isConfigured) {
-			queue.retryIsNext = !queue.retryIsNext
-			if queue.first.Len() == 0 || (queue.retryIsNext && queue.retries.Len() > 0) {
-				f.start(queue, queue.retries.Pop())
-			} else {
-				f.start(queue, queue.first.Pop())
-			}
+	}
+}
+
+func (f *fetchScheduler) startJobs(queue *endpointQueue) {
+	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
+	for queue.usedSlotCount < endpoint.MaxConcurrency || !isConfigured {
+		queue.backlogIsNext = !queue.backlogIsNext
+		switch {
+		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
+			queue.backlogCredit--
+			f.start(queue, queue.backlog.Pop())
+		case queue.fresh.Len() > 0:
+			f.start(queue, queue.fresh.Pop())
+		default:
+			return
 		}
+	}
+	for queue.fresh.Len() > 0 {
+		queue.backlog.Push(queue.fresh.Pop())
 	}
 }
 
@@ -160,7 +186,7 @@ func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result
 		if delay < maxRetryDelay {
 			job.attemptCount++
 		}
-		f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.retries.Push(job) })
+		f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
 		return
 	}
 	choice := &programpb.Choice{Number: int64(result.HTTPStatus), Value: result.Body, Signature: result.Signature, Detail: result.Detail}

@@ -116,6 +116,9 @@ func (l *Leader) after(delay time.Duration, callback func()) {
 func (l *Leader) tick() {
 	now := l.Loop.Now()
 	l.proposer.tick(now)
+	if now-l.proposer.lastProposeTime >= tickInterval {
+		l.fetches.renewCredit()
+	}
 	l.verdicts.tick(now)
 	l.streams.tick(now)
 	l.reads.tick(now)

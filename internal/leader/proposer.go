@@ -24,7 +24,7 @@ const (
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
 
-	// Mass wake-ups and bursts of timers get a budget per entry. It grows while entries commit within
+	// Mass wake-ups, bursts of timers and backlogs of fetches get a budget per entry. It grows while entries commit within
 	// commitDelayTarget of the fastest recent one, and shrinks otherwise, so they use the spare capacity only.
 	minBackgroundBudget  = 32
 	maxBackgroundBudget  = 1024
@@ -172,7 +172,7 @@ func (p *proposer) handleApplied() *proposal {
 func (p *proposer) adaptBackgroundBudget(commitDelay time.Duration) {
 	p.baseCommitDelay = min(commitDelay, p.baseCommitDelay+(commitDelay-p.baseCommitDelay)/1024)
 	switch {
-	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()):
+	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()) && !p.fetches.hasBacklog():
 		p.backgroundBudget = minBackgroundBudget
 	case commitDelay <= p.baseCommitDelay+commitDelayTarget:
 		p.backgroundBudget = min(maxBackgroundBudget, p.backgroundBudget+backgroundBudgetStep)

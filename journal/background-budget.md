@@ -1,0 +1,27 @@
+# Pacing mass wake-ups, bursts of timers and fetch backlogs
+
+## Problem
+
+One arrival that wakes 80,000 contracts must settle them in 5 s while 30,000 other contracts/s keep a p99 of 250 ms.
+
+## Options
+
+One run each on one machine.
+
+| Budget per entry | Groups | All settled | p99 of the others |
+|---|---|---|---|
+| 2,048 minus the transactions that wait for a step or verdict, at most 512 | 3 | 2.9 s | 379 ms |
+| The same, on a machine that was also compiling | 3 | 14.3 s | 7,580 ms |
+| Grows by 8 while entries commit within 8 ms of the fastest, else shrinks by an eighth | 4 | 2.4 s | 266 ms |
+| **Grows by 2, within 4 ms** | 4 | 2.5 s | 133 ms |
+
+A window on work in flight bounds the queue but not its delay, and a group that falls behind gets slower, because its working set leaves the cache.
+The commit delay shows that at once. The rows differ in group count, so only the last two compare directly.
+
+## Timers and fetches
+
+I first added one timer per command to the budget, so that timers would keep up with any sustained load. That is about 400 per entry at full load, and a burst of
+80,000 deadlines pushed the others' p99 to 1.8 s. It is now one per eight commands.
+
+Fetches were first served in order, with retries taking every second slot. When a slow feed recovered, its backlog of 80,000 started at the full concurrency and
+new contracts waited for 2 s behind it. A request that finds no slot now joins the retries, and that queue uses the same budget.
