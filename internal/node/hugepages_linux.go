@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +15,7 @@ const maxHugePageHeapBytes = 8 << 30
 // a large allocation that is never touched and then freed leaves an address range with the advice behind.
 func requestHugePages() {
 	var system unix.Sysinfo_t
-	if unix.Sysinfo(&system) != nil || os.Getenv("NOHUGE") != "" {
+	if unix.Sysinfo(&system) != nil {
 		return
 	}
 	size := min(maxHugePageHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/8)
