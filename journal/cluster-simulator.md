@@ -60,3 +60,8 @@ dump, the confirmation and the history. It did not catch the undone fix of seed 
 
 The first working version took 76 ms of CPU per schedule over 3,000 seeds on a shared machine, at 16,800 events each. Allocation was 30%
 of the profile, background jobs 27%, `Apply` 16% and programs 5%. Nothing was worth special code, and executions are not memoized.
+
+## After the release commands were added
+
+Seeds 200565 and 203375: a start that was applied just after a pause lost its first step, and with it the flag that disables cancellation, so a client could
+cancel a program whose first statement forbids that. The flag is now kept.

@@ -138,8 +138,9 @@ func (s *State) startTransaction(start *enginepb.Start) {
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
 		if deployment.Paused && start.Step.Failure == nil {
-			// Another transaction requested the start, or it was admitted before the pause.
-			t.Runnable = true
+			// Another transaction requested the start, or it was admitted before the pause. The step is
+			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
+			t.Runnable, t.CancellationDisabled = true, s.decodeProgress(start.Step).GetCancellationDisabled()
 			return
 		}
 	}
