@@ -25,6 +25,10 @@ const (
 	// The monotonic advance is slower than real time by 1/slewDivisor, so that drift cannot accumulate
 	// and a time that is ahead converges.
 	slewDivisor = 100
+	// maxOffset bounds the distance by which a leader stays behind its own clock. The distance shrinks by
+	// 1/offsetDecayDivisor of the elapsed time, which is as much as a clock may drift.
+	maxOffset          = 100 * time.Millisecond
+	offsetDecayDivisor = 10_000
 )
 
 // Clock is the group's time as one replica sees it. Times are microseconds since the Unix epoch.
@@ -33,6 +37,8 @@ type Clock struct {
 	peers [platform.GroupSize]peer
 	// floor is a time that the log has reached.
 	floor sample
+	// offset is how far this node's clock was ahead of the log when it began to lead.
+	offset sample
 }
 
 // sample is a reading of a clock, and the local monotonic time at which it was known.
@@ -72,6 +78,20 @@ func (c *Clock) ObserveEntry(entryTime int64) {
 	}
 }
 
+// BeginTerm makes GetTime continue from the previous leader's time if this node's clock is slightly ahead of
+// it. A step forward would end every pending deadline early by the difference between the two clocks.
+func (c *Clock) BeginTerm() {
+	now := c.loop.Now()
+	distance := c.loop.WallTime().UnixMicro() - c.floor.time - (now - c.floor.localTime).Microseconds()
+	if c.offset = (sample{}); distance <= tolerance.Microseconds() {
+		c.offset = sample{min(distance, maxOffset.Microseconds()), now}
+	}
+}
+
+func (c *Clock) getOffset(now time.Duration) int64 {
+	return max(0, c.offset.time-(now-c.offset.localTime).Microseconds()/offsetDecayDivisor)
+}
+
 func (c *Clock) getFloor(now time.Duration) int64 {
 	if c.floor.time == 0 {
 		return 0
@@ -109,7 +129,7 @@ func (c *Clock) GetTime() int64 {
 	estimate := readings[position]
 	// The local clock has no message delay in it.
 	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
-		estimate = ownTime
+		estimate = ownTime - c.getOffset(now)
 	}
 	return max(estimate, c.getFloor(now))
 }

@@ -63,6 +63,7 @@ func (r *Replica) startLeading(term uint64) {
 	settings := r.getLeaderSettings()
 	r.leadership.tasks = r.newTaskQueue(settings.BatchInterval / 3)
 	r.leaderTerm = term
+	r.clock.BeginTerm()
 	r.leader = leader.New(leader.Config{
 		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
 		Loop: r.config.Loop, Log: r.getLeaderLog(), State: r.state, Data: r.data, History: r.history, Clock: r.clock,

@@ -56,6 +56,29 @@ func TestClockJumpsChangeNoOutcome(t *testing.T) {
 	}
 }
 
+func TestSuccessorWithFasterClockEndsNoDeadlineEarly(t *testing.T) {
+	const deadline = 3 * time.Second
+	runSchedule(t, "handover", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader, id := s.WaitForLeader(0), s.newName("expiring", 0)
+		for _, follower := range s.listPeers(leader) {
+			follower.SetClockOffset(80 * time.Millisecond)
+		}
+		startTime := s.World.Now()
+		s.WaitForResult(s.Start(id, script.ProgramName, newScript(newReceive("never")), deadline))
+		leader.Call(leader.GetReplica().StepDown)
+		s.waitForSuccessor(leader)
+
+		s.WaitUntil("the deadline ends", func() bool {
+			_, isOpen := s.Checker.GetState(0).FindTransactionNumber(id)
+			return !isOpen
+		})
+		elapsed := s.World.Now() - startTime
+		s.require(elapsed >= deadline && elapsed < deadline+200*time.Millisecond, "a deadline of %v ends after %v", deadline, elapsed)
+		s.requireOutcome(id, abortcode.Deadline)
+	})
+}
+
 // The time check allows the lag only in the case that docs/guarantees.md excludes, and only up to the clock's error.
 func TestSlowClockAfterOutage(t *testing.T) {
 	const downtime = 10 * time.Second
