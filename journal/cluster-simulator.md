@@ -65,3 +65,6 @@ of the profile, background jobs 27%, `Apply` 16% and programs 5%. Nothing was wo
 
 Seeds 200565 and 203375: a start that was applied just after a pause lost its first step, and with it the flag that disables cancellation, so a client could
 cancel a program whose first statement forbids that. The flag is now kept.
+
+Seed 241564: a byte in the version field of a memory dump flipped between the snapshot's verification and its loading. The node took it for a newer format and
+stopped for good, instead of rebuilding. The version is now stored with its inverse.

@@ -164,6 +164,11 @@ func TestSnapshotAtAnyEntryContinuesToTheSameHash(t *testing.T) {
 		if err := altered.Load(bytes.NewReader(dump.Bytes())); !errors.Is(err, platform.ErrCorrupt) {
 			t.Fatalf("loading with altered data returned %v", err)
 		}
+		damaged := bytes.Clone(dump.Bytes())
+		damaged[index%8] ^= 0xff
+		if err := New(0, 2).Load(bytes.NewReader(damaged)); !errors.Is(err, platform.ErrCorrupt) {
+			t.Fatalf("loading with a damaged version returned %v", err)
+		}
 		loaded := New(0, 2)
 		loaded.AttachData(checkpoint)
 		if err := loaded.Load(&dump); err != nil {

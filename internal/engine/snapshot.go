@@ -20,7 +20,9 @@ const (
 // dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow.
 type dumpHeader struct {
 	FormatVersion uint32
-	RootBytes     uint32
+	// InvertedVersion tells a damaged version from a newer one.
+	InvertedVersion uint32
+	RootBytes       uint32
 	// StateHash covers the data store too, so a dump is accepted only with its own checkpoint.
 	StateHash uint64
 }
@@ -56,7 +58,7 @@ func (s *State) Freeze() *Snapshot {
 // Dump writes the snapshot. It may run on any goroutine.
 func (s *Snapshot) Dump(destination io.Writer) error {
 	writer := bufio.NewWriterSize(destination, dumpBufferBytes)
-	err := binary.Write(writer, binary.LittleEndian, dumpHeader{FormatVersion, uint32(len(s.root)), s.stateHash})
+	err := binary.Write(writer, binary.LittleEndian, dumpHeader{FormatVersion, ^uint32(FormatVersion), uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -91,6 +93,9 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 	var header dumpHeader
 	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
 		return err
+	}
+	if header.InvertedVersion != ^header.FormatVersion {
+		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed, header.FormatVersion, header.InvertedVersion)
 	}
 	if header.FormatVersion != FormatVersion {
 		return fmt.Errorf("%w: the memory dump has format version %d; this release reads %d",
