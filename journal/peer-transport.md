@@ -26,7 +26,7 @@ The round's median duration did not differ beyond the noise (about 0.38 ms and 1
 I expected the direct write to win clearly, and built only that fast path first. It saves about 10% of CPU, but at
 47 peers it takes more than half a millisecond from the loop. So `Flush` writes by itself for up to 8 peers and
 64 KiB per peer, which covers a group, and leaves anything wider or larger, and TLS, to goroutines. The threshold
-of 8 was not tuned. Bypassing the scheduler with `RawSyscall` gained nothing.
+of 8 was later raised to 64 (scale-out.md). Bypassing the scheduler with `RawSyscall` gained nothing.
 
 The first version of the benchmark ran the peers in the sender's process. Shared threads hid the cost of waking a
 writer, and the two variants were indistinguishable.

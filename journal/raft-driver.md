@@ -17,7 +17,7 @@ A batch of 1 or of 20 proposals now takes 12 messages, and on each follower one 
 (`TestBatchCostsThreeMessagesPerFollower`). The gain of each measure by itself was not measured.
 
 Four of the 12 messages only carry the commit index. Delaying them until the next append was not built: followers attest after
-they apply, so the delay would be added to every commit.
+they apply, so the delay would be added to every commit. It was later built for the case that an append is due anyway (scale-out.md).
 
 `BenchmarkCommit` gives 74-79 µs and 479 allocations for a lone 100-byte entry over all five replicas, in three runs on a shared
 machine. That includes the simulated disks and network, and no system call. More than half of the allocations are the

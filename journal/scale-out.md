@@ -1,0 +1,75 @@
+# Reaching a p99 of 100 ms on 48 groups
+
+## Problem
+
+The first run on 240 virtual machines settled 30,000 contracts/s with a p99 of 125 ms. docs/scale-out.md describes the hardware.
+Unless noted, a figure is one run of 8 to 10 s at 30,000/s on the same machines, and latency is from ready to commit. Runs of one
+configuration differ by about 5 ms in p99, so only larger differences mean something. The budget did not allow three alternating runs of each.
+
+## Wrong guess: messages between groups dominate
+
+Each leader talks to 47 others, so I expected those frames to be the cost. They are not. At 625 contracts/s per group, a leader's
+processes used 1.05 cores among 4 groups and 0.93 among 48; its whole machine went from 1.63 to 1.98. The cost is per log entry.
+
+I built coalescing anyway (commit 684d07f): a token bucket let chunks leave in rounds of 9.4 ms.
+
+| Rate, `batch_interval` | p50 / p99 without, ms | With | Cores of a leader's machine without / with |
+|---|---|---|---|
+| 30,000/s, 3 ms | 58 / 127 | 67 / 125 | 1.98 / 1.85 |
+| 30,000/s, 6 ms, with the handover below | 58 / 98 | 62 / 106 | 1.58 / 1.47 |
+| 100,000/s, 3 ms | 110 / 283 | 107 / 239 | 2.44 / 2.34 |
+| 100,000/s, 6 ms, with the handover | 74 / 160 | 74 / 136 | 2.19 / 1.92 |
+
+It helps only at a rate that misses 100 ms either way, and hurts at the rate that matters, so commit 626740b removes it. It is the first thing
+to restore for more groups or a looser limit. Holding back only chunks off the proof-to-commit path was not built: the reservation is on that
+path for early proofs, which leaves the commit messages, a quarter of the total.
+
+## What set the tail: leaders with steal time
+
+Latency by home group showed p99 of 79 ms for the best group, 94 for the median and 122 to 148 for the worst six. Four of those six had a leader
+whose machine lost 0.5 to 0.76 cores to steal time. A follower with the same loss did little harm.
+
+So a leader now hands over to a peer with much less steal time. I chose steal time over the lateness of timers because a leader is always
+busier than its followers, which would move leadership in circles. The comparison is relative, so replicas on one machine never hand over.
+
+| `batch_interval` | p99 without, ms | With |
+|---|---|---|
+| 3 ms (the builds also differ in other commits) | 120 | 101 |
+| 6 ms | 116 | 93-102 |
+
+A threshold of 10% caused 21 handovers in a minute and 18% caused 5, with a p99 from proof to commit of 92 and 96 ms (the second with a 4 ms interval).
+I took 15% without measuring it first. Six later runs with it gave 94, 96, 102, 104, 104 and 137 ms. They include other commits and were taken later,
+so I cannot say whether the threshold or the hosts' load made them worse. Trying 10% again is the next step.
+
+## The handover exposed early deadlines
+
+Two of the first three full runs with 15% failed the check: four contracts aborted 4 to 24 ms before their deadline. Each spanned a handover to a node
+whose clock was about 55 ms ahead, and a leader wrote its own clock if that was within 0.5 s of the others. Any change of leader could do this.
+
+A new leader now stays behind its clock by the distance that it finds to the log, up to 100 ms. Catching up at 1% would again end deadlines
+early, by 1% of their length, so the distance decays at 100 ppm. It includes one commit latency per change of leader, so many changes in quick
+succession can exhaust the 100 ms. The three runs after the fix passed. Their steady phase was 30 s instead of 36 s, to fit the budget.
+
+## Smaller changes
+
+| Change | Effect | Kept |
+|---|---|---|
+| The commit index travels with the next append if one is due | 4,663 to 4,500 µs per contract, 7% less for whole machines; p99 101 to 96 ms | yes |
+| The loop writes to up to 64 peers itself, instead of 8 | p99 127 to 120 ms, and 102 to 98 ms; same CPU | yes |
+| Up to 256 MiB of uploads in flight, instead of four | Start-up and deployment took 9 s instead of 20 s | yes |
+| `attestation_wait` of 2 ms instead of 30, before the handover | p99 127 to 110 ms | no: it weakens the detection of dissent |
+| Pacing the followers' replays at 16 ms, with a wait of 5 ms | 2% less CPU; p99 96 to 107 ms | no |
+| One client call per 8 ms and group | p99 98 to 101 ms | no |
+| A pause of 4 ms between outcome batches | p99 98 to 93 ms, within the noise | no |
+| `GOMAXPROCS=2`, with four players | p99 127 to 143 ms | no |
+
+## Batch interval
+
+| `batch_interval` | p50 / p99, ms | µs per contract |
+|---|---|---|
+| 2 ms | 48 / 97 | 5,105 |
+| 3 ms | 54 / 96 | 4,500 |
+| 6 ms | 58 / 98 | 3,575 |
+
+A shorter interval lowers the median, and the extra load gives the gain back in the tail. Before the handover, 1 ms gave a p99 of 144 ms against 127
+for 3 ms. The default of 6 ms is right here too.
