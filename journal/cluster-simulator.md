@@ -68,3 +68,6 @@ cancel a program whose first statement forbids that. The flag is now kept.
 
 Seed 241564: a byte in the version field of a memory dump flipped between the snapshot's verification and its loading. The node took it for a newer format and
 stopped for good, instead of rebuilding. The version is now stored with its inverse.
+
+Seed 268481 was an error in a check. A leader with altered workers ended a transaction with the correct completion, while another field of its step differed.
+The check did not count that as an execution, and so refused its attestation. It now counts an altered execution only if the completion is byte for byte the correct one.

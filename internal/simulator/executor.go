@@ -177,11 +177,20 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 		result, fault = &programpb.TaskResult{FailureCode: abortcode.CPULimit, FailureMessage: "simulated"}, checker.ExhaustedWorker
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
-			result, fault = altered, checker.AlteredExecution
+			if fault = checker.AlteredExecution; haveSameCompletion(altered, result) {
+				fault = checker.AlteredDetails
+			}
+			result = altered
 		}
 	}
 	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading() || node.loss.alteration == alteredBalances)
 	return result
+}
+
+func haveSameCompletion(first, second *programpb.TaskResult) bool {
+	var firstStep, secondStep programpb.Step
+	return firstStep.UnmarshalVT(first.Step) == nil && secondStep.UnmarshalVT(second.Step) == nil &&
+		len(firstStep.Completion) > 0 && bytes.Equal(firstStep.Completion, secondStep.Completion)
 }
 
 func (e *executor) runAltered(task *programpb.Task, correct *programpb.TaskResult) *programpb.TaskResult {
