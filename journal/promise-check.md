@@ -47,3 +47,9 @@ without a fault. The workload was left as it was.
 
 The checker had two bugs of its own, both false alarms: a product that overflowed for a probe of a whole balance, and a
 demand for progress within a fault of no duration.
+
+## The repetition on the final code
+
+On one idle machine (bd3854d) all 40 claims and four measurements passed. On ten machines (1858ea0), the plan that had ended deadlines early violated no claim, but two
+measurements exceeded their limits: the p99 with one follower down was 150 and 169 ms, and 19 deadlines were reported up to 963 ms late while a backlog drained after the
+last power cut. It is not established whether those aborts were committed late or only delivered late. The run was not repeated.

@@ -178,7 +178,7 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
 			if fault = checker.AlteredExecution; haveSameCompletion(altered, result) {
-				fault = checker.AlteredDetails
+				fault = checker.AlteredStepWithCorrectCompletion
 			}
 			result = altered
 		}

@@ -19,7 +19,8 @@ const (
 	maxClockSkew = 50 * time.Millisecond
 )
 
-// faultInjector injects random faults until endTime. Each fault ends by itself.
+// faultInjector injects random faults until endTime. Each fault ends by itself, except that altered
+// workers may last until then.
 type faultInjector struct {
 	*Cluster
 	endTime, meanInterval time.Duration

@@ -32,7 +32,7 @@ var requiredEvents = []string{
 
 // regressionSeeds have each failed once. A change to the code changes what a seed does, so command plant also
 // has bugs that undo fixes.
-var regressionSeeds = []uint64{1449, 1787, 2436, 2750, 2895, 4148, 7330, 8969, 101215, 128649, 182022, 200565, 203375, 241564, 268481}
+var regressionSeeds = []uint64{1449, 1787, 2436, 2750, 2895, 4148, 7330, 8969, 101215, 128649, 182022, 200565, 203375, 241564, 268481, 322082}
 
 func checkResult(t *testing.T, seed uint64, result simulator.Result) {
 	t.Helper()

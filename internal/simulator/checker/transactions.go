@@ -73,8 +73,8 @@ type ExecutionFault uint8
 const (
 	NoExecutionFault ExecutionFault = iota
 	AlteredExecution
-	// AlteredDetails is an altered execution that still ends with the correct completion, which it may attest.
-	AlteredDetails
+	// AlteredStepWithCorrectCompletion is an altered execution that still ends with the correct completion, which it may attest.
+	AlteredStepWithCorrectCompletion
 	ExhaustedWorker
 )
 
@@ -94,12 +94,12 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !mayDiffer {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
 	}
-	if fault == NoExecutionFault || fault == AlteredDetails {
+	if fault == NoExecutionFault || fault == AlteredStepWithCorrectCompletion {
 		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
 	}
 	switch fault {
 	case NoExecutionFault:
-	case AlteredExecution, AlteredDetails:
+	case AlteredExecution, AlteredStepWithCorrectCompletion:
 		t.hasAlteredExecution, t.hasAlteredLeaderExecution = true, t.hasAlteredLeaderExecution || mayDiffer
 	case ExhaustedWorker:
 		t.hasExhaustedWorker = true
