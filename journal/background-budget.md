@@ -25,3 +25,5 @@ I first added one timer per command to the budget, so that timers would keep up 
 
 Fetches were first served in order, with retries taking every second slot. When a slow feed recovered, its backlog of 80,000 started at the full concurrency and
 new contracts waited for 2 s behind it. A request that finds no slot now joins the retries, and that queue uses the same budget.
+With that, contracts that became ready after the recovery had a p99 of 194 and 115 ms in its first two seconds, against 1,096 and 522 ms, and reads 199 against 804 ms.
+The smaller timer budget brought the others' p99 in a burst of deadlines to 104 ms.
