@@ -35,6 +35,11 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newDevCommand(), newDeployCommand(), newDeploymentCommand(), newNodeCommand())
 	root.AddCommand(newVetCommand(), newBuildCommand(), newExportCommand(), newVerifyCommand())
+	addTransactionCommands(root)
+	addBackupCommands(root)
+	addClusterCommands(root)
+	addCredentialCommands(root)
+	addVersion(root)
 	addUsageToArgumentErrors(root)
 	return root
 }

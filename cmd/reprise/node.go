@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +14,7 @@ import (
 // nodeOptions holds the flags of `reprise node` and its subcommands.
 type nodeOptions struct {
 	topologyPath string
-	logLevel     string
+	logFlags     logFlags
 	config       node.Config
 }
 
@@ -43,7 +42,7 @@ empty data directory never creates a group: it waits to be rebuilt from its peer
 	shared.IntVar(&options.config.Self.Slot, "slot", 0, "the node's position in its group, from 0 to 4")
 	shared.StringVar(&options.config.DataDirectory, "data-dir", "", "the `DIRECTORY` for the node's log and data")
 	shared.StringVar(&options.config.RuntimeDirectory, "runtime-dir", "", "a memory-backed `DIRECTORY` that is in no backup (default: under /dev/shm)")
-	shared.StringVar(&options.logLevel, "log-level", "info", "debug, info, warn or error")
+	options.logFlags.register(shared)
 	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
 		cobra.CheckErr(command.MarkPersistentFlagRequired(name))
 	}
@@ -58,11 +57,9 @@ empty data directory never creates a group: it waits to be rebuilt from its peer
 // loadConfig reads the topology and checks the flags against it.
 func (o *nodeOptions) loadConfig(command *cobra.Command) (config node.Config, err error) {
 	config = o.config
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(o.logLevel)); err != nil {
-		return config, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", o.logLevel)
+	if config.Logger, err = o.logFlags.newLogger(command.ErrOrStderr(), config.Self); err != nil {
+		return config, err
 	}
-	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 	if config.DataDirectory == "" {
 		return config, errors.New("--data-dir is empty, expected a directory")
 	}

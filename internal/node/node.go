@@ -51,6 +51,7 @@ type node struct {
 	config    Config
 	marker    marker
 	transport *transport.Transport
+	metrics   *nodeMetrics
 	// instance is nil between two instances, and lastFailure is then the reason.
 	instance    atomic.Pointer[instance]
 	lastFailure atomic.Pointer[string]
@@ -70,6 +71,7 @@ func Run(ctx context.Context, config Config) error {
 	defer unlock()
 	requestHugePages()
 	n := &node{config: config}
+	n.metrics = newNodeMetrics(n)
 	if n.marker, err = locateMarker(config); err != nil {
 		return err
 	}
@@ -85,7 +87,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
-	api := server.New(server.Config{Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger})
+	api := server.New(server.Config{
+		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
+		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes,
+	})
 	config.Logger.Info("node is listening", "node", config.Self, "client", addresses.Client, "peer", addresses.Peer)
 
 	// The node keeps running for a moment after ctx has ended, to hand over leadership.
@@ -109,6 +114,12 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	return errors.Join(group.Wait(), n.transport.Close())
+}
+
+func (n *node) addRoutes(routes *server.Routes) {
+	n.addInspectionRoutes(routes)
+	n.addBackupRoutes(routes)
+	n.addMonitoringRoutes(routes)
 }
 
 func listen(address string, allowInsecureNetwork bool) (net.Listener, error) {
@@ -169,7 +180,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
 		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: fetcher, Logger: config.Logger,
 		FileSystem: disk.OS{}, Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger),
-		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+		Statistics: n.metrics.statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 	})
 	if err != nil {
 		return err

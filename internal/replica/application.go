@@ -48,6 +48,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	a.hasUnflushedEntries = true
 	a.clock.ObserveEntry(entry.Time)
+	a.recordEntry(entry, result)
 
 	var stateHash uint64
 	if len(result.Replays) > 0 || entry.Audit {

@@ -51,6 +51,8 @@ type Config struct {
 	FlushNetwork func()
 	// Observer is nil outside the simulator.
 	Observer Observer
+	// Statistics may be nil.
+	Statistics *Statistics
 
 	FileSystem platform.FileSystem
 	Directory  string

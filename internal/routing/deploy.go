@@ -68,7 +68,7 @@ func (r *Router) Deploy(ctx context.Context, executable []byte) (*reprisev1.Depl
 		return nil, err
 	}
 	id, deployments := staged.GetId(), make([]*reprisev1.Deployment, len(r.groups))
-	failures := r.callAllGroups(func(group int) (err error) {
+	failures := r.CallAllGroups(func(group int) (err error) {
 		deployments[group], err = r.ActivateDeployment(ctx, group, id)
 		return err
 	})

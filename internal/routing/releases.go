@@ -16,8 +16,8 @@ import (
 // migrationTimeout allows for a chunk of slow replays.
 const migrationTimeout = 5 * time.Minute
 
-// callAllGroups runs invoke for each group concurrently, and returns the errors by group.
-func (r *Router) callAllGroups(invoke func(group int) error) []error {
+// CallAllGroups runs invoke for each group concurrently, and returns the errors by group.
+func (r *Router) CallAllGroups(invoke func(group int) error) []error {
 	failures := make([]error, len(r.groups))
 	var calls sync.WaitGroup
 	for group := range r.groups {
@@ -45,7 +45,7 @@ func runChange[Response any](ctx context.Context, r *Router, group int, timeout 
 // ListDeployments returns the merged deployments of all groups, or of request.Group if it is set.
 func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
 	lists := make([]*reprisev1.ListDeploymentsResponse, len(r.groups))
-	err := cmp.Or(r.callAllGroups(func(group int) error {
+	err := cmp.Or(r.CallAllGroups(func(group int) error {
 		if request.Group != nil && int(*request.Group) != group {
 			return nil
 		}
@@ -101,7 +101,7 @@ func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.Change
 		return nil, err
 	}
 	deployments := make([]*reprisev1.Deployment, len(r.groups))
-	failures := r.callAllGroups(func(group int) (err error) {
+	failures := r.CallAllGroups(func(group int) (err error) {
 		deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: request.Action, Group: new(uint32(group))})
 		if err == nil {
 			deployments[group] = deployment

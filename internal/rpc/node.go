@@ -16,6 +16,18 @@ type Node struct {
 	reprisev1connect.RepriseServiceClient
 	admin reprisev1connect.AdminServiceClient
 	group uint32
+
+	httpClient connect.HTTPClient
+	baseURL    string
+	options    connect.ClientOption
+}
+
+// ClientConstructor is the type of the generated function that returns the client of a service.
+type ClientConstructor[Client any] = func(connect.HTTPClient, string, ...connect.ClientOption) Client
+
+// NewServiceClient returns a client for another service of the node.
+func NewServiceClient[Client any](n *Node, newClient ClientConstructor[Client]) Client {
+	return newClient(n.httpClient, n.baseURL, n.options)
 }
 
 // NewNode returns a Node for a host:port address. Unless clusterID is empty, a node of another cluster
@@ -27,6 +39,7 @@ func (t *Transport) NewNode(address, clusterID string, group int) *Node {
 		RepriseServiceClient: reprisev1connect.NewRepriseServiceClient(client, baseURL, options),
 		admin:                reprisev1connect.NewAdminServiceClient(client, baseURL, options),
 		group:                uint32(group),
+		httpClient:           client, baseURL: baseURL, options: options,
 	}
 }
 

@@ -14,7 +14,7 @@ func (s *service) ListDeployments(ctx context.Context, request *reprisev1.ListDe
 	if err := validation.CheckGroup(request.GetGroup(), len(s.topology.Groups)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).ListDeployments(ctx, request))
+	return EncodeResult(s.selectRouter(ctx).ListDeployments(ctx, request))
 }
 
 func (s *service) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
@@ -28,12 +28,12 @@ func (s *service) ChangeDeployment(ctx context.Context, request *reprisev1.Chang
 	if err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).ChangeDeployment(ctx, request))
+	return EncodeResult(s.selectRouter(ctx).ChangeDeployment(ctx, request))
 }
 
 func (s *service) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
 	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckDeploymentID(request.Id)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).MigrateTransactions(ctx, request))
+	return EncodeResult(s.selectRouter(ctx).MigrateTransactions(ctx, request))
 }

@@ -41,6 +41,10 @@ type Config struct {
 	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
 	// of 5 s outlasts an election.
 	ForwardTimeout time.Duration
+	// Interceptors wrap every call of every service.
+	Interceptors []connect.Interceptor
+	// AddRoutes, unless nil, is called once by New.
+	AddRoutes func(*Routes)
 }
 
 // Server serves the client API of one node.
@@ -70,10 +74,15 @@ func New(config Config) *Server {
 		connect.WithCodec(jsonCodec{name: "json"}),
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(config.Interceptors...),
 	)
 	mux := http.NewServeMux()
 	mux.Handle(reprisev1connect.NewRepriseServiceHandler(api, options))
 	mux.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
+	if config.AddRoutes != nil {
+		routes.Local, routes.LocalOnly = nil, false
+		config.AddRoutes(&Routes{Router: routing.New(routes), HandlerOptions: options, mux: mux})
+	}
 	server.handler = newRequestGuard(routes.Topology, newAdmission(mux))
 	return server
 }

@@ -26,15 +26,15 @@ type service struct {
 }
 
 func (s *service) selectRouter(ctx context.Context) *routing.Router {
-	if call, isCall := connect.CallInfoForHandlerContext(ctx); isCall && call.RequestHeader().Get(rpc.NoForwardHeader) != "" {
+	if !MayForward(ctx) {
 		return s.localRouter
 	}
 	return s.forwardingRouter
 }
 
-// encodeResult converts the result of a router's call. A router returns a context's error only if the
+// EncodeResult converts the result of a router's call. A router returns a context's error only if the
 // call had no effect.
-func encodeResult[Response any](response *Response, err error) (*Response, error) {
+func EncodeResult[Response any](response *Response, err error) (*Response, error) {
 	if err == nil {
 		return response, nil
 	}
@@ -106,14 +106,14 @@ func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*re
 		return nil, rpc.EncodeError(err)
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, limits.DefaultWaitTimeout)
-	return encodeResult(s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit))
+	return EncodeResult(s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit))
 }
 
 func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
 	if err := cmp.Or(validation.CheckBatchSize("ids", len(request.Ids)), validation.CheckIDs(request.Ids)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).Lookup(ctx, request))
+	return EncodeResult(s.selectRouter(ctx).Lookup(ctx, request))
 }
 
 func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
@@ -127,7 +127,7 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 	if err := validation.CheckRead(request); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.localRouter.Read(ctx, request))
+	return EncodeResult(s.localRouter.Read(ctx, request))
 }
 
 func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
@@ -138,23 +138,23 @@ func (s *service) Deploy(ctx context.Context, request *reprisev1.DeployRequest) 
 	if err := validation.CheckExecutable(request.Executable); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).Deploy(ctx, request.Executable))
+	return EncodeResult(s.selectRouter(ctx).Deploy(ctx, request.Executable))
 }
 
 func (s *service) StageDeployment(ctx context.Context, request *reprisev1.StageDeploymentRequest) (*reprisev1.Deployment, error) {
 	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckExecutable(request.Executable)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).StageDeployment(ctx, int(request.Group), request.Executable))
+	return EncodeResult(s.selectRouter(ctx).StageDeployment(ctx, int(request.Group), request.Executable))
 }
 
 func (s *service) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
 	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckDeploymentID(request.Id)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return encodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, int(request.Group), request.Id))
+	return EncodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, int(request.Group), request.Id))
 }
 
 func (s *service) GetNodeStatus(ctx context.Context, _ *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
-	return encodeResult(s.backend.GetNodeStatus(ctx))
+	return EncodeResult(s.backend.GetNodeStatus(ctx))
 }

@@ -1,0 +1,9 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func addClusterCommands(root *cobra.Command) {
+	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and maintain a cluster"}
+	addUpgradeCommand(command)
+	root.AddCommand(command)
+}

@@ -1,0 +1,27 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// The functions of this file call the services for operators. They require a Router without Config.Local.
+
+// CallLeader calls invoke with a client for the leader of group, and retries like every call of r. invoke must be
+// safe to repeat. timeout limits one attempt; zero selects the default.
+func CallLeader[Client, Response any](ctx context.Context, r *Router, group int, timeout time.Duration,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
+	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
+		return err
+	}})
+	return response, err
+}
+
+// GetNodeClient returns a client for one node. Its calls are not retried.
+func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.ClientConstructor[Client]) Client {
+	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].node.(*rpc.Node), newClient)
+}
