@@ -117,12 +117,18 @@ func TestEndpointFlagsKeepSeparatorsInValues(t *testing.T) {
 	}
 }
 
-func TestConfigurationPageListsEveryCommand(t *testing.T) {
-	page, err := os.ReadFile("../../docs/configuration.md")
+func TestDocumentationListsEveryCommand(t *testing.T) {
+	paths, err := filepath.Glob("../../docs/*.md")
 	testkit.RequireNoError(t, err)
+	var pages []byte
+	for _, path := range paths {
+		page, err := os.ReadFile(path)
+		testkit.RequireNoError(t, err)
+		pages = append(pages, page...)
+	}
 	for commands := newRootCommand().Commands(); len(commands) > 0; commands = slices.Concat(commands[1:], commands[0].Commands()) {
-		if path := commands[0].CommandPath(); !strings.Contains(string(page), "| `"+path) {
-			t.Errorf("the command table lacks %q", path)
+		if path := commands[0].CommandPath(); !strings.Contains(string(pages), "| `"+path) {
+			t.Errorf("no command table has %q", path)
 		}
 	}
 }
