@@ -14,6 +14,8 @@ type Result struct {
 	Cancellations []CancelStatus
 	// Runnable lists transactions whose record grew, or whose step was void.
 	Runnable []*Transaction
+	// Resumed lists those of Runnable whose wait for a message, a publication or a timer has ended.
+	Resumed []*Transaction
 	// Fetches lists new fetch operations, and Claimed the successful claims.
 	Fetches, Claimed []Fetch
 	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
@@ -97,7 +99,7 @@ func (s *State) beginEntry() {
 	s.scratch.reset()
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts = r.Cancellations[:0], r.ScheduledStarts[:0]
-	r.Runnable, r.Replays = truncate(r.Runnable), truncate(r.Replays)
+	r.Runnable, r.Resumed, r.Replays = truncate(r.Runnable), truncate(r.Resumed), truncate(r.Replays)
 	r.Fetches, r.Claimed, r.Changes = truncate(r.Fetches), truncate(r.Claimed), truncate(r.Changes)
 	r.Block.Outcomes, r.Block.Messages = truncate(r.Block.Outcomes), truncate(r.Block.Messages)
 	r.Block.Audits = truncate(r.Block.Audits)

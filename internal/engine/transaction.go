@@ -357,6 +357,9 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 	s.removePending(t, pending)
 	t.Record, t.Runnable = record, true
 	s.result.Runnable = append(s.result.Runnable, t)
+	if choice.Kind == operationSelect {
+		s.result.Resumed = append(s.result.Resumed, t)
+	}
 }
 
 func (s *State) claimFetch(claim *enginepb.FetchClaim) {
