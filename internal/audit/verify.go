@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/abortcode"
@@ -42,15 +41,7 @@ func (c Check) String() string {
 	if c.Failed {
 		status = "FAILED"
 	}
-	var detail strings.Builder
-	for _, character := range c.Detail {
-		if unicode.IsControl(character) {
-			fmt.Fprintf(&detail, `\u%04x`, character)
-		} else {
-			detail.WriteRune(character)
-		}
-	}
-	return fmt.Sprintf("%-7s %-11s %s", status, c.Name, detail.String())
+	return fmt.Sprintf("%-7s %-11s %s", status, c.Name, programtext.EscapeText(c.Detail))
 }
 
 // Executor runs one task of the file's deployment.

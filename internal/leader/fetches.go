@@ -30,6 +30,53 @@ type fetchScheduler struct {
 	endpoints []*endpointQueue
 	// claims holds the endpoint of each proposed claim, in the order of the log. Each occupies a slot.
 	claims fifo.Queue[*endpointQueue]
+	// failures has an entry for each job that has been retried and has not ended.
+	failures map[fetchKey]FetchFailure
+}
+
+type fetchKey struct {
+	transaction uint64
+	operation   uint32
+}
+
+// FetchFailure is the last of AttemptCount failed attempts of one fetch.
+type FetchFailure struct {
+	AttemptCount uint32
+	// HTTPStatus is zero if no reply arrived. Detail is then platform.FetchResult.Detail.
+	HTTPStatus int32
+	Detail     string
+	// Time is the time of the last log entry before the failure.
+	Time int64
+}
+
+// FetchProgress is what this Leader knows about a pending fetch. The counts cover the whole endpoint.
+type FetchProgress struct {
+	Failure                    FetchFailure
+	InFlightCount, QueuedCount int
+}
+
+// GetFetchProgress returns the progress of a pending fetch of the transaction with the given number.
+func (l *Leader) GetFetchProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
+	queue := l.fetches.getQueue(operation.Endpoint)
+	return FetchProgress{l.fetches.failures[fetchKey{transaction, operation.Id}], queue.usedSlotCount, queue.fresh.Len() + queue.backlog.Len()}
+}
+
+func (f *fetchScheduler) recordFailure(job fetchJob, result platform.FetchResult) {
+	if f.failures == nil {
+		f.failures = map[fetchKey]FetchFailure{}
+	}
+	key := fetchKey{job.transaction, job.operation}
+	f.failures[key] = FetchFailure{f.failures[key].AttemptCount + 1, int32(result.HTTPStatus), result.Detail, f.State.GetTime()}
+}
+
+func (f *fetchScheduler) forgetFailure(job fetchJob) {
+	if job.attemptCount == 0 {
+		return
+	}
+	// A map never shrinks, and an outage can have filled it.
+	if delete(f.failures, fetchKey{job.transaction, job.operation}); len(f.failures) == 0 {
+		f.failures = nil
+	}
 }
 
 type endpointQueue struct {
@@ -150,6 +197,7 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
 	switch {
 	case operation == nil:
+		f.forgetFailure(job)
 	case operation.Claimed && !job.ownsClaim:
 		f.proposeReply(job, &programpb.Choice{
 			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
@@ -182,6 +230,7 @@ func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result
 	isTransient := result.Status == platform.FetchLost || (result.Status == platform.FetchReplied &&
 		(result.HTTPStatus >= 500 || result.HTTPStatus == http.StatusTooManyRequests || result.HTTPStatus == http.StatusRequestTimeout))
 	if result.Status == platform.FetchNotSent || (isTransient && !job.ownsClaim) {
+		f.recordFailure(job, result)
 		delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
 		if delay < maxRetryDelay {
 			job.attemptCount++
@@ -209,6 +258,7 @@ func (f *fetchScheduler) proposeUnconfigured(job fetchJob, name string) {
 }
 
 func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
+	f.forgetFailure(job)
 	t, operation := f.findFetch(job)
 	if operation == nil {
 		return

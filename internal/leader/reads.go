@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -40,6 +41,8 @@ type readServer struct {
 	// watchers lists, by address, the sampled sessions that collect its changes.
 	watchers     map[string][]readWatcher
 	addressCount int
+	// exports outlive their sessions.
+	exports []*counterExport
 }
 
 type readPhase uint8
@@ -56,14 +59,18 @@ type readSession struct {
 	id          uint64
 	coordinator platform.NodeID
 	addresses   [][]byte
-	openTime    time.Duration
-	phase       readPhase
+	// export is set instead of coordinator and addresses if the session covers all counters.
+	export   *counterExport
+	openTime time.Duration
+	phase    readPhase
 	// timestamp bounds the prepares to wait for. In readSampled it is the sampled clock.
 	timestamp int64
 	// clearCount addresses are known to have no such prepare. blockingGroup is the home of one that does.
 	clearCount, blockingGroup int
-	values                    [][]byte
-	changes                   []sessionChange
+	// nextPrepared takes the role of clearCount in an export.
+	nextPrepared memory.Item
+	values       [][]byte
+	changes      []sessionChange
 }
 
 type readWatcher struct {
@@ -84,6 +91,14 @@ func (r *readServer) reply(to platform.NodeID, reply *peerpb.ReadReply) {
 	r.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
 }
 
+func (r *readServer) answer(session *readSession, reply *peerpb.ReadReply) {
+	if reply.Id = session.id; session.export != nil {
+		session.export.handleReply(reply)
+	} else {
+		r.reply(session.coordinator, reply)
+	}
+}
+
 func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) {
 	session := r.sessions[request.Id]
 	switch isOpening := len(request.Addresses) > 0; {
@@ -100,16 +115,22 @@ func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) 
 		}
 	case session == nil:
 		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
-	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
-	case session.phase == readSampled && request.Timestamp >= session.timestamp:
-		if request.Timestamp > r.State.GetClock() {
-			entry := &r.proposer.reserve(0).entry
-			entry.MinimumClock = max(entry.MinimumClock, request.Timestamp)
-		}
-		r.beginWait(session, readCompleting, request.Timestamp)
 	case session.phase == readSampled:
-		r.fail(session, "the read session is later than the read's timestamp")
+		r.beginCompletion(session, request.Timestamp)
 	}
+}
+
+func (r *readServer) beginCompletion(session *readSession, timestamp int64) {
+	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
+	if timestamp < session.timestamp {
+		r.fail(session, "the read session is later than the read's timestamp")
+		return
+	}
+	if timestamp > r.State.GetClock() {
+		entry := &r.proposer.reserve(0).entry
+		entry.MinimumClock = max(entry.MinimumClock, timestamp)
+	}
+	r.beginWait(session, readCompleting, timestamp)
 }
 
 func (r *readServer) open(session *readSession) {
@@ -129,7 +150,7 @@ func (r *readServer) open(session *readSession) {
 }
 
 func (r *readServer) beginWait(session *readSession, phase readPhase, timestamp int64) {
-	session.phase, session.timestamp, session.clearCount = phase, timestamp, 0
+	session.phase, session.timestamp, session.clearCount, session.nextPrepared = phase, timestamp, 0, memory.Item{}
 	if !r.tryAdvance(session) {
 		r.waiting = append(r.waiting, session)
 	}
@@ -145,6 +166,12 @@ func (r *readServer) tryAdvance(session *readSession) bool {
 	}
 	for ; session.clearCount < len(session.addresses); session.clearCount++ {
 		if home, isBlocked := r.State.FindPrepared(session.addresses[session.clearCount], session.timestamp); isBlocked {
+			session.blockingGroup = home
+			return false
+		}
+	}
+	if session.export != nil {
+		if home, isBlocked := r.State.FindAnyPrepared(&session.nextPrepared, session.timestamp); isBlocked {
 			session.blockingGroup = home
 			return false
 		}
@@ -176,7 +203,7 @@ func (r *readServer) sample(session *readSession) {
 			Failure: fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes), IsFinal: true,
 		})
 	} else {
-		r.reply(session.coordinator, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
+		r.answer(session, &peerpb.ReadReply{Clock: session.timestamp})
 	}
 }
 
@@ -199,10 +226,14 @@ func (r *readServer) handleApplied(result *engine.Result) {
 			}
 		}
 	}
+	for _, export := range r.exports {
+		export.recordChanges(result.Changes)
+	}
 	r.waiting = slices.DeleteFunc(r.waiting, r.tryAdvance)
 }
 
 func (r *readServer) tick(now time.Duration) {
+	r.expireExports(now)
 	for r.byAge.Len() > 0 && (r.byAge.Peek().phase == readClosed || now-r.byAge.Peek().openTime >= ReadSessionTimeout) {
 		if session := r.byAge.Pop(); session.blockingGroup >= 0 {
 			r.fail(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction", session.blockingGroup))
@@ -220,8 +251,7 @@ func (r *readServer) closeSession(session *readSession, reply *peerpb.ReadReply)
 	if session.phase == readClosed {
 		return
 	}
-	reply.Id = session.id
-	r.reply(session.coordinator, reply)
+	r.answer(session, reply)
 	for _, address := range session.addresses[:len(session.values)] {
 		remaining := slices.DeleteFunc(r.watchers[string(address)], func(watcher readWatcher) bool { return watcher.session == session })
 		if len(remaining) == 0 {

@@ -2,9 +2,7 @@ package leader
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"math/bits"
-	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/engine"
@@ -46,6 +44,8 @@ type verdictCollector struct {
 	// lags is each replica's average delay behind the majority.
 	lags      [platform.GroupSize]time.Duration
 	exclusion exclusionPolicy
+	// dissents holds the latest dissents, including the late and the ignored ones, which are in no verdict.
+	dissents []recentDissent
 }
 
 type earlyAttestation struct {
@@ -138,6 +138,7 @@ func (v *verdictCollector) receive(slot int, attestation *peerpb.Attestation) {
 	if attestation.StateHash == r.stateHash && len(attestation.Hashes) == len(r.candidates)*sha256.Size {
 		r.counted |= 1 << slot
 		r.attestations[slot] = attestation
+		v.rememberDissents(r, slot)
 	}
 	if r.undecidedCount == 0 {
 		v.reviewLateDissent(r, attestation)
@@ -232,26 +233,6 @@ func (v *verdictCollector) reviewLateDissent(r *round, attestation *peerpb.Attes
 			v.exclusion.recordDissent(r, position, matching, dissenting)
 		}
 	}
-}
-
-func (v *verdictCollector) describeMismatch(r *round, position int, matching, dissenting slotSet) string {
-	var agreeing, reasons []string
-	for slot := range platform.GroupSize {
-		node := platform.NodeID{Group: v.Self.Group, Slot: slot}
-		if matching.contains(slot) {
-			agreeing = append(agreeing, node.String())
-		} else if dissenting.contains(slot) {
-			reason := "its input or record differs"
-			for _, dissent := range r.attestations[slot].Dissents {
-				if int(dissent.Position) == position {
-					reason = dissent.Description
-				}
-			}
-			reasons = append(reasons, fmt.Sprintf("replica %v: %s", node, reason))
-		}
-	}
-	return fmt.Sprintf("the replay differs on %s; the logged execution is attested by [%s]",
-		strings.Join(reasons, "; "), strings.Join(agreeing, " "))
 }
 
 func (v *verdictCollector) tick(now time.Duration) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/payload"
@@ -18,12 +19,16 @@ var kindNames = map[keyspace.Kind]string{
 	keyspace.Counter: "counter", keyspace.Map: "map", keyspace.Channel: "channel", keyspace.Topic: "topic",
 }
 
-func formatAddress(address []byte) string {
+// FormatAddressKind returns "counter", "map", "channel" or "topic".
+func FormatAddressKind(address []byte) string { return kindNames[keyspace.GetKind(address)] }
+
+// FormatAddress returns the kind, the name and the quoted key of an address.
+func FormatAddress(address []byte) string {
 	name, keyParts := keyspace.SplitAddress(address)
 	for index, part := range keyParts {
 		keyParts[index] = strconv.Quote(part)
 	}
-	return fmt.Sprintf("%s %s[%s]", kindNames[keyspace.GetKind(address)], name, strings.Join(keyParts, ", "))
+	return fmt.Sprintf("%s %s[%s]", FormatAddressKind(address), name, strings.Join(keyParts, ", "))
 }
 
 // FormatPayload returns an encoded value as JSON, or in hexadecimal if it is malformed.
@@ -35,7 +40,8 @@ func FormatPayload(data []byte) string {
 	return string(text)
 }
 
-func formatFilters(sender string, attributes []*programpb.Attribute) (text string) {
+// FormatFilters returns the sender and the attributes of a message or a receiver, each after a space.
+func FormatFilters(sender string, attributes []*programpb.Attribute) (text string) {
 	if sender != "" {
 		text = fmt.Sprintf(" from %q", sender)
 	}
@@ -53,11 +59,11 @@ func convertDuration(microseconds int64) time.Duration {
 func FormatOperation(operation *programpb.Operation) string {
 	switch operation.Kind {
 	case programpb.OperationKind_OPERATION_KIND_RESERVE:
-		return fmt.Sprintf("a reservation of %d on %s", operation.Amount, formatAddress(operation.Address))
+		return fmt.Sprintf("a reservation of %d on %s", operation.Amount, FormatAddress(operation.Address))
 	case programpb.OperationKind_OPERATION_KIND_SELECT:
 		var cases []string
 		for _, c := range operation.Cases {
-			cases = append(cases, "a message on "+formatAddress(c.Address)+formatFilters(c.Sender, c.Attributes))
+			cases = append(cases, "a message on "+FormatAddress(c.Address)+FormatFilters(c.Sender, c.Attributes))
 		}
 		if operation.Timeout > 0 {
 			cases = append(cases, fmt.Sprint("a timeout of ", convertDuration(operation.Timeout)))
@@ -70,9 +76,12 @@ func FormatOperation(operation *programpb.Operation) string {
 		if operation.Exclusive {
 			mode = "an exclusive"
 		}
-		return fmt.Sprintf("%s lock on %s within %v", mode, formatAddress(operation.Address), convertDuration(operation.Timeout))
+		if operation.Timeout == 0 {
+			return fmt.Sprintf("%s lock on %s", mode, FormatAddress(operation.Address))
+		}
+		return fmt.Sprintf("%s lock on %s within %v", mode, FormatAddress(operation.Address), convertDuration(operation.Timeout))
 	case programpb.OperationKind_OPERATION_KIND_READ:
-		return "the value of " + formatAddress(operation.Address)
+		return "the value of " + FormatAddress(operation.Address)
 	case programpb.OperationKind_OPERATION_KIND_NOW:
 		return "the time"
 	case programpb.OperationKind_OPERATION_KIND_RANDOM:
@@ -86,14 +95,14 @@ func FormatEffect(effect *programpb.Effect) string {
 	var text string
 	switch effect.Kind {
 	case programpb.EffectKind_EFFECT_KIND_ADD:
-		return fmt.Sprintf("add %d to %s", effect.Delta, formatAddress(effect.Address))
+		return fmt.Sprintf("add %d to %s", effect.Delta, FormatAddress(effect.Address))
 	case programpb.EffectKind_EFFECT_KIND_WRITE:
 		if len(effect.Value) == 0 {
-			return "delete " + formatAddress(effect.Address)
+			return "delete " + FormatAddress(effect.Address)
 		}
-		return fmt.Sprintf("set %s to %s", formatAddress(effect.Address), FormatPayload(effect.Value))
+		return fmt.Sprintf("set %s to %s", FormatAddress(effect.Address), FormatPayload(effect.Value))
 	case programpb.EffectKind_EFFECT_KIND_MESSAGE:
-		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), formatAddress(effect.Address), formatFilters(effect.Sender, effect.Attributes))
+		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), FormatAddress(effect.Address), FormatFilters(effect.Sender, effect.Attributes))
 	case programpb.EffectKind_EFFECT_KIND_START:
 		text = fmt.Sprintf("start %s on %s", effect.Program, FormatPayload(effect.Value))
 	}
@@ -140,17 +149,35 @@ func FormatKind(kind programpb.OperationKind) string {
 	return strings.ToLower(strings.TrimPrefix(kind.String(), "OPERATION_KIND_"))
 }
 
+// FormatStatus returns the name of a choice's status in lower case, such as "timeout".
+func FormatStatus(status programpb.ChoiceStatus) string {
+	return strings.ToLower(strings.TrimPrefix(status.String(), "CHOICE_STATUS_"))
+}
+
+// EscapeText replaces each control character by an escape sequence, so that a user's text cannot command a
+// terminal, reorder a line or forge another one. It replaces invalid UTF-8 too.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if unicode.IsControl(character) || unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	return escaped.String()
+}
+
 // FormatChoice describes a recorded answer.
 func FormatChoice(choice *programpb.Choice) string {
-	status := strings.ToLower(strings.TrimPrefix(choice.Status.String(), "CHOICE_STATUS_"))
-	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), status)
+	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), FormatStatus(choice.Status))
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text
 	}
 	switch choice.Kind {
 	case programpb.OperationKind_OPERATION_KIND_SELECT:
 		return fmt.Sprintf("%s, case %d, message %q%s: %s", text, choice.CaseIndex, choice.MessageId,
-			formatFilters(choice.Sender, choice.Attributes), FormatPayload(choice.Value))
+			FormatFilters(choice.Sender, choice.Attributes), FormatPayload(choice.Value))
 	case programpb.OperationKind_OPERATION_KIND_FETCH:
 		return fmt.Sprintf("%s, HTTP %d: %s", text, choice.Number, choice.Value)
 	case programpb.OperationKind_OPERATION_KIND_LOCK, programpb.OperationKind_OPERATION_KIND_READ:

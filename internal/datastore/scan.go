@@ -1,0 +1,75 @@
+package datastore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// scanRetryDelay is the interval at which a scan checks whether its batch has been written.
+const scanRetryDelay = 5 * time.Millisecond
+
+// Peek is like Get, but leaves the cache as it is, and its failure does not affect the store.
+func (s *Store) Peek(address []byte) ([]byte, error) {
+	if cached := s.cache.items[string(address)]; cached != nil {
+		return cached.value, nil
+	}
+	s.keyBuffer = appendKey(s.keyBuffer[:0], address)
+	return s.database.Get(s.keyBuffer)
+}
+
+// Scan reads the addresses with one prefix off the loop, past the cache. It is exact for each address that has
+// not been written since BeginScan. Any other address has one of its values since then, or is absent.
+type Scan struct {
+	store  *Store
+	prefix []byte
+	// unwritten is the last batch with changes from before BeginScan, until the database has it.
+	unwritten *batch
+}
+
+// Item is a stored address and its value.
+type Item struct{ Address, Value []byte }
+
+// BeginScan starts to write the cached changes to the database. prefix must end where a UTF-8 text begins.
+func (s *Store) BeginScan(prefix []byte) *Scan {
+	scan := &Scan{store: s, prefix: prefix, unwritten: s.writeback.open}
+	s.sealBatch()
+	return scan
+}
+
+// ReadShards reads whole shards, firstShard and every stride-th after it, until it has read maxShardCount shards
+// or maxItemCount items. nextShard is the one that would have followed.
+func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int, done func(items []Item, nextShard int, err error)) {
+	s := scan.store
+	switch {
+	case s.err != nil || s.writeback.isClosed:
+		s.config.Loop.After(0, func() { done(nil, 0, cmp.Or(s.err, ErrClosed)) })
+		return
+	case slices.Contains(s.writeback.sealed, scan.unwritten):
+		s.config.Loop.After(scanRetryDelay, func() { scan.ReadShards(firstShard, stride, maxShardCount, maxItemCount, done) })
+		return
+	}
+	scan.unwritten = nil
+	// Close uses the same queue, so the database stays open during the job.
+	s.config.Loop.Submit(platform.QueueData, func() func() {
+		var items []Item
+		var buffer []byte
+		var err error
+		shard, endShard := firstShard, min(keyspace.ShardCount, firstShard+stride*maxShardCount)
+		for ; shard < endShard && len(items) < maxItemCount && err == nil; shard += stride {
+			start := append(binary.BigEndian.AppendUint16([]byte{formatVersion}, uint16(shard)), scan.prefix...)
+			err = s.database.Scan(start, slices.Concat(start, []byte{0xff}), func(key, value []byte) bool {
+				addressStart := len(buffer)
+				buffer = append(append(buffer, key[keyPrefixBytes:]...), value...)
+				valueStart := len(buffer) - len(value)
+				items = append(items, Item{buffer[addressStart:valueStart], buffer[valueStart:]})
+				return true
+			})
+		}
+		return func() { done(items, shard, err) }
+	})
+}

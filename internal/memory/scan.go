@@ -1,0 +1,22 @@
+package memory
+
+const (
+	partsPerSegment = 16
+	// PartCount is the number of parts into which ScanPart divides a Table.
+	PartCount = segmentCount * partsPerSegment
+)
+
+// ScanPart calls visit for the records of one part, which visit must not modify or retain. A key stays in its
+// part for the lifetime of the process, so a scan of all parts, with any writes in between, visits each lasting key
+// once. Parts and their order differ between processes and must not affect replicated state.
+func (t *Table) ScanPart(part int, visit func(key, value []byte)) {
+	for _, entry := range t.segments[part/partsPerSegment].entries {
+		if entry != 0 && int((entry>>32)*partsPerSegment>>32) == part%partsPerSegment {
+			_, key, value := parseRecord(t.records.get(handle(entry)))
+			visit(key, value)
+		}
+	}
+}
+
+// ScanFrom is like Scan for the items that are not less than pivot.
+func (s *Set) ScanFrom(pivot Item, visit func(Item) bool) { s.getTree().Ascend(pivot, visit) }
