@@ -136,6 +136,9 @@ func (n *Node) dropIncomingSnapshot(cause error) {
 		n.recordSnapshotFault(cause)
 	}
 	n.sendSnapshotReport(incoming, state)
+	if errors.Is(cause, platform.ErrUnsupportedFormat) {
+		n.handleStorageError(cause) // Another download would have the same format.
+	}
 }
 
 func (n *Node) reportIncomingProgress() {

@@ -55,6 +55,8 @@ type Fetch struct {
 // Apply executes one log entry, which it may modify. The result shares memory with entry.
 func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.beginEntry()
+	s.raiseFormatVersion(entry.FormatVersion)
+	s.applyBackupCommands(entry)
 	s.randomSeed = entry.RandomSeed
 	s.root.Time = max(s.root.Time, entry.Time)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
@@ -72,7 +74,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	applyEach(s, entry.Migrations, s.migrateTransaction)
-	applyEach(s, entry.FetchClaims, s.claimFetch)
+	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
 	applyPrefetched(s, entry.Verdicts, s.prefetchVerdicts, s.applyVerdict)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
 	s.continueWakeUps(int(entry.WakeBudget))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/wire"
@@ -40,6 +41,7 @@ func (s *State) listContainers() []memory.Container {
 
 // Snapshot is the frozen memory of a State.
 type Snapshot struct {
+	version   uint32
 	stateHash uint64
 	root      []byte
 	views     []memory.View
@@ -48,7 +50,7 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	snapshot := &Snapshot{stateHash: s.GetHash(), root: wire.Encode(s.root)}
+	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
 		snapshot.views = append(snapshot.views, container.Freeze())
 	}
@@ -58,7 +60,7 @@ func (s *State) Freeze() *Snapshot {
 // Dump writes the snapshot. It may run on any goroutine.
 func (s *Snapshot) Dump(destination io.Writer) error {
 	writer := bufio.NewWriterSize(destination, dumpBufferBytes)
-	err := binary.Write(writer, binary.LittleEndian, dumpHeader{FormatVersion, ^uint32(FormatVersion), uint32(len(s.root)), s.stateHash})
+	err := binary.Write(writer, binary.LittleEndian, dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -97,9 +99,8 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 	if header.InvertedVersion != ^header.FormatVersion {
 		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed, header.FormatVersion, header.InvertedVersion)
 	}
-	if header.FormatVersion != FormatVersion {
-		return fmt.Errorf("%w: the memory dump has format version %d; this release reads %d",
-			platform.ErrUnsupportedFormat, header.FormatVersion, FormatVersion)
+	if err := formatversion.CheckSupported(header.FormatVersion); err != nil {
+		return fmt.Errorf("reading the memory dump: %w", err)
 	}
 	root := make([]byte, min(header.RootBytes, maxRootBytes))
 	if _, err := io.ReadFull(reader, root); err != nil {

@@ -16,9 +16,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
 
-// FormatVersion is the version of log entries and snapshots.
-const FormatVersion = 1
-
 // Data holds the committed values of counters and map entries.
 type Data interface {
 	// Get returns nil for an absent address.

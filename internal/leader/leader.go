@@ -59,6 +59,8 @@ type Config struct {
 	Tasks   *taskqueue.Queue
 	Fetcher platform.Fetcher
 	Logger  *slog.Logger
+	// FormatVersion is written into each entry. It is at least the State's.
+	FormatVersion uint32
 }
 
 // Leader is confined to the loop.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/pacer"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -118,7 +117,7 @@ func (p *proposer) flush() {
 // propose fails while leadership is being handed over. The next flush tries again.
 func (p *proposer) propose(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
-	entry.FormatVersion, entry.Time = engine.FormatVersion, p.Clock.GetTime()
+	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
 	// A transaction takes several commands, and may leave a timer. So timers keep up with a sustained load.
 	entry.TimerBudget = uint32(p.backgroundBudget + next.commandCount/8)
 	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))

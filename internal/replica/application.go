@@ -3,7 +3,7 @@ package replica
 import (
 	"fmt"
 
-	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -33,9 +33,8 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		a.stop(fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err))
 		return
 	}
-	if entry.FormatVersion != engine.FormatVersion {
-		a.stop(fmt.Errorf("%w: log entry %d has format version %d; this release applies %d",
-			platform.ErrUnsupportedFormat, index, entry.FormatVersion, engine.FormatVersion))
+	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {
+		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
 		return
 	}
 	result := a.state.Apply(entry)

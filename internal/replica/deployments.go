@@ -119,8 +119,7 @@ func (r *Replica) changeDeployment(change *enginepb.DeploymentChange, done func(
 	}
 	r.leader.ChangeDeployment(change, func(isApplied bool) {
 		if !isApplied {
-			done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"group %d lost its leader while it changed a deployment; repeat the call", r.config.Self.Group))
+			done(nil, r.newLostLeaderError("changed a deployment"))
 			return
 		}
 		if deployment := r.state.GetDeployment(r.state.FindDeployment(change.Digest)); deployment != nil {

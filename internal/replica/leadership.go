@@ -68,6 +68,7 @@ func (r *Replica) startLeading(term uint64) {
 		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
 		Loop: r.config.Loop, Log: r.getLeaderLog(), State: r.state, Data: r.data, History: r.history, Clock: r.clock,
 		Peers: r.peers, Tasks: r.leadership.tasks, Fetcher: r.config.Fetcher, Logger: r.config.Logger,
+		FormatVersion: r.selectFormatVersion(),
 	})
 	r.hasUnflushedEntries = true
 	r.config.Logger.Info("serving as leader", "term", term)

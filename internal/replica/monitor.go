@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -88,6 +89,7 @@ func (g *groupMonitor) sendStatus(slot int) {
 		HistoryComplete:   g.state != nil && g.history.IsComplete(),
 		StealPercent:      g.stealPercent,
 		Diverged:          g.isDiverged,
+		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
 	}
 	if g.IsServing() {

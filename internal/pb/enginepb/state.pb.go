@@ -101,8 +101,14 @@ type Root struct {
 	LastDeploymentNumber uint32 `protobuf:"varint,12,opt,name=last_deployment_number,json=lastDeploymentNumber,proto3" json:"last_deployment_number,omitempty"`
 	// Counts the applied deployment changes.
 	DeploymentRevision uint64 `protobuf:"varint,13,opt,name=deployment_revision,json=deploymentRevision,proto3" json:"deployment_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Zero stands for 1, which has no such field.
+	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The latest one.
+	BackupCut *BackupCut `protobuf:"bytes,15,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
+	// Set if the group was restored from a backup.
+	Restoration   *Restoration `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -205,6 +211,115 @@ func (x *Root) GetDeploymentRevision() uint64 {
 	return 0
 }
 
+func (x *Root) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Root) GetBackupCut() *BackupCut {
+	if x != nil {
+		return x.BackupCut
+	}
+	return nil
+}
+
+func (x *Root) GetRestoration() *Restoration {
+	if x != nil {
+		return x.Restoration
+	}
+	return nil
+}
+
+type Restoration struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Root.time in the backup.
+	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// No step is executed and no request is sent.
+	IsPaused bool `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// Deadlines, timeouts and TTLs are judged by backup_time.
+	HoldsTimers     bool `protobuf:"varint,4,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
+	RepeatsRequests bool `protobuf:"varint,5,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
+	// Root.sequence when holds_timers was cleared. The source cluster may have run the transactions up to it.
+	LastSequence  uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restoration) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *Restoration) GetBackupTime() int64 {
+	if x != nil {
+		return x.BackupTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
+func (x *Restoration) GetHoldsTimers() bool {
+	if x != nil {
+		return x.HoldsTimers
+	}
+	return false
+}
+
+func (x *Restoration) GetRepeatsRequests() bool {
+	if x != nil {
+		return x.RepeatsRequests
+	}
+	return false
+}
+
+func (x *Restoration) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 // Stream is the position of the chunk streams to and from one group.
 type Stream struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -218,7 +333,7 @@ type Stream struct {
 
 func (x *Stream) Reset() {
 	*x = Stream{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +345,7 @@ func (x *Stream) String() string {
 func (*Stream) ProtoMessage() {}
 
 func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +358,7 @@ func (x *Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stream.ProtoReflect.Descriptor instead.
 func (*Stream) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Stream) GetLastSent() uint64 {
@@ -295,7 +410,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +422,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[2]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +435,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Deployment) GetDigest() []byte {
@@ -424,7 +539,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +551,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[3]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +564,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Transaction) GetId() string {
@@ -586,7 +701,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +713,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[4]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +726,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -688,7 +803,7 @@ type PendingOperation struct {
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +815,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +828,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -785,7 +900,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +912,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +925,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -851,7 +966,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +978,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +991,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -918,7 +1033,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1045,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1058,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CounterState) GetReserved() int64 {
@@ -970,7 +1085,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1097,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1110,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -1032,7 +1147,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1159,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1172,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -1122,7 +1237,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1249,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1262,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -1181,7 +1296,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1308,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1321,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -1226,7 +1341,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1353,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1366,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -1272,7 +1387,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb3\x03\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xd9\x04\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1a\n" +
@@ -1283,7 +1398,19 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\vdeployments\x18\a \x03(\v2\x1d.reprise.engine.v1.DeploymentR\vdeployments\x12:\n" +
 	"\texclusion\x18\b \x01(\v2\x1c.reprise.engine.v1.ExclusionR\texclusion\x124\n" +
 	"\x16last_deployment_number\x18\f \x01(\rR\x14lastDeploymentNumber\x12/\n" +
-	"\x13deployment_revision\x18\r \x01(\x04R\x12deploymentRevision\"\xaa\x01\n" +
+	"\x13deployment_revision\x18\r \x01(\x04R\x12deploymentRevision\x12%\n" +
+	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12;\n" +
+	"\n" +
+	"backup_cut\x18\x0f \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12@\n" +
+	"\vrestoration\x18\x10 \x01(\v2\x1e.reprise.engine.v1.RestorationR\vrestoration\"\xdb\x01\n" +
+	"\vRestoration\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
+	"\vbackup_time\x18\x02 \x01(\x03R\n" +
+	"backupTime\x12\x1b\n" +
+	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12!\n" +
+	"\fholds_timers\x18\x04 \x01(\bR\vholdsTimers\x12)\n" +
+	"\x10repeats_requests\x18\x05 \x01(\bR\x0frepeatsRequests\x12#\n" +
+	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -1407,51 +1534,55 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                   // 0: reprise.engine.v1.Phase
 	(*Root)(nil),                 // 1: reprise.engine.v1.Root
-	(*Stream)(nil),               // 2: reprise.engine.v1.Stream
-	(*Deployment)(nil),           // 3: reprise.engine.v1.Deployment
-	(*Transaction)(nil),          // 4: reprise.engine.v1.Transaction
-	(*Ending)(nil),               // 5: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),     // 6: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),        // 7: reprise.engine.v1.Participation
-	(*Hold)(nil),                 // 8: reprise.engine.v1.Hold
-	(*CounterState)(nil),         // 9: reprise.engine.v1.CounterState
-	(*LockState)(nil),            // 10: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),        // 11: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),         // 12: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),          // 13: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),           // 14: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),            // 15: reprise.engine.v1.Exclusion
-	(*programpb.Manifest)(nil),   // 16: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 17: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 18: reprise.program.v1.OperationKind
-	(*programpb.Effect)(nil),     // 19: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 20: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 21: reprise.engine.v1.MessageContent
+	(*Restoration)(nil),          // 2: reprise.engine.v1.Restoration
+	(*Stream)(nil),               // 3: reprise.engine.v1.Stream
+	(*Deployment)(nil),           // 4: reprise.engine.v1.Deployment
+	(*Transaction)(nil),          // 5: reprise.engine.v1.Transaction
+	(*Ending)(nil),               // 6: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),     // 7: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),        // 8: reprise.engine.v1.Participation
+	(*Hold)(nil),                 // 9: reprise.engine.v1.Hold
+	(*CounterState)(nil),         // 10: reprise.engine.v1.CounterState
+	(*LockState)(nil),            // 11: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),        // 12: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),         // 13: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),          // 14: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),           // 15: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),            // 16: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),            // 17: reprise.engine.v1.BackupCut
+	(*programpb.Manifest)(nil),   // 18: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 19: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 20: reprise.program.v1.OperationKind
+	(*programpb.Effect)(nil),     // 21: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 22: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 23: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
-	2,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
-	3,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	15, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	16, // 3: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 4: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	6,  // 5: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	5,  // 6: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	17, // 7: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	18, // 8: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	8,  // 9: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	19, // 10: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	20, // 11: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	21, // 12: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	14, // 13: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
+	4,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
+	16, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	17, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
+	18, // 5: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 6: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	7,  // 7: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	6,  // 8: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	19, // 9: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	20, // 10: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	9,  // 11: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	21, // 12: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	22, // 13: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	23, // 14: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	15, // 15: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -1466,7 +1597,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,8 @@ type Frame struct {
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
 	AcknowledgedSequence uint64 `protobuf:"varint,7,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
+	// The sender's backup epoch. The receiver logs its own cut for it before the chunks and the acknowledgment.
+	BackupEpoch uint64 `protobuf:"varint,10,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	// Between the coordinator of a read and leaders.
 	ReadRequests  []*ReadRequest `protobuf:"bytes,8,rep,name=read_requests,json=readRequests,proto3" json:"read_requests,omitempty"`
 	ReadReplies   []*ReadReply   `protobuf:"bytes,9,rep,name=read_replies,json=readReplies,proto3" json:"read_replies,omitempty"`
@@ -125,6 +127,13 @@ func (x *Frame) GetAcknowledgedSequence() uint64 {
 	return 0
 }
 
+func (x *Frame) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
+}
+
 func (x *Frame) GetReadRequests() []*ReadRequest {
 	if x != nil {
 		return x.ReadRequests
@@ -156,9 +165,11 @@ type Status struct {
 	// The sender's Root.deployment_revision if it serves as leader, and zero otherwise.
 	LeaderDeploymentRevision uint64 `protobuf:"varint,12,opt,name=leader_deployment_revision,json=leaderDeploymentRevision,proto3" json:"leader_deployment_revision,omitempty"`
 	// The share of the CPU time that the sender's machine recently needed and its hypervisor withheld.
-	StealPercent  uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
+	// The highest format version that the sender's executable supports. Zero stands for 1.
+	MaxFormatVersion uint32 `protobuf:"varint,14,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -257,6 +268,13 @@ func (x *Status) GetLeaderDeploymentRevision() uint64 {
 func (x *Status) GetStealPercent() uint32 {
 	if x != nil {
 		return x.StealPercent
+	}
+	return 0
+}
+
+func (x *Status) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
 	}
 	return 0
 }
@@ -580,7 +598,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xc3\x03\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xe6\x03\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -589,10 +607,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
-	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12A\n" +
+	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
+	"\fbackup_epoch\x18\n" +
+	" \x01(\x04R\vbackupEpoch\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
-	"\f_leader_slot\"\xae\x03\n" +
+	"\f_leader_slot\"\xdc\x03\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -603,7 +623,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x14\n" +
 	"\x05voter\x18\b \x01(\bR\x05voter\x12<\n" +
 	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x12#\n" +
-	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\"5\n" +
+	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x12,\n" +
+	"\x12max_format_version\x18\x0e \x01(\rR\x10maxFormatVersion\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x01\n" +

@@ -1,0 +1,83 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/memory"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// GetBackupCut returns the group's latest cut, or nil. The caller must not modify it.
+func (s *State) GetBackupCut() *enginepb.BackupCut { return s.root.BackupCut }
+
+// BeginsBackupEpoch reports whether the present state is the group's part of a backup, given that entry is next.
+func (s *State) BeginsBackupEpoch(entry *enginepb.Entry) bool {
+	return entry.BackupCut.GetEpoch() > s.root.BackupCut.GetEpoch() && entry.FormatVersion >= formatversion.Backups
+}
+
+func (s *State) applyBackupCommands(entry *enginepb.Entry) {
+	if s.BeginsBackupEpoch(entry) {
+		s.root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
+	}
+	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil && restoration.GetHoldsTimers() {
+		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers, resumption.RepeatsRequests
+		restoration.LastSequence = s.root.Sequence
+	}
+}
+
+// MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
+// Every replica of that group calls it once, before its first entry.
+func (s *State) MarkRestored(backupID string) {
+	s.root.BackupCut, s.root.Exclusion = nil, nil
+	s.root.Restoration = &enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
+}
+
+// GetRestoration returns nil unless the group was restored from a backup. The caller must not modify it.
+func (s *State) GetRestoration() *enginepb.Restoration { return s.root.Restoration }
+
+// getExpiryTime returns the time with which Apply compares deadlines, timeouts and TTLs. New ones always count
+// from the entry time, so holding the timers can only make them end later.
+func (s *State) getExpiryTime() int64 { return s.limitExpiryTime(s.root.Time) }
+
+func (s *State) limitExpiryTime(entryTime int64) int64 {
+	if restoration := s.root.Restoration; restoration.GetHoldsTimers() {
+		return restoration.BackupTime
+	}
+	return entryTime
+}
+
+// applyFetchClaim answers the request instead of granting the claim if the source cluster of a restore may have
+// sent it after the backup.
+func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
+	restoration := s.root.Restoration
+	if restoration == nil || restoration.RepeatsRequests || (!restoration.HoldsTimers && claim.Transaction > restoration.LastSequence) {
+		s.claimFetch(claim)
+		return
+	}
+	s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
+		Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
+		Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
+	})
+}
+
+// OverdueScan finds the transactions whose deadline is at or before Time, in order of deadline.
+type OverdueScan struct {
+	Time int64
+	next memory.Item
+}
+
+// ContinueOverdueScan visits up to timerCount timers, and returns the numbers of the transactions among them.
+func (s *State) ContinueOverdueScan(scan *OverdueScan, timerCount int) (numbers []uint64, isComplete bool) {
+	for range timerCount {
+		timer, exists := s.timers.Seek(scan.next)
+		if !exists || int64(timer.Key) > scan.Time {
+			return numbers, true
+		}
+		if timerKind(timer.Rank>>32) == timerDeadline {
+			numbers = append(numbers, timer.Value)
+		}
+		scan.next = timer
+		scan.next.Value++
+	}
+	return numbers, false
+}

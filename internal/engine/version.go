@@ -1,0 +1,12 @@
+package engine
+
+// GetFormatVersion returns the group's active format version. During Apply it is that of the present entry.
+// Package formatversion has the constants to compare it with.
+func (s *State) GetFormatVersion() uint32 { return max(s.root.FormatVersion, 1) }
+
+// raiseFormatVersion leaves the root unchanged under version 1, whose state hash has no such field.
+func (s *State) raiseFormatVersion(version uint32) {
+	if version > s.GetFormatVersion() {
+		s.root.FormatVersion = version
+	}
+}

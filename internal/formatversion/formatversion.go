@@ -1,0 +1,54 @@
+// Package formatversion lists the versions of the replicated format: log entries, the behavior of Apply,
+// snapshots and the messages between groups.
+//
+// A group's active version is replicated state. Under each supported version, an executable must write the same
+// bytes and compute the same state hash as every other executable that supports it. A change to any of these
+// therefore gets a new constant here, and is guarded by engine.State.GetFormatVersion.
+package formatversion
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The format versions. docs/upgrade.md describes each.
+const (
+	// Min is the lowest version that this source tree supports.
+	Min = 1
+	// Backups adds backup epochs and the pause after a restore.
+	Backups = 2
+	// Latest is the highest version that this source tree implements.
+	Latest = Backups
+)
+
+// limit, if the linker sets it, builds an executable that behaves like an earlier release. Upgrade tests use it.
+var limit string
+
+var maxVersion = parseLimit()
+
+func parseLimit() uint32 {
+	if limit == "" {
+		return Latest
+	}
+	version, err := strconv.ParseUint(limit, 10, 32)
+	if err != nil || version < Min || version > Latest {
+		panic(fmt.Sprintf("formatversion: the linker has set limit to %q, expected %d to %d", limit, Min, Latest))
+	}
+	return uint32(version)
+}
+
+// GetMax returns the highest version that the running executable supports.
+func GetMax() uint32 { return maxVersion }
+
+// CheckSupported returns an error that matches platform.ErrUnsupportedFormat unless the running executable
+// supports version.
+func CheckSupported(version uint32) error {
+	if version >= Min && version <= maxVersion {
+		return nil
+	}
+	return fmt.Errorf("%w: it has format version %d, but release %s supports %d to %d; the data is intact, so use a release that supports version %d",
+		platform.ErrUnsupportedFormat, version, buildinfo.GetVersion(), Min, maxVersion, version)
+}
