@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,8 +20,17 @@ func main() {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "reprise:", err)
+		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
+			os.Exit(failure.GetExitStatus())
+		}
 		os.Exit(1)
 	}
+}
+
+// exitStatusError is an error for which a command documents another exit status than 1.
+type exitStatusError interface {
+	error
+	GetExitStatus() int
 }
 
 func newRootCommand() *cobra.Command {

@@ -24,6 +24,8 @@ type Entry struct {
 	Outcome *historypb.Outcome
 	// Audit is nil if it was not requested or has expired.
 	Audit *historypb.Audit
+	// Time is the time of the log entry that produced the outcome.
+	Time int64
 }
 
 // query is a call of FindOutcomes or ReadBlocks.

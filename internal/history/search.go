@@ -84,7 +84,7 @@ func (r *searcher) findOutcomes(blocks view, ids []string, includeAudit bool, re
 	return r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
 		locations = locations[:0]
 		outcomeIndex := 0
-		_, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) bool {
+		block, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) bool {
 			for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
 				if ids[match.QueryIndex] == outcome.Id {
 					locations = append(locations, location{match.QueryIndex, outcomeIndex, encoded})
@@ -101,7 +101,7 @@ func (r *searcher) findOutcomes(blocks view, ids []string, includeAudit bool, re
 			return err
 		}
 		for _, found := range locations {
-			entry := Entry{Outcome: &historypb.Outcome{}}
+			entry := Entry{Outcome: &historypb.Outcome{}, Time: block.time}
 			err := entry.Outcome.UnmarshalVT(found.encodedOutcome)
 			if err == nil && found.outcomeIndex < len(audits) {
 				entry.Audit = &historypb.Audit{}
