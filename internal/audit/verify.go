@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/clusterid"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
@@ -229,7 +230,7 @@ func (v *verification) checkSignatures() {
 			continue
 		}
 		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
-		message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey(v.file.ClusterID, v.file.TransactionID, choice.Operation), request.Body, choice.Value)
+		message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation), request.Body, choice.Value)
 		switch verifier := v.trust.Verifiers[request.Endpoint]; {
 		case choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK:
 			v.addCheck("signature", true, "%s: the fetch failed, and endpoints do not sign failures", subject)

@@ -99,7 +99,7 @@ func (s *State) settleMessage(m *storedMessage) {
 	if m.Waking {
 		return
 	}
-	isAvailable := s.root.Time < m.ExpiryTime && (m.RemainingCount > 0 || isTopic(m.Content.Address))
+	isAvailable := s.getExpiryTime() < m.ExpiryTime && (m.RemainingCount > 0 || isTopic(m.Content.Address))
 	s.setListed(m, isAvailable)
 	m.deleted = !isAvailable && m.HeldCount == 0
 }
@@ -132,7 +132,7 @@ func (s *State) findMessage(p *participation, hold *enginepb.Hold, selectCase *p
 
 func (s *State) canReceive(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase, m *storedMessage) bool {
 	precededMessage := hold.Position != 0 && hold.Position < m.Number
-	return (precededMessage || s.root.Time < m.ExpiryTime) && matchesCase(m.Content, selectCase) &&
+	return (precededMessage || s.getExpiryTime() < m.ExpiryTime) && matchesCase(m.Content, selectCase) &&
 		// A message for several consumers reaches each transaction once.
 		!slices.ContainsFunc(p.Holds, func(other *enginepb.Hold) bool { return other.Message == m.Number })
 }
@@ -184,7 +184,7 @@ func (s *State) releaseMessage(sequence uint64, consumed bool) {
 	m.HeldCount--
 	if !consumed {
 		m.RemainingCount++
-		if !m.Waking && s.root.Time < m.ExpiryTime {
+		if !m.Waking && s.getExpiryTime() < m.ExpiryTime {
 			s.setListed(m, false)
 			s.startWakeUp(m)
 			return

@@ -17,7 +17,11 @@ const (
 )
 
 // IsPaused reports whether the transactions of a deployment take no steps.
-func (s *State) IsPaused(deployment uint32) bool { return s.GetDeployment(deployment).GetPaused() }
+func (s *State) IsPaused(deployment uint32) bool { return s.isPaused(s.GetDeployment(deployment)) }
+
+func (s *State) isPaused(deployment *enginepb.Deployment) bool {
+	return deployment.GetPaused() || s.root.Restoration.GetIsPaused()
+}
 
 // IsHeld reports whether the transaction waits for a migration after a panic.
 func (t *Transaction) IsHeld() bool { return !t.deleted && t.Phase == phaseHeld }

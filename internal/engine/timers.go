@@ -33,7 +33,7 @@ func getDuration(microseconds int64, fallback time.Duration) int64 {
 // HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
 func (s *State) HasDueTimer(entryTime int64) bool {
 	timer, exists := s.timers.Seek(memory.Item{})
-	return exists && int64(timer.Key) <= entryTime
+	return exists && int64(timer.Key) <= s.limitExpiryTime(entryTime)
 }
 
 func (s *State) fireTimers(budget int) {

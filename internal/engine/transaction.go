@@ -118,7 +118,7 @@ func (s *State) modifyUndecided(number uint64) *Transaction {
 	if t == nil || t.Phase == phaseAborting {
 		return nil
 	}
-	if s.root.Time >= t.getDeadline() {
+	if s.getExpiryTime() >= t.getDeadline() {
 		s.abort(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
 		return nil
 	}
@@ -137,7 +137,7 @@ func (s *State) startTransaction(start *enginepb.Start) {
 	s.timers.Insert(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
-		if deployment.Paused && start.Step.Failure == nil {
+		if s.isPaused(deployment) && start.Step.Failure == nil {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, s.decodeProgress(start.Step).GetCancellationDisabled()
