@@ -1,13 +1,19 @@
 GO ?= go
+# Only the command line sets this, not an unrelated environment variable.
+VERSION :=
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build demo test promise-check lint generate clean
+.PHONY: build demo dist test promise-check lint lint-go lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
 
 demo: build
 	bin/freight demo
+
+# Writes the release archives to dist/. VERSION=v1.2.3 names them. See docs/installation.md.
+dist:
+	$(GO) run ./internal/distribution -version '$(VERSION)'
 
 # Tests that start clusters run after the others, so that they have the machine to themselves.
 test:
@@ -18,11 +24,27 @@ test:
 promise-check:
 	$(GO) run ./tests/promisecheck run
 
-lint:
+lint: lint-go lint-shell lint-typescript
+
+lint-go:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "gofmt would change: $$unformatted"; exit 1; }
 	$(GO) vet ./...
 	$(TOOL) staticcheck ./...
 	$(GO) mod tidy -diff
+
+# Lists the files that match the pattern $(1), without dependencies and build output.
+find_sources = $(shell find . \( -path ./.git -o -path ./node_modules -o -path ./bin -o -path ./dist \) -prune -o -name '$(1)' -print)
+
+lint-shell:
+	$(TOOL) shellcheck .ci/run $(call find_sources,*.sh)
+
+# Each directory of TypeScript or JavaScript has a tsconfig.json that extends tsconfig.base.json. `npm run format` fixes the layout.
+lint-typescript: node_modules/.package-lock.json
+	node_modules/.bin/biome ci --error-on-warnings
+	for project in $(call find_sources,tsconfig.json); do node_modules/.bin/tsc --noEmit --project $$project || exit 1; done
+
+node_modules/.package-lock.json: package.json package-lock.json
+	npm ci
 
 # The generated code is committed. Run this after changing a file under proto/.
 generate:
@@ -30,4 +52,4 @@ generate:
 	$(TOOL) buf generate
 
 clean:
-	rm -rf bin dist
+	rm -rf bin dist node_modules

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/buildinfo/versioncommand"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
@@ -48,5 +49,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true, SilenceUsage: true,
 	}
 	root.AddCommand(newDemoCommand(), newGenerateCommand(), newPlayCommand(), newBenchCommand(), newCheckCommand(), newFeedCommand())
+	versioncommand.AddTo(root)
 	return root
 }

@@ -1,5 +1,9 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
 
-func addVersion(*cobra.Command) {}
+	"github.com/gendry-freight/reprise/internal/buildinfo/versioncommand"
+)
+
+func addVersion(root *cobra.Command) { versioncommand.AddTo(root) }
