@@ -13,8 +13,8 @@ fi
 call_method() {
   # curl repeats the same request after a connection error and after the statuses 429, 500 and 503.
   local options=(--silent --show-error --max-time 40 --retry 10 --retry-delay 1 --retry-all-errors --write-out 'HTTP %{http_code}')
-  if [[ -n ${REPRISE_CA_FILE:-} ]]; then
-    options+=(--cacert "$REPRISE_CA_FILE")
+  if [[ -n ${REPRISE_CA:-} ]]; then
+    options+=(--cacert "$REPRISE_CA")
   fi
   local base_url=${REPRISE_URL:-http://127.0.0.1:7400}
   # The token goes through a pipe, because other users can read a command line.

@@ -36,10 +36,10 @@ try {
   if (!contractId || otherArguments.length > 0) {
     throw new Error("expected one argument, CONTRACT_ID");
   }
-  const { REPRISE_URL, REPRISE_CA_FILE, REPRISE_TOKEN } = process.env;
+  const { REPRISE_URL, REPRISE_CA, REPRISE_TOKEN } = process.env;
   const client = new Client({
     baseUrl: REPRISE_URL || "http://127.0.0.1:7400",
-    caCertificate: REPRISE_CA_FILE ? readFileSync(REPRISE_CA_FILE, "utf8") : undefined,
+    caCertificate: REPRISE_CA ? readFileSync(REPRISE_CA, "utf8") : undefined,
     token: REPRISE_TOKEN?.trim(),
   });
   await settleContract(client, contractId);

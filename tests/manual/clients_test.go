@@ -103,7 +103,7 @@ func TestClientsSettleContracts(t *testing.T) {
 		{"node bin/clients/settle.js", typeScriptOutputPattern, typeScriptDeposit},
 	} {
 		command := fmt.Sprintf("%s retried-%d", script.command, i)
-		proxiedCommand := fmt.Sprintf("REPRISE_URL=%s REPRISE_CA_FILE='%s' %s", proxyURL, caPath, command)
+		proxiedCommand := fmt.Sprintf("REPRISE_URL=%s REPRISE_CA='%s' %s", proxyURL, caPath, command)
 		s.runScript(proxiedCommand + " || echo failed\n# unauthenticated\n# failed")
 		payout := requireSettlement(t, s.runScript("REPRISE_TOKEN="+proxyToken+" "+proxiedCommand), script.pattern, script.deposit)
 		if repeatedPayout := requireSettlement(t, s.runScript(command), script.pattern, script.deposit); repeatedPayout != payout {
