@@ -4,6 +4,7 @@ import "github.com/spf13/cobra"
 
 func addClusterCommands(root *cobra.Command) {
 	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and maintain a cluster"}
+	command.AddCommand(newClusterStatusCommand())
 	addUpgradeCommand(command)
 	root.AddCommand(command)
 }

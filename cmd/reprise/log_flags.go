@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -12,17 +13,35 @@ import (
 
 // logFlags configure the log of a node.
 type logFlags struct {
-	level string
+	level, format string
 }
 
 func (f *logFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.level, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&f.format, "log-format", "text", "text or json")
 }
 
-func (f logFlags) newLogger(output io.Writer, _ platform.NodeID) (*slog.Logger, error) {
+// newLogger returns a logger whose every line names the node self.
+func (f logFlags) newLogger(output io.Writer, self platform.NodeID) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.level)); err != nil {
 		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", f.level)
 	}
-	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})), nil
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: formatAttribute}
+	switch strings.ToLower(f.format) {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)).With("node", self), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)).With("node", self), nil
+	default:
+		return nil, fmt.Errorf("--log-format is %q, expected text or json", f.format)
+	}
+}
+
+// formatAttribute gives node IDs and durations the same form in JSON as in text.
+func formatAttribute(_ []string, attribute slog.Attr) slog.Attr {
+	if stringer, isStringer := attribute.Value.Any().(fmt.Stringer); isStringer && attribute.Value.Kind() != slog.KindTime {
+		return slog.String(attribute.Key, stringer.String())
+	}
+	return attribute
 }

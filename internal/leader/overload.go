@@ -61,6 +61,15 @@ func (l *Leader) measureLoad() load {
 	return measured
 }
 
+// GetBacklog returns the two counts that Settings.MaxBacklog limits: the unfinished writes, and the transactions
+// that wait for a step or a verdict.
+func (l *Leader) GetBacklog() (writeCount, transactionCount int) {
+	return l.admission.writeCount, l.getBusyTransactionCount()
+}
+
+// GetCommitDelay returns the time since the proposal of the oldest entry that HandleApplied has not been given.
+func (l *Leader) GetCommitDelay() time.Duration { return l.proposer.getCommitDelay() }
+
 func (l *Leader) findExceeded(factor int, gauges ...gauge) *reprisev1.Error {
 	for _, g := range gauges {
 		if g.value >= g.limit*factor {

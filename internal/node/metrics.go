@@ -1,19 +1,43 @@
 package node
 
 import (
+	"context"
+
 	"connectrpc.com/connect"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/monitoring"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/server"
 )
 
 // nodeMetrics outlives the replica instances.
 type nodeMetrics struct {
+	*monitoring.Monitor
 	statistics *replica.Statistics
 }
 
-func newNodeMetrics(*node) *nodeMetrics { return &nodeMetrics{statistics: &replica.Statistics{}} }
+func newNodeMetrics(n *node) *nodeMetrics {
+	monitor := monitoring.New(monitoring.Config{Self: n.config.Self, DataDirectory: n.config.DataDirectory, ReadReport: n.readReport})
+	return &nodeMetrics{monitor, monitor.Statistics}
+}
 
-func (m *nodeMetrics) listInterceptors() []connect.Interceptor { return nil }
+func (m *nodeMetrics) listInterceptors() []connect.Interceptor {
+	return []connect.Interceptor{m.NewInterceptor()}
+}
 
-func (n *node) addMonitoringRoutes(*server.Routes) {}
+func (n *node) addMonitoringRoutes(routes *server.Routes) { n.metrics.AddRoutes(routes) }
+
+// readReport waits until the loop answers or stops.
+func (n *node) readReport() *reprisev1.NodeReport {
+	report, err := call(context.Background(), n, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeReport, *reprisev1.Error)) {
+		done(r.GetReport(), nil)
+	})
+	if err == nil {
+		return report
+	}
+	if failure := n.lastFailure.Load(); failure != nil {
+		return monitoring.NewStartingReport(*failure)
+	}
+	return monitoring.NewStartingReport("")
+}

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
 )
 
 type alarmKind int
@@ -12,8 +15,14 @@ const (
 	alarmDiverged alarmKind = iota
 	alarmDissent
 	alarmExecutor
+	// These two are derived from the state instead of being raised.
+	alarmExclusion
+	alarmStorage
 	alarmKindCount
 )
+
+// AlarmKinds holds the name of each kind of alarm.
+var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "exclusion", "storage"}
 
 const (
 	permanent = time.Duration(math.MaxInt64 / 2)
@@ -31,7 +40,7 @@ func (r *Replica) raiseAlarm(kind alarmKind, duration time.Duration, text string
 	alarm, now := &r.alarms[kind], r.config.Loop.Now()
 	if alarm.text == "" || now >= alarm.nextLogTime {
 		alarm.nextLogTime = now + alarmLogInterval
-		r.config.Logger.Error("alarm", "cause", text)
+		r.config.Logger.Error("alarm", "kind", AlarmKinds[kind], "cause", text)
 	}
 	alarm.text, alarm.endTime = text, now+duration
 }
@@ -44,16 +53,27 @@ func (r *Replica) getAlarm(kind alarmKind) string {
 	return ""
 }
 
-func (r *Replica) listAlarms() (texts []string) {
-	for kind := range alarmKindCount {
-		if text := r.getAlarm(kind); text != "" {
-			texts = append(texts, text)
+func (r *Replica) listAlarms() (alarms []*reprisev1.ReplicaAlarm) {
+	add := func(kind alarmKind, text string) {
+		if text != "" {
+			alarms = append(alarms, &reprisev1.ReplicaAlarm{Kind: AlarmKinds[kind], Text: text})
 		}
+	}
+	for kind := range alarmKindCount {
+		add(kind, r.getAlarm(kind))
 	}
 	if r.state != nil && r.state.GetExclusion() != nil {
 		exclusion := r.state.GetExclusion()
-		texts = append(texts, fmt.Sprintf("replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
+		add(alarmExclusion, fmt.Sprintf("replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
 			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
 	}
-	return texts
+	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
+	if status := r.consensus.GetStatus(); isVoter(status.Role) && !status.IsReceivingSnapshot {
+		add(alarmStorage, status.Reason)
+	}
+	return alarms
+}
+
+func isVoter(role consensus.Role) bool {
+	return role == consensus.RoleFollower || role == consensus.RoleLeader
 }

@@ -73,6 +73,7 @@ func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transa
 
 func (p *replayer) dissent(replay *entryReplay, position int, id, description string) {
 	replay.attestation.Dissents = append(replay.attestation.Dissents, &peerpb.Dissent{Position: uint32(position), Description: description})
+	p.recordDissent()
 	p.raiseAlarm(alarmDissent, dissentAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
 }
 

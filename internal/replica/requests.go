@@ -18,7 +18,10 @@ func (r *Replica) Submit(request *reprisev1.SubmitRequest, done func(*reprisev1.
 		done(nil, err)
 		return
 	}
-	r.leader.Submit(request, func(response *reprisev1.SubmitResponse) { done(response, nil) })
+	r.leader.Submit(request, func(response *reprisev1.SubmitResponse) {
+		r.recordWriteErrors(response)
+		done(response, nil)
+	})
 }
 
 func (r *Replica) newUnavailableError(cause error) *reprisev1.Error {
@@ -94,7 +97,9 @@ func (r *Replica) GetStatus() *reprisev1.NodeStatus {
 		Group: uint32(r.config.Self.Group), Slot: uint32(r.config.Self.Slot),
 		Role: status.Role.String(), Reason: status.Reason, Serving: r.CheckServing() == nil,
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, SnapshotIndex: status.SnapshotIndex,
-		Alarms: r.listAlarms(),
+	}
+	for _, alarm := range r.listAlarms() {
+		result.Alarms = append(result.Alarms, alarm.Text)
 	}
 	if status.LeaderSlot != platform.NoSlot {
 		result.LeaderSlot = new(uint32(status.LeaderSlot))

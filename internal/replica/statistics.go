@@ -1,12 +1,167 @@
 package replica
 
 import (
+	"maps"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/activity"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
 
-// Statistics counts what the replicas of one process have done.
-type Statistics struct{}
+// Programs choose their own abort codes. The first maxProgramCodeCount are counted separately, and further ones, like
+// those that are unfit for a label, as otherAbortCode.
+const (
+	maxProgramCodeCount = 32
+	maxProgramCodeBytes = 64
+	otherAbortCode      = "other"
+)
 
-// recordEntry is called for each applied entry that has a payload.
-func (r *Replica) recordEntry(*enginepb.Entry, *engine.Result) {}
+// Counts are cumulative for one process.
+//
+// Only a leader counts transactions. It leads only after it has applied all entries of earlier terms, so no entry
+// is counted twice: not by two replicas, and not when a log is replayed. The entries that are in flight when a
+// leader is deposed are not counted at all.
+type Counts struct {
+	Activity *reprisev1.Activity
+	// AbortCounts has each built-in code from the start, so that the first abort is an increase.
+	AbortCounts map[string]uint64
+	// WriteErrorCounts counts the writes that a leader has answered with an error.
+	WriteErrorCounts map[reprisev1.ErrorCode]uint64
+	// TermChangeCount counts the new terms in which an entry was applied.
+	TermChangeCount uint64
+	// DissentCount counts this node's replays that differed from the log.
+	DissentCount uint64
+}
+
+// Statistics counts what the replicas of one process have done. It is safe for concurrent use. The loop takes
+// the mutex once per entry, and readers hold it only for a copy, so they do not depend on a responsive loop.
+type Statistics struct {
+	mutex sync.Mutex
+	// counts lacks AbortCounts. abortCounts holds pointers, because an assignment to a map would replace the key
+	// by a string that shares memory with an entry.
+	counts      Counts
+	abortCounts map[string]*uint64
+	term        uint64
+	sampler     latencySampler
+}
+
+// NewStatistics returns Statistics whose counts are zero.
+func NewStatistics() *Statistics {
+	s := &Statistics{
+		counts:      Counts{Activity: activity.New(), WriteErrorCounts: map[reprisev1.ErrorCode]uint64{}},
+		abortCounts: map[string]*uint64{otherAbortCode: new(uint64)},
+	}
+	for _, code := range abortcode.BuiltIn {
+		s.abortCounts[code] = new(uint64)
+	}
+	return s
+}
+
+// GetCounts returns a copy of the counts.
+func (s *Statistics) GetCounts() Counts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	counts := s.counts
+	counts.Activity = activity.Clone(counts.Activity)
+	counts.AbortCounts, counts.WriteErrorCounts = map[string]uint64{}, maps.Clone(counts.WriteErrorCounts)
+	for code, count := range s.abortCounts {
+		counts.AbortCounts[code] = *count
+	}
+	return counts
+}
+
+// recordEntry is called for each applied entry that has a payload, before the leader handles it.
+func (r *Replica) recordEntry(entry *enginepb.Entry, result *engine.Result) {
+	s := r.config.Statistics
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordTermLocked(r.consensus.GetStatus().Term)
+	if r.leader != nil {
+		s.recordOwnEntryLocked(entry, result, r.config.Loop.Now(), r.leader.GetCommitDelay())
+	}
+}
+
+func (s *Statistics) recordTermLocked(term uint64) {
+	if term == s.term {
+		return
+	}
+	if s.term != 0 {
+		s.counts.TermChangeCount++
+	}
+	// Another leader may have resumed the sampled transactions.
+	s.term, s.sampler = term, latencySampler{}
+}
+
+// recordOwnEntryLocked counts an entry that this node proposed commitDelay before now.
+func (s *Statistics) recordOwnEntryLocked(entry *enginepb.Entry, result *engine.Result, now, commitDelay time.Duration) {
+	total := s.counts.Activity
+	activity.ObserveLatency(total.LogCommitLatency, commitDelay, 1)
+	total.StartCount += uint64(len(entry.Starts))
+	s.sampler.adaptPeriod(now, len(entry.Starts)+len(result.Resumed))
+	for _, start := range entry.Starts {
+		s.sampler.recordResumption(start.Id, now-commitDelay)
+	}
+	for _, t := range result.Resumed {
+		s.sampler.recordResumption(t.Id, now-commitDelay)
+	}
+	for _, outcome := range result.Block.Outcomes {
+		if outcome.ErrorCode == "" {
+			total.CommitCount++
+		} else {
+			total.AbortCount++
+			s.countAbortLocked(outcome.ErrorCode)
+		}
+		// A deadline or a cancellation ends a wait, whose length says nothing about the cluster.
+		resumptionTime, isSampled := s.sampler.takeResumptionTime(outcome.Id)
+		if isSampled && outcome.ErrorCode != abortcode.Deadline && outcome.ErrorCode != abortcode.Cancelled {
+			activity.ObserveLatency(total.OutcomeLatency, now-resumptionTime, s.sampler.getPeriod())
+		}
+	}
+}
+
+func (s *Statistics) countAbortLocked(code string) {
+	count := s.abortCounts[code]
+	switch {
+	case count != nil:
+	case len(s.abortCounts) <= len(abortcode.BuiltIn)+maxProgramCodeCount && len(code) <= maxProgramCodeBytes && utf8.ValidString(code):
+		count = new(uint64)
+		s.abortCounts[strings.Clone(code)] = count
+	default:
+		count = s.abortCounts[otherAbortCode]
+	}
+	*count++
+}
+
+func (r *Replica) recordWriteErrors(response *reprisev1.SubmitResponse) {
+	s := r.config.Statistics
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, results := range [...][]*reprisev1.WriteResult{response.Starts, response.Sends, response.Publications, response.Cancellations} {
+		for _, result := range results {
+			if result.Error != nil {
+				s.counts.WriteErrorCounts[result.Error.Code]++
+			}
+		}
+	}
+	s.counts.Activity.OverloadCount = s.counts.WriteErrorCounts[reprisev1.ErrorCode_ERROR_CODE_OVERLOADED]
+}
+
+func (r *Replica) recordDissent() {
+	if s := r.config.Statistics; s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.counts.DissentCount++
+	}
+}

@@ -17,6 +17,8 @@ type Config struct {
 	// Post runs a function on the loop. The pool calls it from its own goroutines only.
 	Post   func(func())
 	Logger *slog.Logger
+	// OnWorkerFailure is called, with the pool locked, when a worker does not start or ends without being told to.
+	OnWorkerFailure func()
 
 	// CPULimit bounds the CPU time, and the blocked time, of one task. The default is 1 s.
 	CPULimit time.Duration
@@ -48,6 +50,9 @@ type Config struct {
 func (c Config) applyDefaults() Config {
 	coreCount := runtime.GOMAXPROCS(0)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.OnWorkerFailure == nil {
+		c.OnWorkerFailure = func() {}
+	}
 	c.CPULimit = cmp.Or(c.CPULimit, time.Second)
 	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes, 512<<20)
 	c.StackLimitBytes = cmp.Or(c.StackLimitBytes, 16<<20)

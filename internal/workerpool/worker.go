@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -138,6 +139,7 @@ func (p *Pool) handleStartFailure(w *worker, err error) {
 		return
 	}
 	e := w.executable
+	p.config.OnWorkerFailure()
 	p.config.Logger.Warn("a worker did not start", "executable", e.path, "error", err)
 	p.removeWorkerLocked(w)
 	e.lastStartFailure = time.Now()
@@ -202,7 +204,13 @@ func (p *Pool) handleExit(w *worker, exit exitReport) {
 	if w.removed {
 		return
 	}
-	p.config.Logger.Debug("a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
+	p.config.OnWorkerFailure()
+	// A task that exhausts its worker is logged once it has been isolated.
+	level := slog.LevelDebug
+	if exit.killedFromOutside {
+		level = slog.LevelWarn
+	}
+	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
 	p.removeWorkerLocked(w)
 	if w.job != nil && !w.job.batch.finished {
 		p.recoverJobLocked(w.job, exit)

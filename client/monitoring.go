@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// statusHedgeDelay exceeds the time in which a working node answers.
+const statusHedgeDelay = time.Second
+
+// GetClusterStatus returns the health and the activity of every group and node. It needs no leader. It asks the
+// nodes at addresses in order, or all nodes if there are none, and moves on when one fails or is silent for a second.
+func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*reprisev1.ClusterStatus, error) {
+	if len(addresses) == 0 {
+		for _, group := range c.GetTopology().Groups {
+			addresses = append(addresses, group.Addresses...)
+		}
+	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	type answer struct {
+		status *reprisev1.ClusterStatus
+		err    error
+	}
+	answers := make(chan answer, len(addresses))
+	var lastErr error
+	for pendingCount := 0; pendingCount+len(addresses) > 0; {
+		if len(addresses) > 0 {
+			address := addresses[0]
+			addresses, pendingCount = addresses[1:], pendingCount+1
+			go func() {
+				status, err := c.requestClusterStatus(ctx, address)
+				answers <- answer{status, err}
+			}()
+		}
+		select {
+		case next := <-answers:
+			if next.err == nil {
+				return next.status, nil
+			}
+			lastErr, pendingCount = next.err, pendingCount-1
+		case <-time.After(statusHedgeDelay):
+		}
+	}
+	return nil, convertError(ctx, lastErr)
+}
+
+func (c *Client) requestClusterStatus(ctx context.Context, address string) (*reprisev1.ClusterStatus, error) {
+	address, err := parseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	service := rpc.NewServiceClient(c.transport.NewNode(address, c.GetTopology().ClusterId, 0), reprisev1connect.NewMonitoringServiceClient)
+	status, err := service.GetClusterStatus(ctx, &reprisev1.GetClusterStatusRequest{})
+	if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.OutcomeUnknown {
+		return nil, reprisev1.NewError(rpc.Unavailable, "%s: %s", address, decoded.Message)
+	} else if decoded != nil {
+		return nil, decoded
+	}
+	return status, nil
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/server"
+)
+
+const (
+	defaultStatusTimeout = 5 * time.Minute
+	statusPollInterval   = 250 * time.Millisecond
+)
+
+type clusterStatusOptions struct {
+	clusterFlags
+	waits, listsNodes bool
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	options := &clusterStatusOptions{}
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each group's leader, lag, state hash and problems",
+		Long: `Show each group's leader, lag, state hash and problems. It needs one reachable node, and no leader.
+
+The exit status is 0 only if the cluster is healthy: every group has a leader, and every node is ready,
+has all history, has no alarm and has the same state hash as its peers.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.showStatus(command) },
+	}
+	options.register(command.Flags(), defaultStatusTimeout)
+	command.Flags().BoolVar(&options.waits, "wait", false, "wait until the cluster is healthy, for at most --timeout")
+	command.Flags().BoolVar(&options.listsNodes, "nodes", false, "list the nodes of healthy groups too")
+	return command
+}
+
+func (o *clusterStatusOptions) showStatus(command *cobra.Command) error {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	getStatus := o.requestStatus
+	if o.waits {
+		getStatus = o.waitUntilHealthy
+	}
+	status, err := getStatus(command)
+	if err != nil {
+		return err
+	}
+	if err := o.printStatus(command, status); err != nil || isHealthy(status.Health) {
+		return err
+	}
+	if o.waits {
+		return fmt.Errorf("the cluster is still %s; --timeout is %v", formatHealth(status.Health), o.timeout)
+	}
+	return fmt.Errorf("the cluster is %s", formatHealth(status.Health))
+}
+
+func (o *clusterStatusOptions) requestStatus(command *cobra.Command) (status *reprisev1.ClusterStatus, err error) {
+	err = o.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
+		status, err = cluster.GetClusterStatus(ctx, o.addresses...)
+		return err
+	})
+	return status, err
+}
+
+// waitUntilHealthy returns the first healthy status, or the last result before the timeout. It connects for each
+// attempt, so that it also waits for a node that does not listen yet.
+func (o *clusterStatusOptions) waitUntilHealthy(command *cobra.Command) (lastStatus *reprisev1.ClusterStatus, lastErr error) {
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	command.SetContext(ctx)
+	for lastProgress := ""; ; {
+		status, err := o.requestStatus(command)
+		if err != nil && ctx.Err() != nil && lastProgress != "" {
+			return lastStatus, lastErr
+		}
+		if isHealthy(status.GetHealth()) || (err != nil && !errors.Is(err, client.ErrUnavailable)) {
+			return status, err
+		}
+		progress := "no node answers"
+		if lastStatus, lastErr = status, err; err == nil {
+			progress = summarizeCluster(status)
+		}
+		if progress != lastProgress {
+			lastProgress = progress
+			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", progress)
+		}
+		select {
+		case <-ctx.Done():
+			return lastStatus, lastErr
+		case <-time.After(statusPollInterval):
+		}
+	}
+}
+
+func (o *clusterStatusOptions) printStatus(command *cobra.Command, status *reprisev1.ClusterStatus) error {
+	if !o.printsJSON {
+		return printClusterStatus(command.OutOrStdout(), status, o.listsNodes)
+	}
+	encoded, err := server.EncodeJSON(status)
+	if err != nil {
+		return err
+	}
+	return printJSON(command, encoded)
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+)
+
+// These limits keep the outage of a large cluster readable.
+const (
+	maxPrintedProblems = 20
+	maxDetailedGroups  = 4
+)
+
+func isHealthy(health reprisev1.Health) bool { return health == reprisev1.Health_HEALTH_HEALTHY }
+
+func formatHealth(health reprisev1.Health) string {
+	return strings.ToLower(strings.TrimPrefix(health.String(), "HEALTH_"))
+}
+
+func countReadyNodes(group *reprisev1.GroupReport) (readyCount int) {
+	for _, replica := range group.Replicas {
+		if replica.State != nil && replica.State.UnreadyCause == "" {
+			readyCount++
+		}
+	}
+	return readyCount
+}
+
+func summarizeCluster(status *reprisev1.ClusterStatus) string {
+	var leaderCount, readyCount, nodeCount, problemCount int
+	for _, group := range status.Groups {
+		if group.LeaderSlot != nil {
+			leaderCount++
+		}
+		readyCount, nodeCount, problemCount = readyCount+countReadyNodes(group), nodeCount+len(group.Replicas), problemCount+len(group.Problems)
+	}
+	return fmt.Sprintf("groups with a leader %d/%d, nodes ready %d/%d, problems %d", leaderCount, len(status.Groups), readyCount, nodeCount, problemCount)
+}
+
+// printClusterStatus prints one row per group, then the nodes of the groups with problems, then the problems.
+// The summary comes last, where it stays on the screen.
+func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, listsAllNodes bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "GROUP\tHEALTH\tLEADER\tTERM\tREADY\tCOMMIT\tMAX LAG\tOPEN\tHELD\tSTATE HASH")
+	var listedGroups []*reprisev1.GroupReport
+	for _, group := range status.Groups {
+		printGroupRow(table, group)
+		if listsAllNodes || !isHealthy(group.Health) {
+			listedGroups = append(listedGroups, group)
+		}
+	}
+	if len(listedGroups) > 0 && (listsAllNodes || len(listedGroups) <= maxDetailedGroups) {
+		fmt.Fprintln(table, "\nNODE\tADDRESS\tROLE\tREADY\tAPPLIED\tLAG\tSTATE HASH\tSAFE TO STOP\tVERSION")
+		for _, group := range listedGroups {
+			printNodeRows(table, group)
+		}
+	}
+	printProblems(table, status)
+	fmt.Fprintf(table, "\nCluster %s is %s: %s\n", status.ClusterId, formatHealth(status.Health), summarizeCluster(status))
+	return table.Flush()
+}
+
+func printGroupRow(table io.Writer, group *reprisev1.GroupReport) {
+	leader := "none"
+	if group.LeaderSlot != nil {
+		leader = fmt.Sprintf("%d/%d", group.Group, *group.LeaderSlot)
+	}
+	var maxLag uint64
+	var hashes []string
+	for _, replica := range group.Replicas {
+		if maxLag = max(maxLag, replica.Lag); replica.StateHash != "" {
+			hashes = append(hashes, replica.StateHash)
+		}
+	}
+	hash := "-"
+	if hashCount := len(hashes); len(slices.Compact(hashes)) > 1 {
+		hash = fmt.Sprintf("DIFFERENT at %d", group.StateHashIndex)
+	} else if hashCount > 0 {
+		hash = fmt.Sprintf("%s at %d on %d/%d", hashes[0], group.StateHashIndex, hashCount, len(group.Replicas))
+	}
+	fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%d\t%s\n", group.Group, formatHealth(group.Health), leader, group.Term,
+		countReadyNodes(group), len(group.Replicas), group.CommitIndex, maxLag, group.OpenTransactionCount, group.HeldTransactionCount, hash)
+}
+
+func printNodeRows(table io.Writer, group *reprisev1.GroupReport) {
+	words := map[bool]string{false: "no", true: "yes"}
+	for _, replica := range group.Replicas {
+		fmt.Fprintf(table, "%d/%d\t%s\t", group.Group, replica.Slot, replica.Address)
+		if state := replica.State; state == nil {
+			fmt.Fprintf(table, "unreachable\tno\t-\t-\t-\t%s\t-\n", words[replica.SafeToStop])
+		} else {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\t%s\n", state.Role, words[state.UnreadyCause == ""], state.AppliedIndex, replica.Lag,
+				cmp.Or(replica.StateHash, "-"), words[replica.SafeToStop], state.Version)
+		}
+	}
+}
+
+// printProblems begins with the groups that are unavailable.
+func printProblems(output io.Writer, status *reprisev1.ClusterStatus) {
+	var problems []string
+	for _, group := range slices.SortedStableFunc(slices.Values(status.Groups), func(a, b *reprisev1.GroupReport) int { return cmp.Compare(b.Health, a.Health) }) {
+		problems = append(problems, group.Problems...)
+	}
+	if len(problems) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\nProblems:")
+	for _, problem := range problems[:min(len(problems), maxPrintedProblems)] {
+		// An alarm can contain a program's error message.
+		if strings.ContainsFunc(problem, unicode.IsControl) {
+			problem = strconv.Quote(problem)
+		}
+		fmt.Fprintln(output, " ", problem)
+	}
+	if len(problems) > maxPrintedProblems {
+		fmt.Fprintf(output, "  and %d more; --json lists all\n", len(problems)-maxPrintedProblems)
+	}
+}

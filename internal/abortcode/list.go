@@ -1,0 +1,7 @@
+package abortcode
+
+// BuiltIn lists the built-in abort codes.
+var BuiltIn = []string{
+	Deadline, Cancelled, InsufficientFunds, Overflow, ReplayMismatch, ProgramError, InvalidArgument, LimitExceeded, Panic,
+	CPULimit, StackOverflow, MemoryLimit, WorkerCrash,
+}
