@@ -12,14 +12,11 @@ import (
 )
 
 // nodeMetrics outlives the replica instances.
-type nodeMetrics struct {
-	*monitoring.Monitor
-	statistics *replica.Statistics
-}
+type nodeMetrics struct{ *monitoring.Monitor }
 
 func newNodeMetrics(n *node) *nodeMetrics {
 	monitor := monitoring.New(monitoring.Config{Self: n.config.Self, DataDirectory: n.config.DataDirectory, ReadReport: n.readReport})
-	return &nodeMetrics{monitor, monitor.Statistics}
+	return &nodeMetrics{monitor}
 }
 
 func (m *nodeMetrics) listInterceptors() []connect.Interceptor {

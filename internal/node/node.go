@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gendry-freight/reprise/internal/buildinfo"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/eventloop"
 	"github.com/gendry-freight/reprise/internal/fetch"
@@ -91,12 +92,13 @@ func Run(ctx context.Context, config Config) error {
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
 		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes,
 	})
-	config.Logger.Info("node is listening", "node", config.Self, "client", addresses.Client, "peer", addresses.Peer)
+	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer)
 
 	// The node keeps running for a moment after ctx has ended, to hand over leadership.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() {
+		config.Logger.Info("node is stopping", "cause", context.Cause(ctx))
 		n.handOverLeadership(runContext)
 		stop()
 	})()
@@ -155,6 +157,7 @@ func (n *node) runInstances(ctx context.Context) error {
 		if errors.Is(err, platform.ErrUnsupportedFormat) {
 			return err
 		}
+		n.metrics.CountReplicaRestart()
 		n.lastFailure.Store(new(err.Error()))
 		n.config.Logger.Error("restarting the replica", "cause", err)
 		select {
@@ -172,15 +175,15 @@ func (n *node) runInstance(ctx context.Context) error {
 		return err
 	}
 	defer fetcher.Close()
-	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger})
+	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart})
 	defer workers.Close()
 
 	n.transport.Reset()
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
-		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: fetcher, Logger: config.Logger,
-		FileSystem: disk.OS{}, Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger),
-		Statistics: n.metrics.statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
+		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger),
+		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 	})
 	if err != nil {
 		return err

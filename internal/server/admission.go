@@ -60,6 +60,12 @@ func newAdmission(next http.Handler) *admission {
 			reprisev1connect.AdminServiceStageDeploymentProcedure:  uploads,
 			reprisev1connect.RepriseServiceGetTopologyProcedure:    probes,
 			reprisev1connect.AdminServiceGetNodeStatusProcedure:    probes,
+
+			// An overloaded node must not look dead.
+			reprisev1connect.MonitoringServiceGetNodeReportProcedure:    probes,
+			reprisev1connect.MonitoringServiceGetClusterStatusProcedure: probes,
+
+			"/metrics": probes, "/livez": probes, "/readyz": probes, "/safe-to-stop": probes,
 		},
 	}
 }
