@@ -4,16 +4,14 @@ import (
 	"context"
 	"fmt"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
-
-const progressInterval = time.Second
 
 type migrationFlags struct {
 	isDryRun    bool
@@ -60,15 +58,10 @@ func (f *migrationFlags) validate() error {
 
 // run migrates and prints the report. It fails if a transaction does not replay.
 func (f *migrationFlags) run(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
-	ctx, cancel := context.WithCancel(command.Context())
-	defer cancel()
-	progressTimer, lastPrintTime := time.AfterFunc(flags.timeout, cancel), time.Now()
-	defer progressTimer.Stop()
+	ctx, progress := startProgressWatchdog(command, flags.timeout)
+	defer progress.stop()
 	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
-		if progressTimer.Reset(flags.timeout); time.Since(lastPrintTime) >= progressInterval {
-			lastPrintTime = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "Replayed %d transactions, %d with a mismatch...\n", report.MigratedCount+report.FailedCount, report.FailedCount)
-		}
+		progress.report("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
 	}})
 	if err != nil && report.Deployment != "" {
 		return fmt.Errorf("the migration stopped after %d transactions; repeating it is safe: %w", report.MigratedCount+report.FailedCount, err)
@@ -104,7 +97,7 @@ func (f *migrationFlags) printReport(command *cobra.Command, report client.Migra
 		fmt.Fprintln(table, "\nTRANSACTION\tPROGRAM\tREASON")
 	}
 	for _, failure := range report.Failures {
-		fmt.Fprintf(table, "%q\t%s\t%s\n", failure.TransactionId, failure.Program, failure.Reason)
+		fmt.Fprintf(table, "%q\t%s\t%s\n", failure.TransactionId, failure.Program, programtext.EscapeText(failure.Reason))
 	}
 	if omittedCount := report.FailedCount - uint64(len(report.Failures)); omittedCount > 0 {
 		fmt.Fprintf(table, "... and %d more; raise --max-failures to list them\n", omittedCount)

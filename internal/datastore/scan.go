@@ -3,6 +3,7 @@ package datastore
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,8 +11,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// scanRetryDelay is the interval at which a scan checks whether its batch has been written.
-const scanRetryDelay = 5 * time.Millisecond
+const (
+	// scanRetryDelay is the interval at which a scan checks whether its batch has been written.
+	scanRetryDelay = 5 * time.Millisecond
+	// scanWriteTimeout ends that wait on a full or stalled disk.
+	scanWriteTimeout = 8 * time.Second
+)
 
 // Peek is like Get, but leaves the cache as it is, and its failure does not affect the store.
 func (s *Store) Peek(address []byte) ([]byte, error) {
@@ -29,6 +34,7 @@ type Scan struct {
 	prefix []byte
 	// unwritten is the last batch with changes from before BeginScan, until the database has it.
 	unwritten *batch
+	startTime time.Duration
 }
 
 // Item is a stored address and its value.
@@ -36,7 +42,7 @@ type Item struct{ Address, Value []byte }
 
 // BeginScan starts to write the cached changes to the database. prefix must end where a UTF-8 text begins.
 func (s *Store) BeginScan(prefix []byte) *Scan {
-	scan := &Scan{store: s, prefix: prefix, unwritten: s.writeback.open}
+	scan := &Scan{store: s, prefix: prefix, unwritten: s.writeback.open, startTime: s.config.Loop.Now()}
 	s.sealBatch()
 	return scan
 }
@@ -45,11 +51,15 @@ func (s *Store) BeginScan(prefix []byte) *Scan {
 // or maxItemCount items. nextShard is the one that would have followed.
 func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int, done func(items []Item, nextShard int, err error)) {
 	s := scan.store
-	switch {
+	fail := func(err error) { s.config.Loop.After(0, func() { done(nil, 0, err) }) }
+	switch isUnwritten := slices.Contains(s.writeback.sealed, scan.unwritten); {
 	case s.err != nil || s.writeback.isClosed:
-		s.config.Loop.After(0, func() { done(nil, 0, cmp.Or(s.err, ErrClosed)) })
+		fail(cmp.Or(s.err, ErrClosed))
 		return
-	case slices.Contains(s.writeback.sealed, scan.unwritten):
+	case isUnwritten && s.config.Loop.Now()-scan.startTime >= scanWriteTimeout:
+		fail(fmt.Errorf("the disk has not taken the cached changes within %v", scanWriteTimeout))
+		return
+	case isUnwritten:
 		s.config.Loop.After(scanRetryDelay, func() { scan.ReadShards(firstShard, stride, maxShardCount, maxItemCount, done) })
 		return
 	}

@@ -25,10 +25,16 @@ func FormatAddressKind(address []byte) string { return kindNames[keyspace.GetKin
 // FormatAddress returns the kind, the name and the quoted key of an address.
 func FormatAddress(address []byte) string {
 	name, keyParts := keyspace.SplitAddress(address)
+	return FormatKey(FormatAddressKind(address), name, keyParts)
+}
+
+// FormatKey is FormatAddress for the parts of an address.
+func FormatKey(kind, name string, keyParts []string) string {
+	quoted := make([]string, len(keyParts))
 	for index, part := range keyParts {
-		keyParts[index] = strconv.Quote(part)
+		quoted[index] = strconv.Quote(part)
 	}
-	return fmt.Sprintf("%s %s[%s]", FormatAddressKind(address), name, strings.Join(keyParts, ", "))
+	return fmt.Sprintf("%s %s[%s]", kind, name, strings.Join(quoted, ", "))
 }
 
 // FormatPayload returns an encoded value as JSON, or in hexadecimal if it is malformed.
@@ -193,4 +199,21 @@ func FormatChoice(choice *programpb.Choice) string {
 		return fmt.Sprintf("%s, %x", text, choice.Value)
 	}
 	return text
+}
+
+// FormatGroups returns "group 1" or "groups 1, 2".
+func FormatGroups(groups []uint32) string {
+	numbers := make([]string, len(groups))
+	for index, group := range groups {
+		numbers[index] = fmt.Sprint(group)
+	}
+	if len(groups) == 1 {
+		return "group " + numbers[0]
+	}
+	return "groups " + strings.Join(numbers, ", ")
+}
+
+// FormatTime returns microseconds since the Unix epoch in RFC 3339, in UTC and with milliseconds.
+func FormatTime(microseconds int64) string {
+	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000Z07:00")
 }

@@ -54,8 +54,13 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	}
 }
 
+// hashAudit returns the hash that the replicas attested.
+func hashAudit(id string, audit *historypb.Audit) engine.Digest {
+	return engine.HashTransaction(engine.HashExecution(audit.Deployment, id, audit.Program, audit.Input, audit.Record), audit.Completion)
+}
+
 func convertAudit(outcome *historypb.Outcome, audit *historypb.Audit) *reprisev1.Audit {
-	hash := engine.HashTransaction(engine.HashExecution(audit.Deployment, outcome.Id, audit.Program, audit.Input, audit.Record), audit.Completion)
+	hash := hashAudit(outcome.Id, audit)
 	converted := &reprisev1.Audit{
 		Program: audit.Program, Deployment: hex.EncodeToString(audit.Deployment), Input: newPayload(audit.Input),
 		Record: audit.Record, Completion: audit.Completion, Hash: hex.EncodeToString(hash[:]), StartTimeMicros: audit.StartTime,

@@ -1,0 +1,194 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/inspection"
+	"github.com/gendry-freight/reprise/internal/programtext"
+)
+
+func newDescribeCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "describe ID", Short: "Show what a transaction waits for, holds and has recorded", Args: cobra.ExactArgs(1),
+		ValidArgsFunction: completeFirstArgument(flags, listTransactionIDs),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+				description, err := cluster.DescribeTransaction(ctx, arguments[0])
+				if err != nil {
+					return err
+				}
+				if flags.printsJSON {
+					err = printMessageJSON(command, description)
+				} else {
+					err = descriptionPrinter{newEscapedTable(command.OutOrStdout()), description}.printAll()
+				}
+				var failures []string
+				for _, participant := range description.Participants {
+					if participant.Error != "" {
+						failures = append(failures, participant.Error)
+					}
+				}
+				return cmp.Or(err, newPartialFailure(failures))
+			})
+		},
+	}
+}
+
+// newPartialFailure returns nil unless there are failures of groups.
+func newPartialFailure(failures []string) error {
+	if len(failures) == 0 {
+		return nil
+	}
+	return commandFailure{errors.New("the answer is partial: " + strings.Join(failures, "; ")), exitPartial}
+}
+
+type descriptionPrinter struct {
+	escapedTable
+	*reprisev1.TransactionDescription
+}
+
+func (p descriptionPrinter) printAll() error {
+	p.printFields()
+	p.printWaits()
+	p.printSection("Diagnostic", strings.FieldsFunc(strings.ReplaceAll(p.Diagnostic, "\t", "    "), func(character rune) bool { return character == '\n' }))
+	p.printHolds()
+	var choices []string
+	for _, choice := range p.Choices {
+		choices = append(choices, choice.Description)
+	}
+	p.printSection("Choices", choices)
+	if p.Summary.Status == reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED {
+		p.printSection("Effects", p.Effects)
+	} else {
+		p.printSection("Effects (not committed)", p.Effects)
+	}
+	p.printAttestations()
+	return p.flush()
+}
+
+func (p descriptionPrinter) printSection(title string, lines []string) {
+	if len(lines) > 0 {
+		p.addRow()
+		p.addRow(title + ":")
+	}
+	for _, line := range lines {
+		p.addRow("  " + line)
+	}
+}
+
+func (p descriptionPrinter) addField(name, value string) {
+	if value != "" {
+		p.addRow(name+":", value)
+	}
+}
+
+// formatTime adds the distance from the time of the observation.
+func (p descriptionPrinter) formatTime(microseconds int64) string {
+	distance := (time.Duration(microseconds-p.ObservationTimeMicros) * time.Microsecond).Round(time.Second)
+	switch {
+	case microseconds == 0:
+		return ""
+	case distance > 0:
+		return fmt.Sprintf("%s (in %v)", programtext.FormatTime(microseconds), distance)
+	}
+	return fmt.Sprintf("%s (%v ago)", programtext.FormatTime(microseconds), -distance)
+}
+
+func (p descriptionPrinter) printFields() {
+	summary := p.Summary
+	p.addField("ID", summary.Id)
+	p.addField("Status", inspection.FormatState(summary.Status))
+	p.addField("Home group", fmt.Sprint(summary.Group))
+	p.addField("Program", summary.Program)
+	if p.DeploymentPaused {
+		p.addField("Deployment", summary.Deployment+" (paused)")
+	} else {
+		p.addField("Deployment", summary.Deployment)
+	}
+	p.addField("Started", p.formatTime(summary.StartTimeMicros))
+	p.addField("Deadline", p.formatTime(summary.DeadlineMicros))
+	p.addField("Ended", p.formatTime(summary.EndTimeMicros))
+	if p.Input != nil {
+		p.addField("Input", programtext.FormatPayload(p.Input.Cbor))
+	}
+	if p.Result != nil {
+		p.addField("Result", programtext.FormatPayload(p.Result.Cbor))
+	}
+	if p.Timestamp != 0 {
+		p.addField("Timestamp", fmt.Sprint(p.Timestamp))
+	}
+	p.addField("Error code", summary.ErrorCode)
+	for name, lines := "Error:", strings.Split(p.ErrorMessage, "\n"); p.ErrorMessage != "" && len(lines) > 0; name, lines = "", lines[1:] {
+		p.addRow(name, strings.ReplaceAll(lines[0], "\t", "    "))
+	}
+	if p.CancellationDisabled {
+		p.addField("Cancellation", "disabled by the program")
+	}
+	if p.ReleasePending {
+		p.addField("Release", "not every participant had confirmed it when the abort was reported")
+	}
+	if p.DetailsExpired {
+		p.addField("Details", "expired with the retention period")
+	}
+}
+
+func (p descriptionPrinter) printWaits() {
+	var waits, unmatched []string
+	for _, wait := range p.Waits {
+		if wait.Operation != nil {
+			waits = append(waits, fmt.Sprintf("operation %d: %s", *wait.Operation, wait.Description))
+		} else {
+			waits = append(waits, wait.Description)
+		}
+		if time := wait.Fetch.GetLastErrorTimeMicros(); time != 0 {
+			waits = append(waits, "  last failure: "+p.formatTime(time))
+		}
+		for _, message := range wait.UnmatchedMessages {
+			unmatched = append(unmatched, fmt.Sprintf("message %q on %s: %s",
+				message.Id, programtext.FormatKey(message.Key.Kind, message.Key.Name, message.Key.Key), message.Reason))
+		}
+		if wait.HasMoreUnmatchedMessages {
+			unmatched = append(unmatched, "... and more")
+		}
+	}
+	p.printSection("Waits for", waits)
+	p.printSection("Unmatched messages", unmatched)
+}
+
+func (p descriptionPrinter) printHolds() {
+	var lines []string
+	for _, participant := range p.Participants {
+		if participant.Error != "" {
+			lines = append(lines, fmt.Sprintf("group %d: unknown, because it is unreachable", participant.Group))
+		}
+		for _, hold := range participant.Holds {
+			lines = append(lines, fmt.Sprintf("group %d: %s", participant.Group, hold.Description))
+		}
+		if participant.PrepareTimestamp != 0 {
+			lines = append(lines, fmt.Sprintf("group %d: prepared at timestamp %d", participant.Group, participant.PrepareTimestamp))
+		}
+	}
+	p.printSection("Holds", lines)
+}
+
+func (p descriptionPrinter) printAttestations() {
+	var lines []string
+	for _, attestation := range p.Attestations {
+		line := fmt.Sprintf("replica %d/%d: %s", p.Summary.Group, attestation.Slot,
+			strings.ToLower(strings.TrimPrefix(attestation.State.String(), "ATTESTATION_STATE_")))
+		if attestation.Detail != "" {
+			line += ": " + attestation.Detail
+		}
+		lines = append(lines, line)
+	}
+	p.printSection("Attestations of hash "+p.Hash, lines)
+}

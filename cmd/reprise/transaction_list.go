@@ -1,0 +1,160 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/inspection"
+	"github.com/gendry-freight/reprise/internal/validation"
+)
+
+// The names of the enums' values from 1 on.
+var (
+	stateNames    = listEnumNames(len(reprisev1.TransactionState_name), inspection.FormatState)
+	waitKindNames = listEnumNames(len(reprisev1.WaitKind_name), inspection.FormatWaitKind)
+)
+
+func listEnumNames[Enum ~int32](valueCount int, format func(Enum) string) (names []string) {
+	for value := 1; value < valueCount; value++ {
+		names = append(names, format(Enum(value)))
+	}
+	return names
+}
+
+func parseEnumFlag[Enum ~int32](flag string, texts, names []string) (values []Enum, err error) {
+	for _, text := range texts {
+		index := slices.Index(names, strings.ToLower(strings.TrimSpace(text)))
+		if index < 0 {
+			return nil, fmt.Errorf("--%s is %q, expected one of %s", flag, text, strings.Join(names, ", "))
+		}
+		values = append(values, Enum(index+1))
+	}
+	return values, nil
+}
+
+type transactionListFlags struct {
+	filter               reprisev1.TransactionFilter
+	statuses, waitKinds  []string
+	groups               []uint
+	olderThan, newerThan time.Duration
+	limit                uint
+	cursor               string
+}
+
+func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
+	list := &transactionListFlags{}
+	command := &cobra.Command{
+		Use: "list", Short: "List open transactions by deadline, then finished ones from the latest", Args: cobra.NoArgs,
+		Example: "  reprise tx list --status open --waits-for message --older-than 48h\n  reprise tx list --error-code deadline --limit 0 --json",
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := list.completeFilter(); err != nil {
+				return err
+			}
+			return runWithExitStatus(flags, command, func(_ context.Context, cluster *client.Client) error { return list.printPages(command, cluster, flags) })
+		},
+	}
+	options := command.Flags()
+	options.StringSliceVar(&list.statuses, "status", nil, "any of the `STATUSES` "+strings.Join(stateNames, ", ")+"; open includes held")
+	options.StringSliceVar(&list.waitKinds, "waits-for", nil, "any of the `KINDS` "+strings.Join(waitKindNames, ", "))
+	options.StringVar(&list.filter.Program, "program", "", "the program's `NAME`")
+	options.StringVar(&list.filter.Deployment, "deployment", "", "the deployment's `ID`, or a prefix of it")
+	options.StringVar(&list.filter.IdPrefix, "id-prefix", "", "the `PREFIX` of the transaction ID")
+	options.StringVar(&list.filter.ErrorCode, "error-code", "", "the `CODE` of the abort")
+	options.DurationVar(&list.olderThan, "older-than", 0, "the least time since the start, such as 90m or 48h")
+	options.DurationVar(&list.newerThan, "newer-than", 0, "the greatest time since the start")
+	options.UintSliceVar(&list.groups, "group", nil, "any of the home `GROUPS`")
+	options.Lookup("group").DefValue = ""
+	options.UintVar(&list.limit, "limit", 50, "list at most `COUNT` transactions; 0 lists all")
+	options.StringVar(&list.cursor, "cursor", "", "continue an earlier list with the same filters at its `CURSOR`")
+	registerFlagCompletions(command, map[string]cobra.CompletionFunc{
+		"status": completeWords(stateNames...), "waits-for": completeWords(waitKindNames...),
+		"program": completeFromCluster(flags, listProgramNames), "deployment": completeFromCluster(flags, listDeploymentIDs),
+		"group": completeFromCluster(flags, listGroupNumbers), "id-prefix": completeFromCluster(flags, listTransactionIDs),
+		"error-code": completeWords(abortcode.Deadline, abortcode.Cancelled, abortcode.InsufficientFunds, abortcode.Overflow, abortcode.ReplayMismatch,
+			abortcode.ProgramError, abortcode.InvalidArgument, abortcode.LimitExceeded, abortcode.Panic, abortcode.CPULimit,
+			abortcode.StackOverflow, abortcode.MemoryLimit, abortcode.WorkerCrash),
+	})
+	return command
+}
+
+func (f *transactionListFlags) completeFilter() (err error) {
+	if f.filter.Statuses, err = parseEnumFlag[reprisev1.TransactionState]("status", f.statuses, stateNames); err != nil {
+		return err
+	}
+	if f.filter.WaitsFor, err = parseEnumFlag[reprisev1.WaitKind]("waits-for", f.waitKinds, waitKindNames); err != nil {
+		return err
+	}
+	if f.olderThan < 0 || f.newerThan < 0 || (f.newerThan > 0 && f.newerThan < f.olderThan) {
+		return fmt.Errorf("--older-than is %v and --newer-than is %v, expected 0 <= older-than <= newer-than", f.olderThan, f.newerThan)
+	}
+	if f.olderThan > 0 {
+		f.filter.StartedBeforeMicros = time.Now().Add(-f.olderThan).UnixMicro()
+	}
+	if f.newerThan > 0 {
+		f.filter.StartedAfterMicros = time.Now().Add(-f.newerThan).UnixMicro()
+	}
+	for _, group := range f.groups {
+		f.filter.Groups = append(f.filter.Groups, uint32(min(group, 1<<32-1)))
+	}
+	return nil
+}
+
+func getSummaryRow(summary *reprisev1.TransactionSummary) []any {
+	var kinds []string
+	for _, kind := range summary.WaitsFor {
+		kinds = append(kinds, inspection.FormatWaitKind(kind))
+	}
+	return []any{
+		summary.Id, inspection.FormatState(summary.Status), cmp.Or(summary.Program, "-"), summary.Group, formatOptionalTime(summary.StartTimeMicros),
+		formatOptionalTime(cmp.Or(summary.EndTimeMicros, summary.DeadlineMicros)), cmp.Or(strings.Join(kinds, ","), summary.ErrorCode, "-"),
+	}
+}
+
+func (f *transactionListFlags) printPages(command *cobra.Command, cluster *client.Client, flags *clusterFlags) error {
+	ctx, progress := startProgressWatchdog(command, flags.timeout)
+	defer progress.stop()
+	printer := newPagePrinter(command, flags.printsJSON, "transactions",
+		[]any{"ID", "STATUS", "PROGRAM", "GROUP", "STARTED", "DEADLINE OR END", "WAIT OR ERROR"}, getSummaryRow)
+	request := &reprisev1.ListTransactionsRequest{Filter: &f.filter, Cursor: f.cursor, PageSize: validation.MaxPageSize}
+	unreachable := []map[string]any{}
+	var failures []string
+	var scannedCount uint64
+	for hasMore := true; hasMore; hasMore = request.Cursor != "" && (f.limit == 0 || uint(printer.itemCount) < f.limit) {
+		if f.limit > 0 {
+			request.PageSize = uint32(min(validation.MaxPageSize, f.limit-uint(printer.itemCount)))
+		}
+		page, err := cluster.ListTransactions(ctx, request)
+		if err != nil {
+			return err
+		}
+		progress.suspend()
+		if err := printer.addPage(page.Transactions); err != nil {
+			return err
+		}
+		for _, group := range page.UnreachableGroups {
+			unreachable, failures = append(unreachable, map[string]any{"group": group.Group, "error": group.Error}), append(failures, group.Error)
+		}
+		request.Cursor, scannedCount = page.Cursor, scannedCount+page.ScannedCount
+		progress.report("Scanned %d transactions, listed %d...", scannedCount, printer.itemCount)
+	}
+	encodedGroups, err := json.Marshal(unreachable)
+	err = cmp.Or(err, printer.finish("", fmt.Sprintf(`"cursor":%q,"unreachable_groups":%s`, request.Cursor, encodedGroups)))
+	switch {
+	case flags.printsJSON:
+	case request.Cursor != "":
+		fmt.Fprintf(command.ErrOrStderr(), "More may follow; continue with --cursor %s\n", request.Cursor)
+	case printer.itemCount == 0 && len(failures) == 0:
+		fmt.Fprintln(command.ErrOrStderr(), "No transaction matches.")
+	}
+	return cmp.Or(err, newPartialFailure(failures))
+}

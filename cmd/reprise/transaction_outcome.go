@@ -1,0 +1,187 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/client"
+)
+
+type transactionOutput struct {
+	ID             string        `json:"id"`
+	Status         client.Status `json:"status"`
+	Group          int           `json:"group"`
+	Result         client.Value  `json:"result,omitempty"`
+	Timestamp      int64         `json:"timestamp,omitempty"`
+	ErrorCode      string        `json:"error_code,omitempty"`
+	ErrorMessage   string        `json:"error_message,omitempty"`
+	ReleasePending bool          `json:"release_pending,omitempty"`
+	Held           bool          `json:"held,omitempty"`
+}
+
+// printTransactions prints one line per transaction, as a row or as a JSON object.
+func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bool, transactions ...client.Transaction) error {
+	table := newEscapedTable(command.OutOrStdout())
+	if hasHeader && !flags.printsJSON {
+		table.addRow("ID", "STATUS", "RESULT OR ERROR")
+	}
+	encoder := json.NewEncoder(table.output)
+	for _, t := range transactions {
+		switch {
+		case flags.printsJSON:
+			if err := encoder.Encode(transactionOutput{t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held}); err != nil {
+				return err
+			}
+		case t.Held:
+			table.addRow(t.ID, "held", getFirstLine(t.Diagnostic))
+		case t.Status == client.StatusAborted:
+			table.addRow(t.ID, t.Status, t.ErrorCode+": "+getFirstLine(t.ErrorMessage))
+		case len(t.Result) > 0:
+			table.addRow(t.ID, t.Status, t.Result)
+		default:
+			table.addRow(t.ID, t.Status, "-")
+		}
+	}
+	return table.flush()
+}
+
+func getFirstLine(text string) string {
+	line, _, _ := strings.Cut(text, "\n")
+	return line
+}
+
+func newGetCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "get ID...", Short: "Show the status and the result of transactions", Args: cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeFromCluster(flags, listTransactionIDs),
+		RunE: func(command *cobra.Command, ids []string) error {
+			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+				transactions, err := cluster.Lookup(ctx, ids...)
+				if err != nil {
+					return err
+				}
+				err = printTransactions(command, flags, true, transactions...)
+				for _, transaction := range transactions {
+					if err == nil && transaction.Status == client.StatusNotFound {
+						err = fmt.Errorf("%w: no transaction has the ID %q", client.ErrNotFound, transaction.ID)
+					}
+				}
+				return err
+			})
+		},
+	}
+}
+
+func newWaitCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "wait ID", Short: "Wait until a transaction has committed or aborted, for at most --timeout", Args: cobra.ExactArgs(1),
+		ValidArgsFunction: completeFirstArgument(flags, listTransactionIDs),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+				return waitForOutcome(ctx, command, flags, cluster, arguments[0])
+			})
+		},
+	}
+}
+
+func waitForOutcome(ctx context.Context, command *cobra.Command, flags *clusterFlags, cluster *client.Client, id string) error {
+	transaction, err := cluster.Wait(ctx, id)
+	switch {
+	case transaction.Status == client.StatusOpen:
+		err = commandFailure{fmt.Errorf("transaction %q is still open after %v; 'reprise tx describe' shows why", id, flags.timeout), exitRetryable}
+	case err != nil:
+		return err
+	case transaction.Status == client.StatusAborted:
+		err = commandFailure{fmt.Errorf("transaction %q aborted with %s", id, transaction.ErrorCode), exitAborted}
+	}
+	return cmp.Or(printTransactions(command, flags, true, transaction), err)
+}
+
+var errWatchLimit = errors.New("the watch has reached its limit")
+
+type watchFlags struct {
+	isFromStart bool
+	cursor      string
+	idPrefix    string
+	limit       uint
+}
+
+func newWatchCommand(flags *clusterFlags) *cobra.Command {
+	var watch watchFlags
+	command := &cobra.Command{
+		Use: "watch", Short: "Print each commit and abort as it happens, until interrupted", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options := client.WatchOptions{FromLatest: !watch.isFromStart && watch.cursor == ""}
+			for text := range strings.FieldsFuncSeq(watch.cursor, func(character rune) bool { return character == ',' }) {
+				cursor, err := strconv.ParseUint(text, 10, 64)
+				if err != nil {
+					return fmt.Errorf("--cursor is %q, expected the list of numbers that an earlier watch printed", watch.cursor)
+				}
+				options.Cursors = append(options.Cursors, cursor)
+			}
+			return runWithExitStatus(flags, command, func(_ context.Context, cluster *client.Client) error {
+				return watch.printOutcomes(command, flags, cluster, options)
+			})
+		},
+	}
+	command.Flags().BoolVar(&watch.isFromStart, "from-start", false, "begin with the first outcome of the history")
+	command.Flags().StringVar(&watch.cursor, "cursor", "", "continue an earlier watch at its `CURSOR`")
+	command.Flags().StringVar(&watch.idPrefix, "id-prefix", "", "print only the IDs with this `PREFIX`")
+	command.Flags().UintVar(&watch.limit, "limit", 0, "end after `COUNT` outcomes")
+	command.MarkFlagsMutuallyExclusive("from-start", "cursor")
+	return command
+}
+
+// printOutcomes ends with the cursor of the last whole batch of each group, so a continuation omits nothing.
+func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, cluster *client.Client, options client.WatchOptions) error {
+	ctx, connection := startProgressWatchdog(command, flags.timeout)
+	defer connection.stop()
+	var mutex sync.Mutex
+	var printedCount uint
+	cursors := make([]string, cluster.GetGroupCount())
+	isEstablished := false
+	options.OnEstablished = func() {
+		connection.suspend()
+		isEstablished = true
+		fmt.Fprintln(command.ErrOrStderr(), "Watching outcomes...")
+	}
+	err := cluster.WatchOutcomes(ctx, options, func(batch client.OutcomeBatch) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		var selected []client.Transaction
+		for _, transaction := range batch.Transactions {
+			if strings.HasPrefix(transaction.ID, f.idPrefix) {
+				selected = append(selected, transaction)
+			}
+		}
+		count := uint(len(selected))
+		if f.limit > 0 {
+			count = min(count, f.limit-printedCount)
+		}
+		if err := printTransactions(command, flags, false, selected[:count]...); err != nil {
+			return err
+		}
+		if count == uint(len(selected)) {
+			cursors[batch.Group] = strconv.FormatUint(batch.Cursor, 10)
+		}
+		if printedCount += count; f.limit > 0 && printedCount == f.limit {
+			return errWatchLimit
+		}
+		return nil
+	})
+	if isEstablished {
+		fmt.Fprintf(command.ErrOrStderr(), "Continue with --cursor %s\n", strings.Join(cursors, ","))
+	}
+	if errors.Is(err, errWatchLimit) || command.Context().Err() != nil {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/server"
+)
+
+// escapedTable aligns cells that may hold users' text.
+type escapedTable struct {
+	output  *bufio.Writer
+	columns *tabwriter.Writer
+}
+
+func newEscapedTable(output io.Writer) escapedTable {
+	buffered := bufio.NewWriter(output)
+	return escapedTable{buffered, tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)}
+}
+
+// addRow writes one line. A row with one cell ends the alignment of the rows above it.
+func (t escapedTable) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = programtext.EscapeText(fmt.Sprint(cell))
+	}
+	_, _ = io.WriteString(t.columns, strings.Join(texts, "\t")+"\n") // flush returns the error.
+}
+
+func (t escapedTable) flush() error { return cmp.Or(t.columns.Flush(), t.output.Flush()) }
+
+// formatOptionalTime returns "-" for zero.
+func formatOptionalTime(microseconds int64) string {
+	if microseconds == 0 {
+		return "-"
+	}
+	return programtext.FormatTime(microseconds)
+}
+
+// printMessageJSON prints a message of the API as the HTTP API encodes it.
+func printMessageJSON(command *cobra.Command, message proto.Message) error {
+	encoded, err := server.EncodeJSON(message)
+	if err != nil {
+		return err
+	}
+	return printJSON(command, encoded)
+}
+
+// pagePrinter prints the items of a paged list as they arrive: as a table, or as the first field of a JSON object.
+type pagePrinter[Item proto.Message] struct {
+	output     *bufio.Writer
+	printsJSON bool
+	header     []any
+	getRow     func(Item) []any
+	// itemCount includes the items in unprinted, which have been arriving since holdTime.
+	itemCount int
+	unprinted []Item
+	holdTime  time.Time
+}
+
+// Short pages are printed together, so that their columns are aligned.
+const (
+	minPrintedItems = 1000
+	maxPrintDelay   = 5 * time.Second
+)
+
+func newPagePrinter[Item proto.Message](command *cobra.Command, printsJSON bool, field string, header []any, getRow func(Item) []any) *pagePrinter[Item] {
+	p := &pagePrinter[Item]{output: bufio.NewWriter(command.OutOrStdout()), printsJSON: printsJSON, header: header, getRow: getRow}
+	if printsJSON {
+		fmt.Fprintf(p.output, "{%q:[", field)
+	}
+	return p
+}
+
+func (p *pagePrinter[Item]) addPage(items []Item) error {
+	if len(p.unprinted) == 0 {
+		p.holdTime = time.Now()
+	}
+	p.unprinted, p.itemCount = append(p.unprinted, items...), p.itemCount+len(items)
+	if len(p.unprinted) < minPrintedItems && time.Since(p.holdTime) < maxPrintDelay {
+		return nil
+	}
+	return p.printItems()
+}
+
+func (p *pagePrinter[Item]) printItems() error {
+	table := newEscapedTable(p.output)
+	for index, item := range p.unprinted {
+		isFirst := index == 0 && len(p.unprinted) == p.itemCount
+		if !p.printsJSON {
+			if isFirst {
+				table.addRow(p.header...)
+			}
+			table.addRow(p.getRow(item)...)
+			continue
+		}
+		encoded, err := server.EncodeJSON(item)
+		if err != nil {
+			return err
+		}
+		if !isFirst {
+			p.output.WriteByte(',')
+		}
+		p.output.WriteByte('\n')
+		p.output.Write(encoded)
+	}
+	p.unprinted = nil
+	return cmp.Or(table.flush(), p.output.Flush())
+}
+
+// finish prints the remaining items, followed by tableFooter or by the remaining members of the JSON object.
+func (p *pagePrinter[Item]) finish(tableFooter, members string) error {
+	if err := p.printItems(); err != nil {
+		return err
+	}
+	if p.printsJSON {
+		fmt.Fprintf(p.output, "\n],%s}\n", members)
+	} else {
+		p.output.WriteString(tableFooter)
+	}
+	return p.output.Flush()
+}

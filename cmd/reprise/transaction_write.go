@@ -1,0 +1,197 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/payload"
+)
+
+// maxValueFileBytes allows for the indentation of a value of limits.MaxPayloadBytes.
+const maxValueFileBytes = 16 * limits.MaxPayloadBytes
+
+// valueFlags are the flags --NAME and --NAME-file, which give a JSON value.
+type valueFlags struct{ name, text, path string }
+
+func (f *valueFlags) register(command *cobra.Command, name string) {
+	f.name = name
+	command.Flags().StringVar(&f.text, name, "", "the "+name+" as `JSON` (default: the zero value of its type)")
+	command.Flags().StringVar(&f.path, name+"-file", "", "read the "+name+" from `FILE`, or from standard input for -")
+	command.MarkFlagsMutuallyExclusive(name, name+"-file")
+}
+
+// read returns the value in the form that the client accepts, or nil if neither flag is set.
+func (f *valueFlags) read(command *cobra.Command) (any, error) {
+	text, source := []byte(f.text), "--"+f.name
+	var err error
+	if command.Flags().Changed(f.name + "-file") {
+		source = fmt.Sprintf("--%s-file %s", f.name, f.path)
+		text, err = readValueFile(command.InOrStdin(), f.path)
+	} else if !command.Flags().Changed(f.name) {
+		return nil, nil
+	}
+	if err == nil {
+		_, err = payload.FromJSON(text)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	return json.RawMessage(text), nil
+}
+
+func readValueFile(source io.Reader, path string) ([]byte, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		source = file
+	}
+	content, err := io.ReadAll(io.LimitReader(source, maxValueFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxValueFileBytes {
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxValueFileBytes)
+	}
+	return io.ReadAll(transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop)))
+}
+
+// printWriteResult prints text, or duplicateText for a duplicate. Both are formats for the ID.
+func printWriteResult(command *cobra.Command, flags *clusterFlags, id string, result client.WriteResult, text, duplicateText string) error {
+	if flags.printsJSON {
+		return printJSON(command, struct {
+			ID        string `json:"id"`
+			Duplicate bool   `json:"duplicate"`
+		}{id, result.Duplicate})
+	}
+	if result.Duplicate {
+		text = duplicateText
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), text+"\n", id)
+	return err
+}
+
+func newStartCommand(flags *clusterFlags) *cobra.Command {
+	var request client.StartRequest
+	var input valueFlags
+	var waits bool
+	command := &cobra.Command{
+		Use: "start PROGRAM ID", Short: "Start a transaction; a repeated ID has no second effect", Args: cobra.ExactArgs(2),
+		Example:           `  reprise tx start deposit d-1 --input '{"account": "acme", "amount": 500000}' --wait`,
+		ValidArgsFunction: completeFirstArgument(flags, listProgramNames),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			request.Program, request.ID = arguments[0], arguments[1]
+			if request.Input, err = input.read(command); err != nil {
+				return err
+			}
+			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+				const duplicateText = "Transaction %q already exists; this start had no effect."
+				result, err := cluster.Start(ctx, request)
+				if err != nil {
+					return err
+				} else if !waits {
+					return printWriteResult(command, flags, request.ID, result, "Started transaction %q.", duplicateText)
+				}
+				if result.Duplicate {
+					fmt.Fprintf(command.ErrOrStderr(), duplicateText+"\n", request.ID)
+				}
+				return waitForOutcome(ctx, command, flags, cluster, request.ID)
+			})
+		},
+	}
+	input.register(command, "input")
+	command.Flags().DurationVar(&request.Deadline, "deadline", limits.DefaultDeadline, "the time after which the transaction aborts")
+	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
+	return command
+}
+
+func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
+	var message client.Message
+	var content valueFlags
+	var attributes []string
+	command := &cobra.Command{
+		Use: "send CHANNEL [KEY...]", Short: "Send a message to a channel key, which may have several parts", Args: cobra.MinimumNArgs(1),
+		Example:           "  reprise tx send proofs c-1 --sender fastfreight --id proof-1",
+		ValidArgsFunction: completeFirstArgument(flags, listChannelNames),
+	}
+	write, text := (*client.Client).Send, "Sent message %q."
+	if isPublication {
+		command.Use, command.Short = "publish TOPIC [KEY...]", "Publish a message on a topic key, which may have several parts"
+		command.Example = "  reprise tx publish arrivals fastfreight voyage-7 --sender fastfreight"
+		write, text = (*client.Client).Publish, "Published message %q."
+	} else {
+		command.Flags().Uint32Var(&message.Consumers, "consumers", 1, "the `COUNT` of receivers that get the message")
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		message.Name, message.Key = arguments[0], arguments[1:]
+		if message.Attributes, err = parseAttributeFlags(attributes); err != nil {
+			return err
+		}
+		if message.Payload, err = content.read(command); err != nil {
+			return err
+		}
+		if !command.Flags().Changed("id") {
+			message.ID = rand.Text()
+		}
+		return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+			result, err := write(cluster, ctx, message)
+			if errors.Is(err, client.ErrOutcomeUnknown) {
+				return fmt.Errorf("%w; repeat the command with --id %q", err, message.ID)
+			} else if err != nil {
+				return err
+			}
+			return printWriteResult(command, flags, message.ID, result, text, "Message %q already exists; this one had no effect.")
+		})
+	}
+	content.register(command, "payload")
+	command.Flags().StringVar(&message.ID, "id", "", "the message's `ID`; a repeated one has no second effect (default: random)")
+	command.Flags().StringVar(&message.Sender, "sender", "", "the sender's `NAME`")
+	command.Flags().StringArrayVar(&attributes, "attribute", nil, "an attribute as `NAME=VALUE`; repeatable")
+	command.Flags().DurationVar(&message.TTL, "ttl", limits.DefaultMessageTTL, "the time for which the message is kept")
+	return command
+}
+
+func parseAttributeFlags(texts []string) (map[string]string, error) {
+	attributes := map[string]string{}
+	for _, text := range texts {
+		name, value, hasValue := strings.Cut(text, "=")
+		if _, isRepeated := attributes[name]; isRepeated {
+			return nil, fmt.Errorf("--attribute defines %q twice", name)
+		} else if !hasValue {
+			return nil, fmt.Errorf("--attribute is %q, expected NAME=VALUE", text)
+		}
+		attributes[name] = value
+	}
+	return attributes, nil
+}
+
+func newCancelCommand(flags *clusterFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "cancel ID", Short: "Abort an open transaction with the code \"cancelled\"", Args: cobra.ExactArgs(1),
+		ValidArgsFunction: completeFirstArgument(flags, listTransactionIDs),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
+				result, err := cluster.Cancel(ctx, arguments[0])
+				if err != nil {
+					return err
+				}
+				return printWriteResult(command, flags, arguments[0], result, "Cancelled transaction %q.", "Transaction %q had already ended; 'reprise tx get' shows how.")
+			})
+		},
+	}
+}
