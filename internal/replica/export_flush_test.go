@@ -1,0 +1,7 @@
+package replica
+
+// RequestEntry makes the Leader propose an entry at its next flush.
+func (r *Replica) RequestEntry() { r.leader.RaiseFormatVersion(r.GetFormatVersion(), func(bool) {}) }
+
+// StopWithError stops the replica as a failed read of the data store does.
+func (r *Replica) StopWithError(cause error) { r.stop(cause) }

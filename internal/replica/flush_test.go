@@ -1,0 +1,35 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/simulator"
+)
+
+// After a failed read of the data store, the Leader's state can hold a wrong answer, so nothing may leave it.
+func TestStoppedReplicaDoesNotFlushLeader(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		result := simulator.Run(simulator.Options{Seed: 1}, func(c *simulator.Cluster) {
+			c.World.RunFor(100 * time.Millisecond)
+			leader, hasProposed := c.WaitForLeader(0), false
+			leader.Call(func() {
+				replica := leader.GetReplica()
+				if replica.RequestEntry(); isStopped {
+					replica.StopWithError(errors.New("injected read error"))
+				}
+				c.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) { hasProposed = true }
+				replica.Flush()
+				c.Hooks.OnProposal = nil
+			})
+			if hasProposed == isStopped {
+				t.Errorf("with isStopped = %t, Flush results in hasProposed = %t", isStopped, hasProposed)
+			}
+		})
+		if result.Violation != nil {
+			t.Fatal(result.Violation)
+		}
+	}
+}
