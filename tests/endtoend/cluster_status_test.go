@@ -120,7 +120,6 @@ func TestJSONLogOfFailoverAndRebuild(t *testing.T) {
 	for node, expectedMessage := range map[platform.NodeID]string{leader: "joined as a learner", successor: "serving as leader"} {
 		content, err := os.ReadFile(h.cluster.GetPaths(node).LogFile)
 		h.requireNoError(err)
-		t.Logf("node %v:\n%s", node, content)
 		var messages []string
 		for line := range strings.Lines(string(content)) {
 			var record struct{ Time, Level, Msg, Node string }
