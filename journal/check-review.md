@@ -39,6 +39,8 @@ The survivors could send their floor, which would close that case but not the on
 A floor follows the monotonic clock, which a time daemon can slew by more than the 1% that the floor gives up. A peer's floor that ran
 ahead would make a correct clock look slow, and select a fast one. From reading only: the same slewing can push a node's own floor ahead.
 
+The exclusion has since been removed, and survivors now send a time that can only lower a margin: see [group-time.md](group-time.md).
+
 ## Recovery
 
 I found no schedule that loses a commit or elects two leaders with two lost disks. Every half of every configuration has one ID per slot, so
@@ -58,7 +60,7 @@ I traced every mutation of a record and every pointer into an arena, a table slo
 overlay compared each unmodified record with its stored bytes at every flush and eviction, swept every second entry, and zeroed recycled
 records, arenas and reclaimed slots. The seeds 2,001 to 4,000 passed.
 
-Two small errors were found by reading, and have no test:
+Two small errors were found by reading. `TestStoppedReplicaDoesNotFlushLeader` and `TestGetBlockIgnoresLostLeadership` cover them:
 
 - `Flush` ran the leader's first flush on a stopped replica. After a failed read of the data store, its outbox can hold a wrong answer,
   and a frame of 1 MiB leaves without waiting for the end of the batch.

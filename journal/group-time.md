@@ -28,3 +28,36 @@ power cut after which only three nodes returned: time lagged by the 5.5 s of dow
 fired up to 3.9 s early. The log itself is a witness, though: a clock that is behind the last entry is wrong, whatever the others say. Up to two such
 clocks are now left out, and the lowest remaining one counts. What stays undecidable is a clock that is slow by less than the downtime,
 because it looks the same as a correct one beside a fast one.
+
+## Ending nothing early although the time is undecidable
+
+The clocks (slow, correct, correct) and (correct, fast, fast) give three restarted nodes the same readings. So do (slow, slow, correct) and
+(correct, correct, fast). No choice of log time is right for both, but a timer needs a duration, not the time.
+
+| Option | Verdict |
+|---|---|
+| Add a margin up to the third lowest clock to new timers | Never early, but two fast clocks, or even one, postpone a deadline by hours. |
+| The same, but two clocks that agree outvote a third that is over a minute ahead | Built first. Two slow clocks still end timers early, and two fast ones still postpone them. |
+| Record the later jump, and postpone what was set before it | On paper. Each timer needs its start time, and a publication's expiry is judged at once by other groups, whose time does not lag. |
+| Survivors state the time | Does nothing after a power cut. Kept to make margins rare. |
+| Refuse to serve | On paper. One wrong clock among three would stop a group that has a majority. |
+| **The margin, plus a second timer on the leaders' monotonic clocks; the first one ends the wait** | Neither is early. The first is exact if the clocks were slow, the second if they were fast. |
+
+- Each entry carries the monotonic time since its leader's previous entry, less 0.01% for drift. The sum omits the time between leaders, so it can only be late.
+- Everything that is stored or sent holds the time with the margin, so code that knows nothing of the second timer errs on the late side.
+  The one such reader that matters is the history's receipt for a message ID.
+- A node remembers the last time that the clocks determined, advances it with its monotonic clock, and gives it to restarted peers. It only caps
+  the margin. Unlike a shared floor, a value that runs ahead cannot advance the log.
+- Without a margin, the cost is one comparison per timer that is set or deleted.
+
+| Change removed | Schedules that fail, of the 44 in `TestTimersSetAfterOutageAreExact` |
+|---|---|
+| Margin and monotonic timer | 24, all early |
+| Monotonic timer | 34, all late |
+
+Without the survivors' time, `TestSurvivorConfirmsTime` sees a margin of 5 h. The simulator's check now allows no early timer in any case.
+The seeds 400,001 to 406,000 pass, but none of them commits an entry with a margin.
+A temporary build therefore put a margin of 10,000 s into every second entry at random, and verified after each entry that every monotonic timer has a
+live subject. The seeds 1 to 500 passed.
+
+What remains undecidable is the time itself: `tx.Now` lags, and timers from before the outage are late by the lag.

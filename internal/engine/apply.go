@@ -59,6 +59,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.applyBackupCommands(entry)
 	s.randomSeed = entry.RandomSeed
 	s.root.Time = max(s.root.Time, entry.Time)
+	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)

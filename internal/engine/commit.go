@@ -122,7 +122,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	for _, group := range t.Participants {
 		s.send(int(group), commit)
 	}
-	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	outcome := s.recordOutcome(t)
 	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, t.Ending.Result
 }
@@ -133,7 +133,7 @@ func (s *State) abort(t *Transaction, code, message string) {
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}
-	s.timers.Delete(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	if t.IsHeld() {
 		s.GetDeployment(t.Deployment).HeldTransactionCount--
 		message += "; the transaction was held after " + t.Ending.Diagnostic

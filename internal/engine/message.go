@@ -64,7 +64,7 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 // acceptMessage stores a message for a key that this group owns, and returns its expiry time.
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32) int64 {
 	m := s.messages.create(s.takeSequence())
-	m.Content, m.ExpiryTime = content, s.root.Time+getDuration(ttl, limits.DefaultMessageTTL)
+	m.Content, m.ExpiryTime = content, s.root.Time+s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
 	if isTopic(content.Address) {
 		s.setListed(m, true)
 		s.forwardPublication(m)
@@ -101,7 +101,9 @@ func (s *State) settleMessage(m *storedMessage) {
 	}
 	isAvailable := s.getExpiryTime() < m.ExpiryTime && (m.RemainingCount > 0 || isTopic(m.Content.Address))
 	s.setListed(m, isAvailable)
-	m.deleted = !isAvailable && m.HeldCount == 0
+	if m.deleted = !isAvailable && m.HeldCount == 0; m.deleted {
+		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	}
 }
 
 // scanMessages calls visit for the messages that index lists for address, from minimumRank on, until it

@@ -67,6 +67,7 @@ type State struct {
 	// The remaining fields are derived, or are empty between entries.
 	routes       map[route]uint32
 	randomSeed   []byte
+	timerMargin  int64
 	localQueue   []*enginepb.GroupMessage
 	outgoing     []outgoingChunk
 	result       Result

@@ -47,6 +47,7 @@ func (s *State) endIdleSubscription(generation uint64) {
 	s.scanMessages(&s.copyIndex, address, 0, func(m *storedMessage) bool {
 		s.setListed(m, false)
 		m.deleted = true
+		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
 		return true
 	})
 	s.sendSubscriptionChange(kindUnsubscribe, address, generation)
@@ -94,8 +95,10 @@ func (s *State) forwardPublication(m *storedMessage) {
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
 	s.send(int(subscriber.Group), &enginepb.GroupMessage{
-		Kind:  kindPublication,
-		Topic: &enginepb.TopicMessage{Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime},
+		Kind: kindPublication,
+		Topic: &enginepb.TopicMessage{
+			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
+		},
 	})
 }
 
@@ -108,6 +111,7 @@ func (s *State) handlePublication(publication *enginepb.TopicMessage) {
 	}
 	m := s.messages.create(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
+	s.limitCopyTTL(m, publication.RemainingTtl)
 	s.setListed(m, true)
 	s.startWakeUp(m)
 }

@@ -37,21 +37,28 @@ func (s *State) HasDueTimer(entryTime int64) bool {
 }
 
 func (s *State) fireTimers(budget int) {
+	for ; budget > 0 && s.HasDueMonotonicTimer(0); budget-- {
+		s.fireMonotonicTimer()
+	}
 	for ; budget > 0 && s.HasDueTimer(s.root.Time); budget-- {
 		timer, _ := s.timers.Seek(memory.Item{})
-		s.timers.Delete(timer)
-		switch subject := timer.Value; timerKind(timer.Rank >> 32) {
-		case timerDeadline:
-			s.modifyUndecided(subject)
-		case timerOperation:
-			s.handleAnswer(noGroup, subject, &programpb.Choice{Operation: uint32(timer.Rank), Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
-		case timerRelease:
-			s.reportAbort(s.transactions.modify(subject))
-		case timerMessage:
-			s.settleMessage(s.messages.modify(subject))
-		case timerSubscription:
-			s.endIdleSubscription(subject)
-		}
-		s.drainLocalQueue()
+		s.deleteTimer(timer)
+		s.fireTimer(timer)
 	}
+}
+
+func (s *State) fireTimer(timer memory.Item) {
+	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
+	case timerDeadline:
+		s.modifyUndecided(subject)
+	case timerOperation:
+		s.handleAnswer(noGroup, subject, &programpb.Choice{Operation: uint32(timer.Rank), Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
+	case timerRelease:
+		s.reportAbort(s.transactions.modify(subject))
+	case timerMessage:
+		s.settleMessage(s.messages.modify(subject))
+	case timerSubscription:
+		s.endIdleSubscription(subject)
+	}
+	s.drainLocalQueue()
 }

@@ -131,7 +131,7 @@ func (s *State) startTransaction(start *enginepb.Start) {
 	}
 	t := s.transactions.create(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
-	t.StartTime, t.Duration = s.root.Time, getDuration(start.Duration, limits.DefaultDeadline)
+	t.StartTime, t.Duration = s.root.Time, s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
 	var key numberKey
 	s.transactionNumbers.Put([]byte(t.Id), key.encode(t.Number))
 	s.timers.Insert(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
@@ -239,7 +239,7 @@ func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {
 	pending := &enginepb.PendingOperation{Id: operation.Id, Kind: operation.Kind, Digest: operation.Digest}
 	t.Pending = append(t.Pending, pending)
 	if operation.Timeout > 0 {
-		pending.TimeoutTime = s.root.Time + operation.Timeout
+		pending.TimeoutTime = s.root.Time + s.addMargin(operation.Timeout, timerOperation, pending.Id, t.Number)
 		s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
 	// Participants need neither field, and would store them.
@@ -325,7 +325,7 @@ func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptG
 
 func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation) {
 	if pending.TimeoutTime != 0 {
-		s.timers.Delete(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+		s.deleteTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
 	position := slices.Index(t.Pending, pending)
 	t.Pending = slices.Delete(t.Pending, position, position+1)

@@ -18,6 +18,8 @@ import (
 const (
 	// Min is the lowest version that this source tree supports.
 	Min = 1
+	// TimerMargins keeps a log time that lags from shortening new deadlines, timeouts and TTLs.
+	TimerMargins = 2
 	// Backups adds backup epochs and the pause after a restore.
 	Backups = 2
 	// Latest is the highest version that this source tree implements.

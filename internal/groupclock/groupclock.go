@@ -3,7 +3,8 @@
 //
 // The time is the latest that a majority of the clocks has reached. That can lag when a slow clock is among
 // only three, so up to two clocks that are behind the log do not count, and the time also advances with the
-// monotonic clock, from the last entry on.
+// monotonic clock, from the last entry on. It can still lag after an outage; latesttime.go keeps that lag
+// from shortening the timers that are set meanwhile.
 package groupclock
 
 import (
@@ -26,9 +27,9 @@ const (
 	// and a time that is ahead converges.
 	slewDivisor = 100
 	// maxOffset bounds the distance by which a leader stays behind its own clock. The distance shrinks by
-	// 1/offsetDecayDivisor of the elapsed time, which is as much as a clock may drift.
-	maxOffset          = 100 * time.Millisecond
-	offsetDecayDivisor = 10_000
+	// 1/driftDivisor of the elapsed time, which is as much as a clock may drift.
+	maxOffset    = 100 * time.Millisecond
+	driftDivisor = 10_000
 )
 
 // Clock is the group's time as one replica sees it. Times are microseconds since the Unix epoch.
@@ -39,6 +40,9 @@ type Clock struct {
 	floor sample
 	// offset is how far this node's clock was ahead of the log when it began to lead.
 	offset sample
+	// confirmed is the last time that the clocks determined within tolerance, here or on a peer. It only lowers the
+	// result of GetLatestTime, so a wrong value cannot advance the log's time.
+	confirmed sample
 }
 
 // sample is a reading of a clock, and the local monotonic time at which it was known.
@@ -60,6 +64,7 @@ func (c *Clock) FillStatus(slot int, status *peerpb.Status) {
 	status.WallTime = c.loop.WallTime().UnixMicro()
 	status.MonotonicTime = int64(c.loop.Now())
 	status.EchoedMonotonicTime = c.peers[slot].lastMonotonicTime
+	status.ConfirmedTime = c.getConfirmedTime(c.loop.Now())
 }
 
 // ReceiveStatus takes a sample from a peer's status. The echo proves that the sample is recent.
@@ -68,6 +73,7 @@ func (c *Clock) ReceiveStatus(slot int, status *peerpb.Status) {
 	c.peers[slot].lastMonotonicTime = status.MonotonicTime
 	if delay := now - time.Duration(status.EchoedMonotonicTime); status.EchoedMonotonicTime != 0 && delay >= 0 && delay <= maxSampleDelay {
 		c.peers[slot].sample = sample{status.WallTime, now}
+		c.updateConfirmedTime(now, status.ConfirmedTime)
 	}
 }
 
@@ -89,7 +95,7 @@ func (c *Clock) BeginTerm() {
 }
 
 func (c *Clock) getOffset(now time.Duration) int64 {
-	return max(0, c.offset.time-(now-c.offset.localTime).Microseconds()/offsetDecayDivisor)
+	return max(0, c.offset.time-(now-c.offset.localTime).Microseconds()/driftDivisor)
 }
 
 func (c *Clock) getFloor(now time.Duration) int64 {
@@ -122,7 +128,7 @@ func (c *Clock) GetTime() int64 {
 	}
 	position := len(readings) - platform.Majority
 	// A clock that is behind the log is known to be wrong. Leaving it out matters after an outage, when the floor
-	// lacks the downtime: a time that lagged would later jump, and end the deadlines set meanwhile early.
+	// lacks the downtime.
 	if slowCount, _ := slices.BinarySearch(readings, c.getFloor(now)-slowMargin.Microseconds()); slowCount < platform.Majority {
 		position = max(position, slowCount)
 	}

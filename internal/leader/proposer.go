@@ -94,7 +94,7 @@ func (p *proposer) tick(now time.Duration) {
 
 // requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
 func (p *proposer) requestBackgroundEntry() {
-	if p.open == nil && p.sealed.Len()+p.unapplied.Len() == 0 && (p.State.HasWakeUps() || p.State.HasDueTimer(p.Clock.GetTime())) {
+	if p.open == nil && p.sealed.Len()+p.unapplied.Len() == 0 && (p.State.HasWakeUps() || p.hasDueTimer()) {
 		p.reserve(0)
 	}
 }
@@ -118,6 +118,7 @@ func (p *proposer) flush() {
 func (p *proposer) propose(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
 	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
+	p.setTimerFields(entry, now)
 	// A transaction takes several commands, and may leave a timer. So timers keep up with a sustained load.
 	entry.TimerBudget = uint32(p.backgroundBudget + next.commandCount/8)
 	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))
@@ -171,7 +172,7 @@ func (p *proposer) handleApplied() *proposal {
 func (p *proposer) adaptBackgroundBudget(commitDelay time.Duration) {
 	p.baseCommitDelay = min(commitDelay, p.baseCommitDelay+(commitDelay-p.baseCommitDelay)/1024)
 	switch {
-	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()) && !p.fetches.hasBacklog():
+	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()) && !p.State.HasDueMonotonicTimer(0) && !p.fetches.hasBacklog():
 		p.backgroundBudget = minBackgroundBudget
 	case commitDelay <= p.baseCommitDelay+commitDelayTarget:
 		p.backgroundBudget = min(maxBackgroundBudget, p.backgroundBudget+backgroundBudgetStep)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/simulator/checker"
 )
 
 const (
@@ -43,17 +44,20 @@ func (n *Node) recordEntryTime(entryTime int64) {
 	}
 }
 
-// getAllowedLag returns the lag that docs/guarantees.md allows for an entry that n proposes now. It is zero unless
-// n has restarted during an outage, and otherwise the largest error of a slow clock that the log does not expose.
-func (n *Node) getAllowedLag() (allowedLag time.Duration) {
+// getTimeAllowance returns what docs/guarantees.md allows for an entry that n proposes now. It is zero unless n has
+// restarted. The lag is the largest error of a slow clock that the log does not expose, and the lead that of a fast clock.
+func (n *Node) getTimeAllowance() (allowance checker.TimeAllowance) {
 	c := n.cluster
-	if n.clock.hasAppliedRecentEntry || (c.settledTime > 0 && c.World.Now() >= c.settledTime+clockSamplingTime) {
-		return 0
+	if c.settledTime > 0 && c.World.Now() >= c.settledTime+clockSamplingTime {
+		return allowance
 	}
 	downtime := c.getTrueTime().Sub(time.UnixMicro(n.state.GetTime()))
 	allowOffset := func(offset time.Duration) {
-		if -offset-slowClockMargin < downtime && -offset > maxClockSkew {
-			allowedLag = max(allowedLag, -offset)
+		if !n.clock.hasAppliedRecentEntry && -offset-slowClockMargin < downtime && -offset > maxClockSkew {
+			allowance.Lag = max(allowance.Lag, -offset)
+		}
+		if n.GetStartCount() > 1 && offset > maxClockSkew {
+			allowance.Lead = max(allowance.Lead, offset)
 		}
 	}
 	for _, node := range c.groups[n.ID.Group] {
@@ -64,5 +68,5 @@ func (n *Node) getAllowedLag() (allowedLag time.Duration) {
 			}
 		}
 	}
-	return allowedLag
+	return allowance
 }

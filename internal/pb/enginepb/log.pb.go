@@ -163,6 +163,11 @@ type Entry struct {
 	// The entry is applied under this format version. The first entry with a higher one raises the group's.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Time          int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
+	// sets count from it. Since format version 2.
+	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// The monotonic time in microseconds since the leader's previous entry. Since format version 2.
+	ElapsedTime int64 `protobuf:"varint,41,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
 	// Raises the group's hybrid logical clock, for a snapshot read.
 	MinimumClock      int64               `protobuf:"varint,3,opt,name=minimum_clock,json=minimumClock,proto3" json:"minimum_clock,omitempty"`
 	DeploymentChanges []*DeploymentChange `protobuf:"bytes,4,rep,name=deployment_changes,json=deploymentChanges,proto3" json:"deployment_changes,omitempty"`
@@ -237,6 +242,20 @@ func (x *Entry) GetFormatVersion() uint32 {
 func (x *Entry) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Entry) GetLatestTime() int64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
+}
+
+func (x *Entry) GetElapsedTime() int64 {
+	if x != nil {
+		return x.ElapsedTime
 	}
 	return 0
 }
@@ -1247,9 +1266,11 @@ type TopicMessage struct {
 	// Tells the successive subscriptions of one group to one key apart.
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Only the address is set, except in a PUBLICATION.
-	Content       *MessageContent `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
-	Sequence      uint64          `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ExpiryTime    int64           `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	Content    *MessageContent `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	Sequence   uint64          `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ExpiryTime int64           `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// Set if expiry_time includes a margin: the microseconds that remain of the TTL. Since format version 2.
+	RemainingTtl  int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1329,13 @@ func (x *TopicMessage) GetSequence() uint64 {
 func (x *TopicMessage) GetExpiryTime() int64 {
 	if x != nil {
 		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *TopicMessage) GetRemainingTtl() int64 {
+	if x != nil {
+		return x.RemainingTtl
 	}
 	return 0
 }
@@ -1618,10 +1646,13 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xac\t\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xf0\t\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12#\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
+	"\vlatest_time\x18( \x01(\x03R\n" +
+	"latestTime\x12!\n" +
+	"\felapsed_time\x18) \x01(\x03R\velapsedTime\x12#\n" +
 	"\rminimum_clock\x18\x03 \x01(\x03R\fminimumClock\x12R\n" +
 	"\x12deployment_changes\x18\x04 \x03(\v2#.reprise.engine.v1.DeploymentChangeR\x11deploymentChanges\x12:\n" +
 	"\texclusion\x18\x05 \x01(\v2\x1c.reprise.engine.v1.ExclusionR\texclusion\x12K\n" +
@@ -1719,7 +1750,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x122\n" +
 	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x124\n" +
 	"\afailure\x18\b \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x125\n" +
-	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\"\xa8\x01\n" +
+	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\"\xcd\x01\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1727,7 +1758,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vexpiry_time\x18\x04 \x01(\x03R\n" +
-	"expiryTime\"7\n" +
+	"expiryTime\x12#\n" +
+	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +

@@ -154,9 +154,11 @@ type Status struct {
 	// The sender's clock, in microseconds since the Unix epoch.
 	WallTime int64 `protobuf:"varint,1,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The sender's monotonic time in nanoseconds, and the last one that it had from the receiver.
-	MonotonicTime       int64        `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
-	EchoedMonotonicTime int64        `protobuf:"varint,3,opt,name=echoed_monotonic_time,json=echoedMonotonicTime,proto3" json:"echoed_monotonic_time,omitempty"`
-	StateHashes         []*StateHash `protobuf:"bytes,4,rep,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
+	MonotonicTime       int64 `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	EchoedMonotonicTime int64 `protobuf:"varint,3,opt,name=echoed_monotonic_time,json=echoedMonotonicTime,proto3" json:"echoed_monotonic_time,omitempty"`
+	// The last time that the group's clocks confirmed plus the monotonic time since, or zero if the sender knows none.
+	ConfirmedTime int64        `protobuf:"varint,40,opt,name=confirmed_time,json=confirmedTime,proto3" json:"confirmed_time,omitempty"`
+	StateHashes   []*StateHash `protobuf:"bytes,4,rep,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
 	// The numbers of the deployments whose executable the sender has stored durably.
 	StoredDeployments []uint32 `protobuf:"varint,5,rep,packed,name=stored_deployments,json=storedDeployments,proto3" json:"stored_deployments,omitempty"`
 	HistoryComplete   bool     `protobuf:"varint,6,opt,name=history_complete,json=historyComplete,proto3" json:"history_complete,omitempty"`
@@ -219,6 +221,13 @@ func (x *Status) GetMonotonicTime() int64 {
 func (x *Status) GetEchoedMonotonicTime() int64 {
 	if x != nil {
 		return x.EchoedMonotonicTime
+	}
+	return 0
+}
+
+func (x *Status) GetConfirmedTime() int64 {
+	if x != nil {
+		return x.ConfirmedTime
 	}
 	return 0
 }
@@ -612,11 +621,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\x04R\vbackupEpoch\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
-	"\f_leader_slot\"\xdc\x03\n" +
+	"\f_leader_slot\"\x83\x04\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
-	"\x15echoed_monotonic_time\x18\x03 \x01(\x03R\x13echoedMonotonicTime\x12=\n" +
+	"\x15echoed_monotonic_time\x18\x03 \x01(\x03R\x13echoedMonotonicTime\x12%\n" +
+	"\x0econfirmed_time\x18( \x01(\x03R\rconfirmedTime\x12=\n" +
 	"\fstate_hashes\x18\x04 \x03(\v2\x1a.reprise.peer.v1.StateHashR\vstateHashes\x12-\n" +
 	"\x12stored_deployments\x18\x05 \x03(\rR\x11storedDeployments\x12)\n" +
 	"\x10history_complete\x18\x06 \x01(\bR\x0fhistoryComplete\x12\x1a\n" +

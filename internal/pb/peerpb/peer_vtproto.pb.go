@@ -185,6 +185,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MaxFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
 		i--
@@ -659,6 +666,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MaxFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
+	}
+	if m.ConfirmedTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1411,6 +1421,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTime", wireType)
+			}
+			m.ConfirmedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2680,6 +2709,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTime", wireType)
+			}
+			m.ConfirmedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -80,6 +80,8 @@ type Checker struct {
 	ledger          ledger
 	messages        messageModel
 	fetches         map[string]*fetch
+	// proposalTime is the true time at which the entry that is being applied was proposed.
+	proposalTime int64
 }
 
 // New returns a checker for a cluster that has applied nothing.

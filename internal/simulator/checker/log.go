@@ -35,7 +35,7 @@ type groupLog struct {
 	proposals map[uint64]proposal
 	// syncedTails holds what each machine has synced to its log behind the last committed entry.
 	syncedTails [platform.GroupSize][]byte
-	// minimumLead is the lowest lead of an entry over the true time, not counting an allowed lag.
+	// minimumLead is the lowest lead of an entry over the true time, by the time from which its timers count.
 	minimumLead time.Duration
 
 	openTransactions []*transaction
@@ -50,8 +50,14 @@ type committedEntry struct{ dataHash, stateHash, attestedHash uint64 }
 
 type proposal struct {
 	trueTime int64
-	// allowedLag is added to maxTimeLag.
-	allowedLag time.Duration
+	TimeAllowance
+}
+
+// TimeAllowance is how late timers may end because a restarted leader cannot tell which clocks are wrong.
+// Nothing allows a timer to end early.
+type TimeAllowance struct {
+	// Lag is added to maxTimeLag for Entry.time, and Lead to maxTimeLead for Entry.latest_time.
+	Lag, Lead time.Duration
 }
 
 func newGroupLog(group, groupCount int) *groupLog {
@@ -97,9 +103,9 @@ func (c *Checker) ObserveLogSync(node platform.NodeID, data []byte) {
 	*tail = append(*tail, data...)
 }
 
-// ObserveProposal records that a leader proposes an entry, whose time may be behind by allowedLag more than usual.
-func (c *Checker) ObserveProposal(group int, data []byte, allowedLag time.Duration) {
-	c.groups[group].proposals[xxh3.Hash(data)] = proposal{c.getTrueTime(), allowedLag}
+// ObserveProposal records that a leader proposes an entry.
+func (c *Checker) ObserveProposal(group int, data []byte, allowance TimeAllowance) {
+	c.groups[group].proposals[xxh3.Hash(data)] = proposal{c.getTrueTime(), allowance}
 }
 
 // ObserveEntry checks that a replica applies the committed entry, and reports whether it is the first to do so.
@@ -117,6 +123,7 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 		decodeMessage(bytes.Clone(data), entry)
 		g.checkMajoritySync(node, entry)
 		g.checkEntryTime(entry, g.proposals[dataHash])
+		c.proposalTime = g.proposals[dataHash].trueTime
 		c.applyEntry(g, entry)
 		g.stateHash = g.state.GetHash()
 		g.stateHashes[g.stateHash] = true
@@ -170,34 +177,43 @@ func (g *groupLog) checkMajoritySync(node platform.NodeID, entry *enginepb.Entry
 
 func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposed proposal) {
 	lead := time.Duration(max(entry.Time, g.state.GetTime())-proposed.trueTime) * time.Microsecond
-	if lead > maxTimeLead || -lead > maxTimeLag+proposed.allowedLag {
+	if lead > maxTimeLead || -lead > maxTimeLag+proposed.Lag {
 		Fail(CheckTime, "the time of group %d at index %d differs from the true time by %v; the limits are -%v and %v",
-			g.group, g.lastIndex, lead, maxTimeLag+proposed.allowedLag, maxTimeLead)
+			g.group, g.lastIndex, lead, maxTimeLag+proposed.Lag, maxTimeLead)
 	}
 	if gain := lead - g.minimumLead; gain > maxTimeGain {
 		Fail(CheckTime, "the time of group %d at index %d has gained %v on the true time, so deadlines end early; the limit is %v",
 			g.group, g.lastIndex, gain, maxTimeGain)
 	}
-	g.minimumLead = min(g.minimumLead, lead+proposed.allowedLag)
+	timerLead := max(lead, time.Duration(entry.LatestTime-proposed.trueTime)*time.Microsecond)
+	if timerLead > maxTimeLead+proposed.Lead || -timerLead > maxTimeLag {
+		Fail(CheckTime, "the timers of group %d at index %d count from a time that differs from the true time by %v; the limits are -%v and %v",
+			g.group, g.lastIndex, timerLead, maxTimeLag, maxTimeLead+proposed.Lead)
+	}
+	g.minimumLead = min(g.minimumLead, timerLead)
 }
 
 // applyEntry passes a committed entry to the state machine and to the models.
 func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	now := max(entry.Time, g.state.GetTime())
+	timerStart := c.newTimerStart(entry, now)
 	for _, start := range entry.Starts {
-		c.applyStart(g, start, now)
+		c.applyStart(g, start, timerStart)
 	}
 	for _, accepted := range entry.Messages {
-		c.applyClientMessage(accepted, now)
+		c.applyClientMessage(accepted, now, timerStart.logTime)
 	}
 	for _, step := range entry.Steps {
 		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
-			c.transactions[stored.Id].addOperations(step, now)
+			c.transactions[stored.Id].addOperations(step, timerStart)
 		} else {
 			c.countEvent("voided step")
 		}
 	}
 	migrating := c.addMigrationTargets(g, entry.Migrations)
+	if timerStart.logTime > now {
+		c.countEvent("timer margin")
+	}
 	if len(entry.ReplayRequests) > 0 {
 		c.countEvent("repeated replay")
 	}

@@ -46,7 +46,7 @@ func (m *messageModel) addMessage(content *enginepb.MessageContent, ttl int64, c
 	return added
 }
 
-func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64) {
+func (c *Checker) applyClientMessage(accepted *enginepb.Message, now, timerStart int64) {
 	content := accepted.Content
 	key := newMessageKey(content.Address, content.Sender, content.Id)
 	c.getWrite(key).apply()
@@ -54,8 +54,8 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64) {
 		Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its TTL ends", content.Id, earlier.expiryTime-now)
 	}
 	added := c.messages.addMessage(content, accepted.Ttl, accepted.Consumers)
-	if added.expiryTime = now + accepted.Ttl; !added.hasTTL {
-		added.expiryTime = now + limits.DefaultMessageTTL.Microseconds()
+	if added.expiryTime = timerStart + accepted.Ttl; !added.hasTTL {
+		added.expiryTime = timerStart + limits.DefaultMessageTTL.Microseconds()
 	}
 }
 

@@ -26,8 +26,9 @@ const maxOverdueEntries = 4
 type transaction struct {
 	id string
 	// start is nil until it is committed.
-	start    *enginepb.Start
-	deadline int64
+	start      *enginepb.Start
+	deadline   int64
+	timerStart timerStart
 	// deployments holds the digest of the present deployment and, during an entry, those of its migrations' targets.
 	deployments []string
 	// groupTimes and commitCount are the time of each group and the number of commits at the start.
@@ -57,7 +58,7 @@ type operationKey struct {
 
 type issuedOperation struct {
 	*programpb.Operation
-	time int64
+	timerStart timerStart
 }
 
 // execution is a step that ran with correct code on the machine in slot.
@@ -106,7 +107,7 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 	}
 }
 
-func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, now int64) {
+func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart timerStart) {
 	t := c.getTransaction(start.Id)
 	if t.start != nil {
 		Fail(CheckExactlyOnce, "index %d of group %d starts transaction %q a second time", g.lastIndex, g.group, t.id)
@@ -123,14 +124,15 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, now int64) {
 		}
 	}
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
-	t.start, t.deadline, t.commitCount = start, now+start.Duration, c.ledger.commitCount
+	t.start, t.deadline, t.commitCount = start, timerStart.logTime+start.Duration, c.ledger.commitCount
 	if start.Duration == 0 {
-		t.deadline = now + limits.DefaultDeadline.Microseconds()
+		t.deadline = timerStart.logTime + limits.DefaultDeadline.Microseconds()
 	}
 	for _, other := range c.groups {
 		t.groupTimes = append(t.groupTimes, other.state.GetTime())
 	}
-	t.addOperations(start.Step, now)
+	t.timerStart = timerStart
+	t.addOperations(start.Step, timerStart)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
 }
 
@@ -166,12 +168,14 @@ func (g *groupLog) resolveMigrations(migrating []*transaction) {
 }
 
 // addOperations notes the operations of a step that may turn out to be void.
-func (t *transaction) addOperations(step *enginepb.Step, now int64) {
+func (t *transaction) addOperations(step *enginepb.Step, timerStart timerStart) {
 	var progress programpb.Step
 	decodeMessage(step.Progress, &progress)
 	for _, operation := range progress.Operations {
 		if key := (operationKey{operation.Id, operation.Digest}); t.operations[key].Operation == nil {
-			t.operations[key] = issuedOperation{operation, now}
+			t.operations[key] = issuedOperation{operation, timerStart}
+		} else {
+			t.operations[key] = issuedOperation{t.operations[key].Operation, t.operations[key].timerStart.merge(timerStart)}
 		}
 	}
 }
@@ -201,8 +205,8 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 		switch {
 		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
 			c.countEvent("timeout of " + choice.Kind.String())
-			if operation.Timeout == 0 || now < operation.time+operation.Timeout {
-				Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs", choice.Operation, t.id, now-operation.time, operation.Timeout)
+			if operation.Timeout == 0 || !c.hasElapsed(operation.timerStart, operation.Timeout, now) {
+				Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs", choice.Operation, t.id, now-operation.timerStart.logTime, operation.Timeout)
 			}
 		case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now:
 			Fail(CheckTime, "transaction %q reads the time %d in an entry with the time %d", t.id, choice.Number, now)
@@ -328,7 +332,7 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	isJustified := true
 	switch code {
 	case abortcode.Deadline:
-		if now < t.deadline {
+		if !c.hasElapsed(t.timerStart, t.deadline-t.timerStart.logTime, now) {
 			Fail(CheckTime, "transaction %q aborts %d µs before its deadline", t.id, t.deadline-now)
 		}
 	case abortcode.Cancelled:

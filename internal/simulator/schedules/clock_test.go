@@ -79,7 +79,7 @@ func TestSuccessorWithFasterClockEndsNoDeadlineEarly(t *testing.T) {
 	})
 }
 
-// The time check allows the lag only in the case that docs/guarantees.md excludes, and only up to the clock's error.
+// The log time lags only if the log does not expose the slow clock, and only up to that clock's error.
 func TestSlowClockAfterOutage(t *testing.T) {
 	const downtime = 10 * time.Second
 	for _, offset := range []time.Duration{-3 * time.Second, -3 * time.Hour} {
