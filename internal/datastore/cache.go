@@ -1,5 +1,14 @@
 package datastore
 
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/memory"
+)
+
+// maxRecentSlots bounds cache.recent.
+const maxRecentSlots = 1 << 16
+
 // itemOverheadBytes estimates the memory of an item besides its address and value: the struct, its map
 // slot, its position in the eviction queue and allocation rounding.
 const itemOverheadBytes = 136
@@ -22,22 +31,56 @@ func (i *item) getSize() int { return itemOverheadBytes + len(i.address) + len(i
 // cache evicts by the second-chance algorithm. It never iterates over its map.
 type cache struct {
 	items map[string]*item
+	// recent is a direct-mapped index of some of the items. Unlike the map, it can be prefetched. Its length is a
+	// power of two.
+	recent []*item
 	// evictionQueue contains the items with isQueued set, which include every item without a batch.
 	evictionQueue []*item
 	sizeBytes     int
 }
 
 func (c *cache) getItem(address []byte) *item {
-	cached := c.items[string(address)]
-	if cached != nil {
-		cached.isReferenced = true
+	slot := c.getRecentSlot(xxh3.Hash(address))
+	cached := *slot
+	if cached == nil || cached.address != string(address) {
+		if cached = c.items[string(address)]; cached == nil {
+			return nil
+		}
+		*slot = cached
 	}
+	cached.isReferenced = true
 	return cached
+}
+
+func (c *cache) getRecentSlot(addressHash uint64) **item {
+	return &c.recent[addressHash&uint64(len(c.recent)-1)]
+}
+
+// Prefetch loads the cached values of addresses into the processor's cache. It affects no result.
+func (s *Store) Prefetch(addresses [][]byte) {
+	var storage [128]**item
+	slots := storage[:min(len(addresses), len(storage))]
+	for i := range slots {
+		slots[i] = s.cache.getRecentSlot(xxh3.Hash(addresses[i]))
+		memory.Prefetch(slots[i])
+	}
+	for _, slot := range slots {
+		memory.Prefetch(*slot)
+	}
+	for _, slot := range slots {
+		if cached := *slot; cached != nil {
+			memory.PrefetchString(cached.address)
+			memory.PrefetchSlice(cached.value)
+		}
+	}
 }
 
 func (c *cache) addItem(address string, value []byte) *item {
 	added := &item{address: address, value: value}
 	c.items[address] = added
+	if 4*len(c.items) > len(c.recent) && len(c.recent) < maxRecentSlots {
+		c.recent = make([]*item, 2*len(c.recent))
+	}
 	c.sizeBytes += added.getSize()
 	c.enqueueItem(added)
 	return added
@@ -73,6 +116,7 @@ func (c *cache) evictItems(maxBytes int) {
 			c.enqueueItem(candidate)
 		default:
 			delete(c.items, candidate.address)
+			*c.getRecentSlot(xxh3.HashString(candidate.address)) = nil
 			c.sizeBytes -= candidate.getSize()
 		}
 	}

@@ -29,7 +29,7 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	s := &Store{
 		config:    config,
 		directory: directory,
-		cache:     cache{items: map[string]*item{}},
+		cache:     cache{items: map[string]*item{}, recent: make([]*item, 1)},
 		writeback: writeback{open: &batch{}},
 	}
 	if checkpointDirectory == "" {

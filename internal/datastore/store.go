@@ -72,8 +72,9 @@ func (s *Store) Put(address, value []byte) {
 	}
 	addressHash := xxh3.Hash(address)
 	s.hash += hashItem(addressHash, value) - hashItem(addressHash, cached.value)
+	growthBytes := len(value) - len(cached.value)
 	s.cache.setValue(cached, value)
-	s.markDirty(cached)
+	s.markDirty(cached, growthBytes)
 }
 
 // GetHash returns the sum of the hashes of all items. It depends only on the contents.

@@ -58,12 +58,11 @@ func (s *Store) Checkpoint(directory string, done func(error)) {
 // only briefly, unless the disk is full or stalled; the caller bounds it by admission control.
 func (s *Store) GetBacklogBytes() int { return s.writeback.sealedBytes }
 
-func (s *Store) markDirty(cached *item) {
+func (s *Store) markDirty(cached *item, growthBytes int) {
 	open := s.writeback.open
 	if cached.batch == open {
-		previous := &open.changes[cached.batchIndex]
-		open.sizeBytes += len(cached.value) - len(previous.value)
-		previous.value = cached.value
+		open.sizeBytes += growthBytes
+		open.changes[cached.batchIndex].value = cached.value
 	} else {
 		cached.batch, cached.batchIndex = open, int32(len(open.changes))
 		open.changes = append(open.changes, change{item: cached, value: cached.value})

@@ -67,7 +67,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
-	applyPrefetched(s, entry.Starts, s.PrefetchStarts, s.startTransaction)
+	s.applyStarts(entry.Starts)
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
@@ -88,8 +88,13 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 func applyEach[T any](s *State, commands []T, apply func(T)) {
 	for _, command := range commands {
 		apply(command)
-		s.drainLocalQueue()
+		s.finishCommand()
 	}
+}
+
+func (s *State) finishCommand() {
+	s.drainLocalQueue()
+	s.scratch.resetMessages()
 }
 
 func (s *State) beginEntry() {

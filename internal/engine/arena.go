@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"encoding/binary"
+
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -35,30 +37,62 @@ func (a *arena[T]) reset() {
 	}
 }
 
+const (
+	byteBlockLength = 16 << 10
+	// maxSharedBytes is the largest allocation that shares a block.
+	maxSharedBytes = byteBlockLength / 8
+)
+
+// byteAllocator carves short-lived buffers out of blocks, which the garbage collector frees. It never reuses one.
+type byteAllocator struct{ free []byte }
+
+// allocate returns an empty buffer with the given capacity.
+func (a *byteAllocator) allocate(capacity int) []byte {
+	if capacity > maxSharedBytes {
+		return make([]byte, 0, capacity)
+	}
+	if capacity > len(a.free) {
+		a.free = make([]byte, byteBlockLength)
+	}
+	buffer := a.free[:0:capacity]
+	a.free = a.free[capacity:]
+	return buffer
+}
+
 // scratch holds what is needed only until the next entry starts. No record may point to any of it.
 type scratch struct {
-	groupMessages arena[enginepb.GroupMessage]
+	groupMessages arena[groupMessage]
+	requests      arena[request]
 	choices       arena[programpb.Choice]
-	steps         arena[programpb.Step]
 	outcomes      arena[historypb.Outcome]
 	receipts      arena[historypb.MessageReceipt]
-	chunkMessages []*enginepb.GroupMessage
-	counter       enginepb.CounterState
+	effects       []effect
+	steps         [PrefetchBatchSize]progress
 	audit         historypb.Audit
 	audits        []byte
+	amount        [binary.MaxVarintLen64]byte
+	// addresses holds the counters to prefetch, and predictedRecord the last result of PredictRecord.
+	addresses       [][]byte
+	predictedRecord []byte
+}
+
+// resetMessages invalidates the group messages. Reusing their memory soon keeps it in the processor's cache.
+func (s *scratch) resetMessages() {
+	s.groupMessages.reset()
+	s.requests.reset()
+	s.choices.reset()
+	s.effects = s.effects[:0]
 }
 
 func (s *scratch) reset() {
-	s.groupMessages.reset()
-	s.choices.reset()
-	s.steps.reset()
+	s.resetMessages()
 	s.outcomes.reset()
 	s.receipts.reset()
 	s.audits = s.audits[:0]
 }
 
-func (s *State) newGroupMessage(kind enginepb.GroupMessageKind, transaction uint64) *enginepb.GroupMessage {
+func (s *State) newGroupMessage(kind enginepb.GroupMessageKind, transaction uint64) *groupMessage {
 	message := s.scratch.groupMessages.allocate()
-	message.Kind, message.Transaction = kind, transaction
+	message.kind, message.transaction = kind, transaction
 	return message
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/numbermap"
-	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 const (
@@ -30,7 +29,10 @@ func (h *recordHeader) getHeader() *recordHeader { return h }
 
 type numberedRecord[T any] interface {
 	*T
-	wire.Message
+	// initialize prepares a zero record. decode fills an initialized one, and shares memory with encoded.
+	initialize()
+	decode(encoded []byte)
+	appendEncoding(buffer []byte) []byte
 	getHeader() *recordHeader
 	// isDormant reports whether the record will probably not be used in the next few entries.
 	isDormant(*State) bool
@@ -52,6 +54,7 @@ type numberedTable[T any, P numberedRecord[T]] struct {
 	touched    []P
 	prefetched []P
 	entryCount int
+	copies     byteAllocator
 	// tagBits is the number of low bits of a key that are not part of its sequence number.
 	tagBits int
 }
@@ -71,6 +74,7 @@ func (t *numberedTable[T, P]) create(number uint64) (record P) {
 		record = new(T)
 	}
 	*record.getHeader() = recordHeader{Number: number, modified: true, isTouched: true, isRecent: true}
+	record.initialize()
 	t.cached.Put(t.getCacheKey(number), record)
 	t.residents, t.touched = append(t.residents, record), append(t.touched, record)
 	return record
@@ -98,7 +102,7 @@ func (t *numberedTable[T, P]) find(number uint64) P {
 	header := record.getHeader()
 	header.stored, header.modified = true, false
 	// Parts of the record may outlive its slot in the table.
-	decode(slices.Clone(encoded), record)
+	record.decode(append(t.copies.allocate(len(encoded)), encoded...))
 	return record
 }
 
@@ -137,7 +141,8 @@ func (t *numberedTable[T, P]) writeBack(s *State, record P) {
 		t.table.Delete(key.encode(header.Number))
 	case header.modified && !header.deleted:
 		record.writeIndexes(s)
-		t.table.Put(key.encode(header.Number), s.encode(record))
+		s.encodeBuffer = record.appendEncoding(s.encodeBuffer[:0])
+		t.table.Put(key.encode(header.Number), s.encodeBuffer)
 		header.stored, header.modified = true, false
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -17,54 +16,53 @@ const releaseTimeout = 3 * time.Second
 
 // finish starts the two conditions of a commit, which proceed concurrently: the replicas replay the
 // record, and the participants prepare.
-func (s *State) finish(t *Transaction, progress *programpb.Step) {
-	var completion programpb.Completion
-	if err := completion.UnmarshalVTUnsafe(progress.Completion); err != nil {
+func (s *State) finish(t *Transaction, step *progress) {
+	if step.isCompletionMalformed {
 		s.abort(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
 		return
 	}
 	for len(t.Pending) > 0 {
 		s.cancelOperation(t, t.Pending[0].Id)
 	}
-	t.Phase = phaseFinished
-	t.Ending = &enginepb.Ending{Completion: progress.Completion, Diagnostic: progress.Diagnostic, Result: completion.Result}
+	t.Phase, t.Ending = phaseFinished, &t.endingStorage
+	t.Ending.Completion, t.Ending.Diagnostic, t.Ending.Result = step.completion, string(step.diagnostic), step.result
 	s.result.Replays = append(s.result.Replays, t)
-	if completion.ErrorCode != "" {
-		t.Ending.Failure = &enginepb.Failure{Code: completion.ErrorCode, Message: completion.ErrorMessage}
+	if len(step.errorCode) > 0 {
+		t.Ending.Failure = &enginepb.Failure{Code: string(step.errorCode), Message: string(step.errorMessage)}
 		return
 	}
 
 	t.addParticipant(s.group)
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]
-	for _, effect := range completion.Effects {
-		owner := GetEffectOwner(effect, s.groupCount)
-		owners = append(owners, owner)
-		t.addParticipant(owner)
+	for i := range step.effects {
+		owners = append(owners, s.getEffectOwner(&step.effects[i]))
+		t.addParticipant(owners[i])
 	}
-	t.Ending.Awaited = slices.Clone(t.Participants)
+	t.awaitParticipants()
 	for _, group := range t.Participants {
-		prepare := s.newGroupMessage(kindPrepare, t.Number)
-		for i, effect := range completion.Effects {
-			switch {
-			case owners[i] != int(group):
-			case len(prepare.Effects) == i:
-				// A prefix of the effects needs no copy.
-				prepare.Effects = completion.Effects[: i+1 : i+1]
-			default:
-				prepare.Effects = append(prepare.Effects, effect)
+		firstEffect := len(s.scratch.effects)
+		for i, owner := range owners {
+			if owner == int(group) {
+				s.scratch.effects = append(s.scratch.effects, step.effects[i])
 			}
 		}
+		prepare := s.newGroupMessage(kindPrepare, t.Number)
+		prepare.effects = s.scratch.effects[firstEffect:]
 		s.send(int(group), prepare)
 	}
 }
 
-// GetEffectOwner returns the group that prepares and applies an effect.
-func GetEffectOwner(effect *programpb.Effect, groupCount int) int {
-	if effect.Kind == effectStart {
-		return keyspace.GetHome(effect.Id, groupCount)
+// getEffectOwner returns the group that prepares and applies an effect.
+func (s *State) getEffectOwner(e *effect) int {
+	if e.kind == effectStart {
+		return keyspace.GetHome(e.decodeDetails().Id, s.groupCount)
 	}
-	return keyspace.GetOwner(effect.Address, groupCount)
+	return s.getOwner(e.address)
+}
+
+func (t *Transaction) awaitParticipants() {
+	t.Ending.Awaited = append(t.awaitedStorage[:0], t.Participants...)
 }
 
 func (s *State) requestReplay(number uint64) {
@@ -94,17 +92,17 @@ func (s *State) applyVerdict(verdict *enginepb.Verdict) {
 	s.commitIfReady(t)
 }
 
-func (s *State) handlePrepared(source int, message *enginepb.GroupMessage) {
-	t := s.modifyUndecided(message.Transaction)
+func (s *State) handlePrepared(source int, message *groupMessage) {
+	t := s.modifyUndecided(message.transaction)
 	if t == nil {
 		return
 	}
-	if message.Failure != nil {
-		s.abort(t, message.Failure.Code, message.Failure.Message)
+	if message.failure != nil {
+		s.abort(t, message.failure.Code, message.failure.Message)
 		return
 	}
 	t.removeAwaited(source)
-	t.Ending.Timestamp = max(t.Ending.Timestamp, message.Timestamp)
+	t.Ending.Timestamp = max(t.Ending.Timestamp, message.timestamp)
 	s.commitIfReady(t)
 }
 
@@ -118,7 +116,7 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	commit := s.newGroupMessage(kindCommit, t.Number)
-	commit.Timestamp = t.Ending.Timestamp
+	commit.timestamp = t.Ending.Timestamp
 	for _, group := range t.Participants {
 		s.send(int(group), commit)
 	}
@@ -143,7 +141,7 @@ func (s *State) abort(t *Transaction, code, message string) {
 	}
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
-	t.Ending.Awaited = slices.Clone(t.Participants)
+	t.awaitParticipants()
 	if len(t.Participants) == 0 {
 		s.reportAbort(t)
 		return

@@ -19,7 +19,7 @@ func (t *numberedTable[T, P]) appendRecord(buffer []byte, number uint64) ([]byte
 		if record.getHeader().deleted {
 			return buffer, false
 		}
-		return wire.Append(buffer, record), true
+		return record.appendEncoding(buffer), true
 	}
 	var key numberKey
 	encoded, exists := t.table.Get(key.encode(number))
@@ -105,19 +105,28 @@ type TentativeAmounts struct {
 
 // GetTentativeAmounts returns the amounts of one address.
 func (s *State) GetTentativeAmounts(address []byte) TentativeAmounts {
-	counter := s.loadCounterState(address)
-	return TentativeAmounts{address, counter.Reserved, counter.PreparedCredit}
+	reserved, preparedCredit := s.counters.get(address)
+	return TentativeAmounts{address, reserved, preparedCredit}
 }
 
 // ScanTentativeAmounts returns the addresses with the given prefix whose amounts are not zero, from part on; see
 // memory.Table.ScanPart. It stops after the part in which it has visited visitLimit addresses.
 func (s *State) ScanTentativeAmounts(prefix []byte, part, visitLimit int) (amounts []TentativeAmounts, nextPart int) {
+	if part == 0 {
+		s.counters.flush()
+	}
+	var addresses [][]byte
 	for ; part < memory.PartCount && visitLimit > 0; part++ {
-		s.counters.ScanPart(part, func(address, _ []byte) {
+		s.counters.table.ScanPart(part, func(address, _ []byte) {
 			if visitLimit--; bytes.HasPrefix(address, prefix) {
-				amounts = append(amounts, s.GetTentativeAmounts(slices.Clone(address)))
+				addresses = append(addresses, slices.Clone(address))
 			}
 		})
+	}
+	for _, address := range addresses {
+		if current := s.GetTentativeAmounts(address); current.Reserved != 0 || current.PreparedCredit != 0 {
+			amounts = append(amounts, current)
+		}
 	}
 	return amounts, part
 }

@@ -11,35 +11,34 @@ import (
 // An upgrade thus precedes the waiters that could not proceed without it anyway.
 const newcomerPosition = 1 << 62
 
-func (s *State) requestLock(p *participation, hold *enginepb.Hold) {
-	address := hold.Operation.Address
-	hold.Position = s.takeSequence()
+func (s *State) requestLock(p *participation, h *hold) {
+	address := h.address
+	h.position = s.takeSequence()
 	ownCount, _, _ := p.countGranted(operationLock, address)
 	if ownCount == 0 {
-		hold.Position += newcomerPosition
-	} else if s.tryLock(p, hold) {
+		h.position += newcomerPosition
+	} else if s.tryLock(p, h) {
 		return
 	}
-	s.lockWaiters.Insert(newWaiterItem(p, hold, address))
+	s.lockWaiters.Insert(newWaiterItem(p, h, address))
 	s.serveLockWaiters(address)
 }
 
 // tryLock grants a waiting hold if it is compatible with the holds of other transactions.
-func (s *State) tryLock(p *participation, hold *enginepb.Hold) bool {
-	operation := hold.Operation
+func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
-	loadRecord(&s.locks, operation.Address, &lock)
-	ownCount, _, _ := p.countGranted(operationLock, operation.Address)
-	if lock.HoldCount > ownCount && (operation.Exclusive || lock.ExclusiveHoldCount > 0) {
+	loadRecord(&s.locks, h.address, &lock)
+	ownCount, _, _ := p.countGranted(operationLock, h.address)
+	if lock.HoldCount > ownCount && (h.exclusive || lock.ExclusiveHoldCount > 0) {
 		return false
 	}
 	lock.HoldCount++
-	if operation.Exclusive {
+	if h.exclusive {
 		lock.ExclusiveHoldCount++
 	}
-	s.storeRecord(&s.locks, operation.Address, &lock)
-	hold.Position = 0
-	s.answer(p, hold, &programpb.Choice{Value: s.data.Get(operation.Address)})
+	s.storeRecord(&s.locks, h.address, &lock)
+	h.position = 0
+	s.answer(p, h, &programpb.Choice{Value: s.data.Get(h.address)})
 	return true
 }
 
@@ -47,26 +46,26 @@ func (s *State) tryLock(p *participation, hold *enginepb.Hold) bool {
 func (s *State) serveLockWaiters(address []byte) {
 	addressHash := hashAddress(address)
 	for item, exists := s.lockWaiters.SeekKey(addressHash, 0); exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
-		p, hold := s.findWaiter(item)
-		if !bytes.Equal(hold.Operation.Address, address) {
+		p, h := s.findWaiter(item)
+		if !bytes.Equal(h.address, address) {
 			continue
 		}
-		if !s.tryLock(p, hold) {
+		if !s.tryLock(p, h) {
 			return
 		}
 		s.lockWaiters.Delete(item)
 	}
 }
 
-func (s *State) releaseLock(operation *programpb.Operation, isGranted bool) {
+func (s *State) releaseLock(h *hold, isGranted bool) {
 	if isGranted {
 		var lock enginepb.LockState
-		loadRecord(&s.locks, operation.Address, &lock)
+		loadRecord(&s.locks, h.address, &lock)
 		lock.HoldCount--
-		if operation.Exclusive {
+		if h.exclusive {
 			lock.ExclusiveHoldCount--
 		}
-		s.storeRecord(&s.locks, operation.Address, &lock)
+		s.storeRecord(&s.locks, h.address, &lock)
 	}
-	s.serveLockWaiters(operation.Address)
+	s.serveLockWaiters(h.address)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 // storedMessage is a channel message, a retained publication or a subscriber's copy of one. Its Number
@@ -31,14 +32,24 @@ func (m *storedMessage) isDormant(*State) bool { return m.Listed && !m.Waking }
 
 func (*storedMessage) writeIndexes(*State) {}
 
+func (*storedMessage) initialize() {}
+
+func (m *storedMessage) appendEncoding(buffer []byte) []byte { return wire.Append(buffer, m) }
+
+func (m *storedMessage) decode(encoded []byte) { decode(encoded, m) }
+
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
-// matchesCase reports whether content has the address, sender and attributes that selectCase asks for.
-func matchesCase(content *enginepb.MessageContent, selectCase *programpb.SelectCase) bool {
-	if !bytes.Equal(content.Address, selectCase.Address) || (selectCase.Sender != "" && selectCase.Sender != content.Sender) {
+// matchesCase reports whether content has the address, sender and attributes that c asks for.
+func matchesCase(content *enginepb.MessageContent, c *selectCase) bool {
+	if !bytes.Equal(content.Address, c.address) || (len(c.sender) > 0 && string(c.sender) != content.Sender) {
 		return false
 	}
-	for _, required := range selectCase.Attributes {
+	return !c.hasAttributes || hasAttributes(content, *c)
+}
+
+func hasAttributes(content *enginepb.MessageContent, c selectCase) bool {
+	for required := range c.visitAttributes {
 		if !slices.ContainsFunc(content.Attributes, func(attribute *programpb.Attribute) bool {
 			return attribute.Name == required.Name && attribute.Value == required.Value
 		}) {
@@ -48,9 +59,9 @@ func matchesCase(content *enginepb.MessageContent, selectCase *programpb.SelectC
 	return true
 }
 
-func (s *State) newMessageChoice(content *enginepb.MessageContent, selectCase *programpb.SelectCase) *programpb.Choice {
+func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase) *programpb.Choice {
 	choice := s.scratch.choices.allocate()
-	choice.CaseIndex, choice.Value, choice.MessageId = selectCase.Index, content.Payload, content.Id
+	choice.CaseIndex, choice.Value, choice.MessageId = c.index, content.Payload, content.Id
 	choice.Sender, choice.Attributes = content.Sender, content.Attributes
 	return choice
 }
@@ -118,13 +129,13 @@ func (s *State) scanMessages(index orderedIndex, address []byte, minimumRank uin
 }
 
 // findMessage returns the earliest listed message that one case of hold can receive, or nil.
-func (s *State) findMessage(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase) (found *storedMessage) {
+func (s *State) findMessage(p *participation, h *hold, c *selectCase) (found *storedMessage) {
 	index := orderedIndex(&s.messageIndex)
-	if isTopic(selectCase.Address) {
+	if isTopic(c.address) {
 		index = &s.copyIndex
 	}
-	s.scanMessages(index, selectCase.Address, uint64(selectCase.AfterSequence)+1, func(m *storedMessage) bool {
-		if s.canReceive(p, hold, selectCase, m) {
+	s.scanMessages(index, c.address, uint64(c.afterSequence)+1, func(m *storedMessage) bool {
+		if s.canReceive(p, h, c, m) {
 			found = m
 		}
 		return found == nil
@@ -132,53 +143,53 @@ func (s *State) findMessage(p *participation, hold *enginepb.Hold, selectCase *p
 	return found
 }
 
-func (s *State) canReceive(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase, m *storedMessage) bool {
-	precededMessage := hold.Position != 0 && hold.Position < m.Number
-	return (precededMessage || s.getExpiryTime() < m.ExpiryTime) && matchesCase(m.Content, selectCase) &&
+func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
+	precededMessage := h.position != 0 && h.position < m.Number
+	return (precededMessage || s.getExpiryTime() < m.ExpiryTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
-		!slices.ContainsFunc(p.Holds, func(other *enginepb.Hold) bool { return other.Message == m.Number })
+		!slices.ContainsFunc(p.holds, func(other *hold) bool { return other.message == m.Number })
 }
 
-func (s *State) requestMessage(p *participation, hold *enginepb.Hold) {
-	for _, selectCase := range hold.Operation.Cases {
-		if m := s.findMessage(p, hold, selectCase); m != nil {
-			s.grantMessage(p, hold, selectCase, m)
+func (s *State) requestMessage(p *participation, h *hold) {
+	for c := range h.visitCases {
+		if m := s.findMessage(p, h, &c); m != nil {
+			s.grantMessage(p, h, &c, m)
 			s.settleMessage(m)
 			return
 		}
 	}
-	hold.Position = s.takeSequence()
-	for _, selectCase := range hold.Operation.Cases {
-		s.messageWaiters.Insert(newWaiterItem(p, hold, selectCase.Address))
-		if isTopic(selectCase.Address) {
-			s.addSubscriptionWaiter(selectCase.Address)
+	h.position = s.takeSequence()
+	for c := range h.visitCases {
+		s.messageWaiters.Insert(newWaiterItem(p, h, c.address))
+		if isTopic(c.address) {
+			s.addSubscriptionWaiter(c.address)
 		}
 	}
 }
 
-func (s *State) removeMessageWaiter(p *participation, hold *enginepb.Hold) {
-	for _, selectCase := range hold.Operation.Cases {
-		s.messageWaiters.Delete(newWaiterItem(p, hold, selectCase.Address))
-		if isTopic(selectCase.Address) {
-			s.removeSubscriptionWaiter(selectCase.Address)
+func (s *State) removeMessageWaiter(p *participation, h *hold) {
+	for c := range h.visitCases {
+		s.messageWaiters.Delete(newWaiterItem(p, h, c.address))
+		if isTopic(c.address) {
+			s.removeSubscriptionWaiter(c.address)
 		}
 	}
 }
 
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
-func (s *State) grantMessage(p *participation, hold *enginepb.Hold, selectCase *programpb.SelectCase, m *storedMessage) {
-	s.removeWaiter(p, hold)
-	choice := s.newMessageChoice(m.Content, selectCase)
+func (s *State) grantMessage(p *participation, h *hold, c *selectCase, m *storedMessage) {
+	s.removeWaiter(p, h)
+	choice := s.newMessageChoice(m.Content, c)
 	if m.isCopy() {
 		choice.Number = int64(m.OriginSequence)
-		p.removeHold(hold)
+		p.removeHold(h)
 	} else {
 		m.RemainingCount--
 		m.HeldCount++
 		m.modified = true
-		hold.Position, hold.Message, hold.Operation.Cases = 0, m.Number, nil
+		h.position, h.message, h.cases = 0, m.Number, nil
 	}
-	s.answer(p, hold, choice)
+	s.answer(p, h, choice)
 }
 
 func (s *State) releaseMessage(sequence uint64, consumed bool) {
@@ -202,25 +213,25 @@ func (s *State) HasWaiter(address []byte) bool {
 }
 
 // PredictMatch returns the suspended transaction of this group that a channel message would resume if it
-// were applied now, and the record that would result. It looks at the first waiter only.
+// were applied now, and the record that would result, as PredictRecord does. It looks at the first waiter only.
 func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []byte) {
 	item, exists := s.messageWaiters.SeekKey(hashAddress(content.Address), 0)
 	home, number := splitReference(item.Value)
 	if !exists || home != s.group || isTopic(content.Address) {
 		return nil, nil
 	}
-	_, hold := s.findWaiter(item)
-	for _, selectCase := range hold.Operation.Cases {
-		if !matchesCase(content, selectCase) {
+	_, h := s.findWaiter(item)
+	for c := range h.visitCases {
+		if !matchesCase(content, &c) {
 			continue
 		}
 		t := s.transactions.find(number)
-		if t == nil || !t.IsSuspended() || t.FindPending(hold.Operation.Id) == nil {
+		if t == nil || !t.IsSuspended() || t.FindPending(h.id) == nil {
 			break
 		}
-		choice := s.newMessageChoice(content, selectCase)
-		choice.Operation = hold.Operation.Id
-		return t, t.ExtendRecord(t.FindPending(choice.Operation), choice)
+		choice := s.newMessageChoice(content, &c)
+		choice.Operation = h.id
+		return t, s.PredictRecord(t, t.FindPending(choice.Operation), choice)
 	}
 	return nil, nil
 }

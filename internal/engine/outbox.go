@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
@@ -13,20 +11,21 @@ import (
 const (
 	// chunkTargetBytes is the size at which a chunk is sealed before the end of its entry.
 	chunkTargetBytes = 256 << 10
-	// chunkMessagesField is the field number of ChunkContent.messages.
-	chunkMessagesField = 2
+	// The tags of the fields of enginepb.ChunkContent.
+	chunkClockTag    = 1*wire.TagStride + wire.VarintTag
+	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
 )
 
 // outgoingChunk holds the encoded messages of the current entry for one group.
 type outgoingChunk []byte
 
 // send queues a message. Messages from one group to another arrive exactly once and in order.
-func (s *State) send(group int, message *enginepb.GroupMessage) {
+func (s *State) send(group int, message *groupMessage) {
 	if group == s.group {
 		s.localQueue = append(s.localQueue, message)
 		return
 	}
-	s.outgoing[group] = wire.AppendField(s.outgoing[group], chunkMessagesField, message)
+	s.outgoing[group] = message.appendField(s.outgoing[group], chunkMessagesTag)
 	if len(s.outgoing[group]) >= chunkTargetBytes {
 		s.sealChunk(group)
 	}
@@ -87,76 +86,64 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 		return
 	}
 	stream.LastReceived++
-	messages, clock := s.decodeChunk(chunk.Content)
-	s.root.Clock = max(s.root.Clock, clock)
-	source := int(chunk.Group)
-	applyPrefetched(s, messages,
-		func(batch []*enginepb.GroupMessage) { s.prefetchGroupMessages(source, batch) },
-		func(message *enginepb.GroupMessage) { s.handleGroupMessage(source, message) })
-}
-
-// decodeChunk decodes what sealChunk wrote into scratch memory: the messages, and then the clock.
-func (s *State) decodeChunk(content []byte) ([]*enginepb.GroupMessage, int64) {
-	messages := s.scratch.chunkMessages[:0]
-	for {
-		field, _, tagLength := protowire.ConsumeTag(content)
-		if field != chunkMessagesField {
-			break
+	reader := wire.NewReader(chunk.Content)
+	for reader.Next() {
+		if reader.Tag == chunkClockTag {
+			s.root.Clock = max(s.root.Clock, int64(reader.Number))
 		}
-		encoded, length := protowire.ConsumeBytes(content[tagLength:])
-		requireDecoded(protowire.ParseError(length))
-		messages = append(messages, s.scratch.groupMessages.allocate())
-		decode(encoded, messages[len(messages)-1])
-		content = content[tagLength+length:]
 	}
-	s.scratch.chunkMessages = messages
-	var rest enginepb.ChunkContent
-	requireDecoded(rest.UnmarshalVTUnsafe(content))
-	return messages, rest.Clock
+	requireWellFormed(!reader.IsMalformed)
+	var storage [PrefetchBatchSize]*groupMessage
+	batch := storage[:0]
+	for reader = wire.NewReader(chunk.Content); reader.Next(); {
+		if reader.Tag != chunkMessagesTag {
+			continue
+		}
+		batch = append(batch, s.scratch.groupMessages.allocate())
+		if batch[len(batch)-1].decode(reader.Bytes, &s.scratch); len(batch) == len(storage) {
+			s.handleGroupMessages(int(chunk.Group), batch)
+			batch = batch[:0]
+		}
+	}
+	s.handleGroupMessages(int(chunk.Group), batch)
 }
 
-// The kinds of group messages.
-const (
-	kindRequest     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REQUEST
-	kindRelease     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_RELEASE
-	kindPrepare     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PREPARE
-	kindCommit      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_COMMIT
-	kindAbort       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_ABORT
-	kindAnswer      = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_ANSWER
-	kindPrepared    = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PREPARED
-	kindAborted     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_ABORTED
-	kindSubscribe   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE
-	kindUnsubscribe = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE
-	kindPublication = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION
-)
+func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
+	s.prefetchGroupMessages(source, messages)
+	for _, message := range messages {
+		s.handleGroupMessage(source, message)
+		s.drainLocalQueue()
+	}
+	s.scratch.resetMessages()
+}
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
-func (s *State) handleGroupMessage(source int, message *enginepb.GroupMessage) {
-	transaction := newReference(source, message.Transaction)
-	switch message.Kind {
+func (s *State) handleGroupMessage(source int, message *groupMessage) {
+	transaction := newReference(source, message.transaction)
+	switch message.kind {
 	case kindRequest:
-		s.handleRequest(transaction, message.Operation)
+		s.handleRequest(transaction, message.request)
 	case kindRelease:
-		s.handleRelease(transaction, message.OperationId)
+		s.handleRelease(transaction, message.operationID)
 	case kindPrepare:
-		s.handlePrepare(transaction, message.Effects)
+		s.handlePrepare(transaction, message.effects)
 	case kindCommit:
-		s.handleCommit(transaction, message.Timestamp)
+		s.handleCommit(transaction, message.timestamp)
 	case kindAbort:
 		s.handleAbort(transaction)
 	case kindAnswer:
-		s.handleAnswer(source, message.Transaction, message.Choice)
+		s.handleAnswer(source, message.transaction, message.choice)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
-		s.handleAborted(source, message.Transaction)
+		s.handleAborted(source, message.transaction)
 	case kindSubscribe:
-		s.handleSubscribe(source, message.Topic)
+		s.handleSubscribe(source, message.topic)
 	case kindUnsubscribe:
-		s.handleUnsubscribe(source, message.Topic)
+		s.handleUnsubscribe(source, message.topic)
 	case kindPublication:
-		s.handlePublication(message.Topic)
+		s.handlePublication(message.topic)
 	default:
-		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.Kind))
+		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.kind))
 	}
 }

@@ -18,44 +18,6 @@ const (
 	effectStart   = programpb.EffectKind_EFFECT_KIND_START
 )
 
-// participation is what one transaction holds in this group. Its Number is the transaction's reference.
-// It ends only by a COMMIT or ABORT from the home group, never by a timeout.
-type participation struct {
-	recordHeader
-	enginepb.Participation
-}
-
-// isDormant holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
-func (p *participation) isDormant(s *State) bool {
-	if p.PrepareTimestamp != 0 || len(p.Holds) == 0 {
-		return false
-	}
-	home, _ := splitReference(p.Number)
-	last := p.Holds[len(p.Holds)-1]
-	return last.Position != 0 || (home != s.group && last.Message == 0)
-}
-
-func (*participation) writeIndexes(*State) {}
-
-func (p *participation) removeHold(hold *enginepb.Hold) {
-	position := slices.Index(p.Holds, hold)
-	p.Holds = slices.Delete(p.Holds, position, position+1)
-}
-
-// countGranted returns the number of granted holds of one kind on address, and the sum of their amounts.
-func (p *participation) countGranted(kind programpb.OperationKind, address []byte) (count, exclusiveCount uint32, amount int64) {
-	for _, hold := range p.Holds {
-		if operation := hold.Operation; hold.Position == 0 && operation.Kind == kind && bytes.Equal(operation.Address, address) {
-			count++
-			amount += operation.Amount
-			if operation.Exclusive {
-				exclusiveCount++
-			}
-		}
-	}
-	return count, exclusiveCount, amount
-}
-
 func (s *State) openParticipation(transaction reference) *participation {
 	if p := s.participations.modify(transaction); p != nil {
 		return p
@@ -63,16 +25,16 @@ func (s *State) openParticipation(transaction reference) *participation {
 	return s.participations.create(transaction)
 }
 
-func newWaiterItem(p *participation, hold *enginepb.Hold, address []byte) memory.Item {
-	return memory.Item{Key: hashAddress(address), Rank: hold.Position, Value: p.Number}
+func newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
+	return memory.Item{Key: hashAddress(address), Rank: h.position, Value: p.Number}
 }
 
 // findWaiter resolves an item of one of the waiter sets.
-func (s *State) findWaiter(item memory.Item) (*participation, *enginepb.Hold) {
+func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 	if p := s.participations.find(item.Value); p != nil {
-		for _, hold := range p.Holds {
-			if hold.Position == item.Rank {
-				return p, hold
+		for _, h := range p.holds {
+			if h.position == item.Rank {
+				return p, h
 			}
 		}
 	}
@@ -80,26 +42,26 @@ func (s *State) findWaiter(item memory.Item) (*participation, *enginepb.Hold) {
 }
 
 // answer sends the choice for a hold to the transaction's home group.
-func (s *State) answer(p *participation, hold *enginepb.Hold, choice *programpb.Choice) {
+func (s *State) answer(p *participation, h *hold, choice *programpb.Choice) {
 	p.modified = true
-	choice.Operation = hold.Operation.Id
+	choice.Operation = h.id
 	home, number := splitReference(p.Number)
 	message := s.newGroupMessage(kindAnswer, number)
-	message.Choice = choice
+	message.choice = choice
 	s.send(home, message)
 }
 
-func (s *State) handleRequest(transaction reference, operation *programpb.Operation) {
+func (s *State) handleRequest(transaction reference, requested *request) {
 	p := s.openParticipation(transaction)
-	hold := &enginepb.Hold{Operation: operation}
-	p.Holds = append(p.Holds, hold)
-	switch operation.Kind {
+	h := p.addHold()
+	h.request = *requested
+	switch h.kind {
 	case operationReserve, operationRead:
-		s.requestCommittedValue(p, hold)
+		s.requestCommittedValue(p, h)
 	case operationLock:
-		s.requestLock(p, hold)
+		s.requestLock(p, h)
 	case operationSelect:
-		s.requestMessage(p, hold)
+		s.requestMessage(p, h)
 	}
 }
 
@@ -108,78 +70,78 @@ func (s *State) handleRelease(transaction reference, operationID uint32) {
 	if p == nil {
 		return
 	}
-	for _, hold := range p.Holds {
-		if hold.Operation.Id == operationID {
-			p.removeHold(hold)
-			s.removeWaiter(p, hold)
-			s.releaseHold(hold, false)
+	for _, h := range p.holds {
+		if h.id == operationID {
+			p.removeHold(h)
+			s.removeWaiter(p, h)
+			s.releaseHold(h, false)
 			return
 		}
 	}
 }
 
 // removeWaiter takes a hold out of its queues if it is waiting.
-func (s *State) removeWaiter(p *participation, hold *enginepb.Hold) {
-	if hold.Position == 0 {
+func (s *State) removeWaiter(p *participation, h *hold) {
+	if h.position == 0 {
 		return
 	}
-	switch operation := hold.Operation; operation.Kind {
+	switch h.kind {
 	case operationReserve, operationRead:
-		s.blockedWaiters.Delete(newWaiterItem(p, hold, operation.Address))
+		s.blockedWaiters.Delete(newWaiterItem(p, h, h.address))
 	case operationLock:
-		s.lockWaiters.Delete(newWaiterItem(p, hold, operation.Address))
+		s.lockWaiters.Delete(newWaiterItem(p, h, h.address))
 	case operationSelect:
-		s.removeMessageWaiter(p, hold)
+		s.removeMessageWaiter(p, h)
 	}
 }
 
 // releaseHold gives up a hold that is in no queue, and serves the waiters that it delayed.
-func (s *State) releaseHold(hold *enginepb.Hold, committed bool) {
-	isGranted := hold.Position == 0
-	switch operation := hold.Operation; {
-	case operation.Kind == operationLock:
-		s.releaseLock(operation, isGranted)
-	case operation.Kind == operationReserve && isGranted:
-		s.adjustCounterState(operation.Address, -operation.Amount, 0)
-	case operation.Kind == operationSelect && isGranted:
-		s.releaseMessage(hold.Message, committed)
+func (s *State) releaseHold(h *hold, committed bool) {
+	isGranted := h.position == 0
+	switch {
+	case h.kind == operationLock:
+		s.releaseLock(h, isGranted)
+	case h.kind == operationReserve && isGranted:
+		s.counters.add(h.address, -h.amount, 0)
+	case h.kind == operationSelect && isGranted:
+		s.releaseMessage(h.message, committed)
 	}
 }
 
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
-func (s *State) handlePrepare(transaction reference, effects []*programpb.Effect) {
+func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.openParticipation(transaction)
 	home, number := splitReference(transaction)
 	reply := s.newGroupMessage(kindPrepared, number)
-	for _, effect := range effects {
-		if reply.Failure = s.checkEffect(p, effect); reply.Failure != nil {
+	for _, e := range effects {
+		if reply.failure = s.checkEffect(p, &e); reply.failure != nil {
 			s.send(home, reply)
 			return
 		}
 	}
 	s.root.Clock++
-	p.PrepareTimestamp, p.Effects = s.root.Clock, effects
-	for _, effect := range effects {
-		if effect.Kind == effectAdd && effect.Delta > 0 {
-			s.adjustCounterState(effect.Address, 0, effect.Delta)
+	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
+	for _, e := range effects {
+		if e.kind == effectAdd && e.delta > 0 {
+			s.counters.add(e.address, 0, e.delta)
 		}
 	}
 	p.visitPreparedItems(s.prepared.Insert)
-	reply.Timestamp = p.PrepareTimestamp
+	reply.timestamp = p.prepareTimestamp
 	s.send(home, reply)
 }
 
-func (s *State) checkEffect(p *participation, effect *programpb.Effect) *enginepb.Failure {
-	switch effect.Kind {
+func (s *State) checkEffect(p *participation, e *effect) *enginepb.Failure {
+	switch e.kind {
 	case effectAdd:
-		return s.checkCounterChange(p, effect)
+		return s.checkCounterChange(p, e)
 	case effectWrite:
-		if _, exclusiveCount, _ := p.countGranted(operationLock, effect.Address); exclusiveCount == 0 {
-			return newFailure(abortcode.InvalidArgument, "the write to %s has no exclusive lock", describeAddress(effect.Address))
+		if _, exclusiveCount, _ := p.countGranted(operationLock, e.address); exclusiveCount == 0 {
+			return newFailure(abortcode.InvalidArgument, "the write to %s has no exclusive lock", describeAddress(e.address))
 		}
 	case effectMessage, effectStart:
 	default:
-		return newFailure(abortcode.InvalidArgument, "an effect has the unknown kind %d", effect.Kind)
+		return newFailure(abortcode.InvalidArgument, "an effect has the unknown kind %d", e.kind)
 	}
 	return nil
 }
@@ -188,38 +150,42 @@ func (s *State) checkEffect(p *participation, effect *programpb.Effect) *enginep
 // address whose value or free amount its outcome can change.
 func (p *participation) visitPreparedItems(visit func(memory.Item)) {
 	visitAddress := func(address []byte) {
-		visit(memory.Item{Key: hashAddress(address), Rank: uint64(p.PrepareTimestamp), Value: p.Number})
+		visit(memory.Item{Key: hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
 	}
-	for _, effect := range p.Effects {
-		if effect.Kind == effectAdd || effect.Kind == effectWrite {
-			visitAddress(effect.Address)
+	for _, e := range p.effects {
+		if e.kind == effectAdd || e.kind == effectWrite {
+			visitAddress(e.address)
 		}
 	}
-	for _, hold := range p.Holds {
+	for _, h := range p.holds {
 		// A reservation is usually followed by a change of the same counter, which is often one of the first effects.
-		isVisited := func(effect *programpb.Effect) bool { return bytes.Equal(effect.Address, hold.Operation.Address) }
-		if hold.Operation.Kind == operationReserve && !slices.ContainsFunc(p.Effects[:min(4, len(p.Effects))], isVisited) {
-			visitAddress(hold.Operation.Address)
+		isVisited := func(e effect) bool { return bytes.Equal(e.address, h.address) }
+		if h.kind == operationReserve && !slices.ContainsFunc(p.effects[:min(4, len(p.effects))], isVisited) {
+			visitAddress(h.address)
 		}
 	}
 }
 
 func (s *State) handleCommit(transaction reference, timestamp int64) {
 	p := s.participations.modify(transaction)
-	if p == nil || p.PrepareTimestamp == 0 {
+	if p == nil || p.prepareTimestamp == 0 {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
 	}
 	s.root.Clock = max(s.root.Clock, timestamp)
-	for _, effect := range p.Effects {
-		switch effect.Kind {
-		case effectAdd, effectWrite:
-			s.commitChange(Change{Address: effect.Address, Timestamp: timestamp, Delta: effect.Delta, Value: effect.Value})
+	for _, e := range p.effects {
+		if e.kind == effectAdd {
+			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Delta: e.delta})
+			continue
+		}
+		switch details := e.decodeDetails(); e.kind {
+		case effectWrite:
+			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Value: details.Value})
 		case effectMessage:
 			s.acceptMessage(&enginepb.MessageContent{
-				Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
-			}, effect.Duration, effect.Consumers)
+				Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value, Attributes: details.Attributes,
+			}, details.Duration, details.Consumers)
 		case effectStart:
-			s.scheduleStart(&enginepb.Start{Id: effect.Id, Program: effect.Program, Input: effect.Value, Duration: effect.Duration})
+			s.scheduleStart(&enginepb.Start{Id: details.Id, Program: details.Program, Input: details.Value, Duration: details.Duration})
 		}
 	}
 	s.endParticipation(p, true)
@@ -235,19 +201,19 @@ func (s *State) handleAbort(transaction reference) {
 
 func (s *State) endParticipation(p *participation, committed bool) {
 	// The waiters go first, so that nothing released below is granted to this transaction again.
-	for _, hold := range p.Holds {
-		s.removeWaiter(p, hold)
+	for _, h := range p.holds {
+		s.removeWaiter(p, h)
 	}
 	p.deleted = true
-	for _, hold := range p.Holds {
-		s.releaseHold(hold, committed)
+	for _, h := range p.holds {
+		s.releaseHold(h, committed)
 	}
-	if p.PrepareTimestamp == 0 {
+	if p.prepareTimestamp == 0 {
 		return
 	}
-	for _, effect := range p.Effects {
-		if effect.Kind == effectAdd && effect.Delta > 0 {
-			s.adjustCounterState(effect.Address, 0, -effect.Delta)
+	for _, e := range p.effects {
+		if e.kind == effectAdd && e.delta > 0 {
+			s.counters.add(e.address, 0, -e.delta)
 		}
 	}
 	p.visitPreparedItems(func(item memory.Item) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 // The state is far larger than the processor's cache, and each command follows a few chains of pointers. These
@@ -78,39 +77,54 @@ func (s *State) prefetchVerdicts(verdicts []*enginepb.Verdict) {
 	s.prefetchRecords()
 }
 
-func (s *State) prefetchGroupMessages(source int, messages []*enginepb.GroupMessage) {
+func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 	for _, message := range messages {
-		switch message.Kind {
+		switch message.kind {
 		case kindRequest:
-			s.addOperationPrefetch(message.Operation)
-			s.participations.addPrefetch(newReference(source, message.Transaction))
+			s.addRequestPrefetch(message.request)
+			s.participations.addPrefetch(newReference(source, message.transaction))
 		case kindPrepare, kindCommit, kindAbort:
-			s.participations.addPrefetch(newReference(source, message.Transaction))
+			s.addEffectPrefetch(message.effects)
+			s.participations.addPrefetch(newReference(source, message.transaction))
 		case kindAnswer:
-			s.transactions.addPrefetch(message.Transaction)
+			s.transactions.addPrefetch(message.transaction)
 		case kindPrepared:
-			s.addWaiterPrefetch(newReference(s.group, message.Transaction))
+			s.addWaiterPrefetch(newReference(s.group, message.transaction))
 		default:
 		}
 	}
 	s.prefetchRecords()
 }
 
-func (s *State) addStepPrefetch(step *enginepb.Step, progress *programpb.Step) {
-	s.addWaiterPrefetch(newReference(s.group, step.Transaction))
-	for _, operation := range progress.GetOperations() {
-		s.addOperationPrefetch(operation)
+func (s *State) addProgressPrefetch(step *progress) {
+	for i := range getFirstElements(step.operations) {
+		s.addRequestPrefetch(&step.operations[i].request)
 	}
+	s.addEffectPrefetch(step.effects)
 }
 
-func (s *State) addOperationPrefetch(operation *programpb.Operation) {
-	for _, selectCase := range operation.Cases {
-		addressHash := hashAddress(selectCase.Address)
+func (s *State) addRequestPrefetch(requested *request) {
+	for c := range requested.visitCases {
+		addressHash := hashAddress(c.address)
 		s.messageWaiters.AddPrefetch(addressHash)
 		s.messageIndex.AddPrefetch(addressHash)
 	}
-	if operation.Kind == operationReserve {
-		s.counters.AddPrefetch(operation.Address)
+	if requested.kind == operationReserve {
+		s.addCounterPrefetch(requested.address)
+	}
+}
+
+func (s *State) addEffectPrefetch(effects []effect) {
+	for i := range getFirstElements(effects) {
+		if effects[i].kind == effectAdd {
+			s.addCounterPrefetch(effects[i].address)
+		}
+	}
+}
+
+func (s *State) addCounterPrefetch(address []byte) {
+	if s.groupCount == 1 || s.getOwner(address) == s.group {
+		s.scratch.addresses = append(s.scratch.addresses, address)
 	}
 }
 
@@ -123,58 +137,40 @@ func (s *State) prefetchRecords() {
 
 	transactions, participations := s.transactions.takePrefetched(), s.participations.takePrefetched()
 	for _, t := range transactions {
-		memory.PrefetchString(t.Id)
-		memory.PrefetchSlice(t.Input)
 		memory.PrefetchSlice(t.Record)
-		memory.PrefetchSlice(t.Pending)
-		memory.PrefetchSlice(t.Participants)
-		memory.Prefetch(t.Ending)
+		if t.Ending != nil {
+			memory.PrefetchString(t.Id)
+			memory.PrefetchSlice(t.Input)
+			memory.PrefetchSlice(t.Ending.Completion)
+		}
 	}
 	for _, p := range participations {
-		memory.PrefetchSlice(p.Holds)
-		memory.PrefetchSlice(p.Effects)
-	}
-	for _, t := range transactions {
-		prefetchFirstElements(t.Pending)
-		memory.PrefetchSlice(t.Ending.GetCompletion())
-		memory.PrefetchSlice(t.Ending.GetAwaited())
-	}
-	for _, p := range participations {
-		prefetchFirstElements(p.Holds)
-		prefetchFirstElements(p.Effects)
-	}
-	for _, p := range participations {
-		for _, hold := range getFirstElements(p.Holds) {
-			memory.Prefetch(hold.Operation)
-			if hold.Message != 0 {
-				s.messages.addPrefetch(hold.Message)
+		for _, h := range getFirstElements(p.holds) {
+			if memory.PrefetchSlice(h.address); h.message != 0 && p.prepareTimestamp != 0 {
+				s.messages.addPrefetch(h.message)
 			}
 		}
-		for _, effect := range getFirstElements(p.Effects) {
-			s.counters.AddPrefetch(effect.Address)
+		for i := range getFirstElements(p.effects) {
+			memory.PrefetchSlice(p.effects[i].address)
 		}
 	}
-	s.messages.takePrefetched()
 	s.messages.table.Prefetch()
-	for _, p := range participations {
-		for _, hold := range getFirstElements(p.Holds) {
-			memory.PrefetchSlice(hold.Operation.Address)
-			memory.PrefetchSlice(hold.Operation.Cases)
-		}
-		for _, effect := range getFirstElements(p.Effects) {
-			if effect.Kind == effectAdd {
-				s.data.Get(effect.Address)
-			}
-		}
+	for _, m := range s.messages.takePrefetched() {
+		memory.Prefetch(m.Content)
 	}
-	s.counters.Prefetch()
+	for _, p := range participations {
+		s.addEffectPrefetch(p.effects)
+	}
+	addresses := s.scratch.addresses
+	if s.counters.prefetch(addresses); s.dataPrefetcher != nil {
+		s.dataPrefetcher.Prefetch(addresses)
+	}
+	s.counters.prefetchMisses(addresses)
+	s.scratch.addresses = addresses[:0]
 }
+
+// dataPrefetcher is a Data that can load the values of addresses into the processor's cache.
+type dataPrefetcher interface{ Prefetch(addresses [][]byte) }
 
 // getFirstElements keeps the cost of prefetching a long transaction constant.
 func getFirstElements[T any](elements []T) []T { return elements[:min(len(elements), 4)] }
-
-func prefetchFirstElements[T any](elements []*T) {
-	for _, element := range getFirstElements(elements) {
-		memory.Prefetch(element)
-	}
-}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/memory"
@@ -20,6 +21,12 @@ func decode(encoded []byte, message wire.Message) { requireDecoded(message.Unmar
 func requireDecoded(err error) {
 	if err != nil {
 		panic(fmt.Sprintf("engine: a stored record does not decode: %v", err))
+	}
+}
+
+func requireWellFormed(isWellFormed bool) {
+	if !isWellFormed {
+		requireDecoded(errors.New("a field is malformed"))
 	}
 }
 

@@ -50,6 +50,7 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
+	s.flushCaches()
 	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
 		snapshot.views = append(snapshot.views, container.Freeze())

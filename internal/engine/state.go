@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
@@ -29,7 +30,9 @@ type Data interface {
 type State struct {
 	group, groupCount int
 	data              Data
-	root              *enginepb.Root
+	// dataPrefetcher is data, or nil.
+	dataPrefetcher dataPrefetcher
+	root           *enginepb.Root
 
 	// transactions is keyed by transaction number, and transactionNumbers maps IDs to those numbers.
 	transactions       numberedTable[Transaction, *Transaction]
@@ -39,7 +42,8 @@ type State struct {
 	// messages is keyed by sequence.
 	messages numberedTable[storedMessage, *storedMessage]
 	// These four are keyed by address.
-	counters, locks, subscriptions, subscribers memory.Table
+	counters                          counterTable
+	locks, subscriptions, subscribers memory.Table
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
 	idleSubscriptions memory.Table
 	// outbox maps (group, sequence) to the content of a chunk that is not yet acknowledged.
@@ -68,17 +72,19 @@ type State struct {
 	routes       map[route]uint32
 	randomSeed   []byte
 	timerMargin  int64
-	localQueue   []*enginepb.GroupMessage
+	localQueue   []*groupMessage
 	outgoing     []outgoingChunk
 	result       Result
 	scratch      scratch
 	encodeBuffer []byte
+	recordBytes  byteAllocator
+	lastEndpoint string
 }
 
 // New returns the initial state of a group.
 func New(group, groupCount int) *State {
 	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, outgoing: make([]outgoingChunk, groupCount)}
-	s.participations.tagBits = homeBits
+	s.participations.tagBits, s.counters.slots = homeBits, make([]counterSlot, minCounterSlots)
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
 	}
@@ -86,7 +92,12 @@ func New(group, groupCount int) *State {
 }
 
 // AttachData sets the data store. It must precede Apply and GetHash.
-func (s *State) AttachData(data Data) { s.data = data }
+func (s *State) AttachData(data Data) {
+	s.data = data
+	s.dataPrefetcher, _ = data.(dataPrefetcher)
+}
+
+func (s *State) getOwner(address []byte) int { return keyspace.GetOwner(address, s.groupCount) }
 
 // The first containers of listTables and listSets are exact only after flushCaches.
 const cachedTableCount, cachedSetCount = 3, 1
@@ -95,7 +106,7 @@ const cachedTableCount, cachedSetCount = 3, 1
 func (s *State) listTables() [13]*memory.Table {
 	return [...]*memory.Table{
 		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
-		&s.counters, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
+		&s.counters.table, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
 		&s.scheduledStarts, &s.messageWaiters.Heads, &s.messageIndex.Heads,
 	}
 }
@@ -109,6 +120,11 @@ func (s *State) listSets() [9]*memory.Set {
 
 // flushCaches makes every container exact.
 func (s *State) flushCaches() {
+	s.flushRecords()
+	s.counters.flush()
+}
+
+func (s *State) flushRecords() {
 	s.transactions.flush(s)
 	s.participations.flush(s)
 	s.messages.flush(s)
@@ -117,7 +133,7 @@ func (s *State) flushCaches() {
 // GetHash returns the hash of the whole state: the memory, the committed data and, through the root's
 // hash chain, every outcome.
 func (s *State) GetHash() uint64 {
-	s.flushCaches()
+	s.flushRecords()
 	return s.hashState(true)
 }
 
@@ -133,7 +149,11 @@ func (s *State) hashState(includeCached bool) uint64 {
 	}
 	buffer := s.encode(s.root)
 	for _, table := range tables[firstTable:] {
-		buffer = binary.LittleEndian.AppendUint64(buffer, table.GetHash())
+		hash := table.GetHash()
+		if table == &s.counters.table {
+			hash = s.counters.getHash()
+		}
+		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
 	}
 	for _, set := range sets[firstSet:] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, set.GetHash())

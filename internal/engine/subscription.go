@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
 
@@ -54,9 +53,9 @@ func (s *State) endIdleSubscription(generation uint64) {
 }
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
-	s.send(keyspace.GetOwner(address, s.groupCount), &enginepb.GroupMessage{
-		Kind:  kind,
-		Topic: &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}},
+	s.send(s.getOwner(address), &groupMessage{
+		kind:  kind,
+		topic: &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}},
 	})
 }
 
@@ -94,9 +93,9 @@ func (s *State) forwardPublication(m *storedMessage) {
 }
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
-	s.send(int(subscriber.Group), &enginepb.GroupMessage{
-		Kind: kindPublication,
-		Topic: &enginepb.TopicMessage{
+	s.send(int(subscriber.Group), &groupMessage{
+		kind: kindPublication,
+		topic: &enginepb.TopicMessage{
 			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
 		},
 	})

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -38,6 +37,37 @@ const (
 type Transaction struct {
 	recordHeader
 	enginepb.Transaction
+
+	// These back the usual sizes of the fields above, so that one prefetch reaches them. Once pendingStorage has
+	// held a fetch it is not reused, because a Result may point to it.
+	pendingPointers                    [1]*enginepb.PendingOperation
+	participantStorage, awaitedStorage [3]uint32
+	groupStorage                       [2]uint32
+	pendingStorage                     enginepb.PendingOperation
+	endingStorage                      enginepb.Ending
+}
+
+func (t *Transaction) initialize() {
+	t.pendingPointers[0], t.pendingStorage.Groups = &t.pendingStorage, t.groupStorage[:0]
+	t.Pending, t.Participants = t.pendingPointers[:0], t.participantStorage[:0]
+}
+
+func (t *Transaction) appendEncoding(buffer []byte) []byte {
+	return wire.Append(buffer, &t.Transaction)
+}
+
+func (t *Transaction) decode(encoded []byte) { decode(encoded, &t.Transaction) }
+
+func (t *Transaction) addPending(issued *operation) (pending *enginepb.PendingOperation) {
+	if len(t.Pending) == 0 && t.pendingStorage.Kind != operationFetch {
+		pending = &t.pendingStorage
+		pending.Groups, pending.TimeoutTime, pending.Claimed = t.groupStorage[:0], 0, false
+	} else {
+		pending = &enginepb.PendingOperation{}
+	}
+	pending.Id, pending.Kind, pending.Digest = issued.id, issued.kind, issued.digest
+	t.Pending = append(t.Pending, pending)
+	return pending
 }
 
 // IsRunnable reports whether the transaction waits for a step.
@@ -67,12 +97,17 @@ func (t *Transaction) FindPending(id uint32) *enginepb.PendingOperation {
 	return nil
 }
 
-// ExtendRecord returns a copy of the record with the answer to a pending operation appended.
-// It completes choice with the operation's kind and digest.
-func (t *Transaction) ExtendRecord(operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
+// appendChoice appends the answer to a pending operation to record. It completes choice with the operation's kind
+// and digest.
+func appendChoice(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
 	choice.Kind, choice.Digest = operation.Kind, operation.Digest
-	record := make([]byte, 0, len(t.Record)+choice.SizeVT()+1+binary.MaxVarintLen32)
-	return wire.AppendField(append(record, t.Record...), recordChoicesField, choice)
+	return wire.AppendField(record, recordChoicesField, choice)
+}
+
+// PredictRecord returns the record that t would have after choice. The next call overwrites it.
+func (s *State) PredictRecord(t *Transaction, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
+	s.scratch.predictedRecord = appendChoice(append(s.scratch.predictedRecord[:0], t.Record...), operation, choice)
+	return s.scratch.predictedRecord
 }
 
 // HashRecord returns the record_hash of a step of the transaction that runs on record.
@@ -125,7 +160,22 @@ func (s *State) modifyUndecided(number uint64) *Transaction {
 	return t
 }
 
-func (s *State) startTransaction(start *enginepb.Start) {
+func (s *State) applyStarts(starts []*enginepb.Start) {
+	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
+		for i, start := range batch {
+			s.scratch.steps[i].decode(start.Step.GetProgress())
+			s.addProgressPrefetch(&s.scratch.steps[i])
+		}
+		s.PrefetchStarts(batch)
+		s.prefetchRecords()
+		for i, start := range batch {
+			s.startTransaction(start, &s.scratch.steps[i])
+			s.finishCommand()
+		}
+	}
+}
+
+func (s *State) startTransaction(start *enginepb.Start, step *progress) {
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
 		return
 	}
@@ -140,11 +190,11 @@ func (s *State) startTransaction(start *enginepb.Start) {
 		if s.isPaused(deployment) && start.Step.Failure == nil {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
-			t.Runnable, t.CancellationDisabled = true, s.decodeProgress(start.Step).GetCancellationDisabled()
+			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
 			return
 		}
 	}
-	s.advance(t, start.Step.Failure, s.decodeProgress(start.Step))
+	s.advance(t, start.Step.Failure, step)
 }
 
 func (s *State) cancelTransaction(id string) {
@@ -160,98 +210,85 @@ func (s *State) cancelTransaction(id string) {
 	s.result.Cancellations = append(s.result.Cancellations, status)
 }
 
-// decodeProgress returns nil for a step that does not decode.
-func (s *State) decodeProgress(step *enginepb.Step) *programpb.Step {
-	progress := s.scratch.steps.allocate()
-	if progress.UnmarshalVTUnsafe(step.Progress) != nil {
-		return nil
-	}
-	return progress
-}
-
 func (s *State) applySteps(steps []*enginepb.Step) {
-	var decoded [PrefetchBatchSize]*programpb.Step
-	for batch := range slices.Chunk(steps, len(decoded)) {
+	for batch := range slices.Chunk(steps, PrefetchBatchSize) {
 		for i, step := range batch {
-			decoded[i] = s.decodeProgress(step)
-			s.addStepPrefetch(step, decoded[i])
+			s.addWaiterPrefetch(newReference(s.group, step.Transaction))
+			s.scratch.steps[i].decode(step.Progress)
+			s.addProgressPrefetch(&s.scratch.steps[i])
 		}
 		s.prefetchRecords()
 		for i, step := range batch {
-			s.applyStep(step, decoded[i])
-			s.drainLocalQueue()
+			s.applyStep(step, &s.scratch.steps[i])
+			s.finishCommand()
 		}
 	}
 }
 
-func (s *State) applyStep(step *enginepb.Step, progress *programpb.Step) {
+func (s *State) applyStep(step *enginepb.Step, decoded *progress) {
 	t := s.modifyUndecided(step.Transaction)
 	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
 	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
-		s.advance(t, step.Failure, progress)
+		s.advance(t, step.Failure, decoded)
 	} else {
 		s.result.Runnable = append(s.result.Runnable, t)
 	}
 }
 
 // advance applies a step that ran on the transaction's present record.
-func (s *State) advance(t *Transaction, failure *enginepb.Failure, progress *programpb.Step) {
+func (s *State) advance(t *Transaction, failure *enginepb.Failure, step *progress) {
 	t.Runnable = false
 	if failure != nil {
 		s.abort(t, failure.Code, failure.Message)
 		return
 	}
-	if progress == nil {
+	if step.isMalformed {
 		s.abort(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
 		return
 	}
-	t.CancellationDisabled = t.CancellationDisabled || progress.CancellationDisabled
-	if progress.Held {
-		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: progress.Diagnostic}
+	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
+	if step.held {
+		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
 		s.GetDeployment(t.Deployment).HeldTransactionCount++
 		s.result.LastHeld = t
 		return
 	}
-	for _, operation := range progress.Operations {
+	for i := range step.operations {
 		if t.Phase == phaseRunning {
-			s.issueOperation(t, operation)
+			s.issueOperation(t, &step.operations[i])
 		}
 	}
 	if t.Phase != phaseRunning {
 		return
 	}
-	for _, id := range progress.CancelledOperations {
+	for _, id := range step.cancelledOperations {
 		s.cancelOperation(t, id)
 	}
-	if len(progress.Completion) > 0 {
+	if len(step.completion) > 0 {
 		// The counts stay as they were, so that every replay is the same task as this step.
-		s.finish(t, progress)
+		s.finish(t, step)
 		return
 	}
-	t.OperationCount += uint32(len(progress.Operations))
-	t.CancellationCount += uint32(len(progress.CancelledOperations))
-	t.CancellationHash = extendCancellationHash(t.CancellationHash, progress.CancelledOperations)
+	t.OperationCount += uint32(len(step.operations))
+	t.CancellationCount += uint32(len(step.cancelledOperations))
+	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)
 }
 
-func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {
-	pending := &enginepb.PendingOperation{Id: operation.Id, Kind: operation.Kind, Digest: operation.Digest}
-	t.Pending = append(t.Pending, pending)
-	if operation.Timeout > 0 {
-		pending.TimeoutTime = s.root.Time + s.addMargin(operation.Timeout, timerOperation, pending.Id, t.Number)
+func (s *State) issueOperation(t *Transaction, issued *operation) {
+	pending := t.addPending(issued)
+	if issued.timeout > 0 {
+		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
 		s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
-	// Participants need neither field, and would store them.
-	operation.Digest, operation.Timeout = 0, 0
-
-	switch operation.Kind {
+	switch issued.kind {
 	case operationReserve, operationLock, operationRead:
-		s.sendRequest(t, pending, keyspace.GetOwner(operation.Address, s.groupCount), operation)
+		s.sendRequest(t, pending, s.getOwner(issued.address), &issued.request)
 	case operationSelect:
-		s.sendSelectRequests(t, pending, operation)
+		s.sendSelectRequests(t, pending, &issued.request)
 	case operationFetch:
-		pending.Endpoint, pending.Body = operation.Endpoint, operation.Body
+		pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
 		s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
 	case operationNow:
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Number: s.root.Time})
@@ -259,40 +296,49 @@ func (s *State) issueOperation(t *Transaction, operation *programpb.Operation) {
 		seed := sha256.Sum256(fmt.Appendf(slices.Clone(s.randomSeed), "/%d/%d", t.Number, pending.Id))
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: seed[:]})
 	default:
-		s.abort(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", operation.Id, operation.Kind))
+		s.abort(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
 	}
 }
 
-func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, group int, operation *programpb.Operation) {
+// internEndpoint spares an allocation while fetches go to the same endpoint.
+func (s *State) internEndpoint(name []byte) string {
+	if s.lastEndpoint != string(name) {
+		s.lastEndpoint = string(name)
+	}
+	return s.lastEndpoint
+}
+
+func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, group int, requested *request) {
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
-	request := s.newGroupMessage(kindRequest, t.Number)
-	request.Operation = operation
-	s.send(group, request)
+	message := s.newGroupMessage(kindRequest, t.Number)
+	message.request = requested
+	s.send(group, message)
 }
 
 // sendSelectRequests sends each group its share of the cases. A topic's waiters stay in the home group.
-func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, operation *programpb.Operation) {
-	cases := operation.Cases
-	getGroup := func(selectCase *programpb.SelectCase) int {
-		if isTopic(selectCase.Address) {
-			return s.group
+func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, whole *request) {
+	var ownerBuffer [8]int
+	owners := ownerBuffer[:0]
+	for c := range whole.visitCases {
+		if isTopic(c.address) {
+			owners = append(owners, s.group)
+		} else {
+			owners = append(owners, s.getOwner(c.address))
 		}
-		return keyspace.GetOwner(selectCase.Address, s.groupCount)
 	}
-	for i, first := range cases {
-		group := getGroup(first)
+	if len(owners) > 0 && slices.Min(owners) == slices.Max(owners) {
+		s.sendRequest(t, pending, owners[0], whole)
+		return
+	}
+	for _, group := range owners {
 		if slices.Contains(pending.Groups, uint32(group)) {
 			continue
 		}
-		if i == 0 && !slices.ContainsFunc(cases[1:], func(other *programpb.SelectCase) bool { return getGroup(other) != group }) {
-			s.sendRequest(t, pending, group, operation)
-			return
-		}
-		share := &programpb.Operation{Id: pending.Id, Kind: operationSelect, Cases: make([]*programpb.SelectCase, 0, len(cases)-i)}
-		for _, selectCase := range cases[i:] {
-			if getGroup(selectCase) == group {
-				share.Cases = append(share.Cases, selectCase)
+		share := &request{id: pending.Id, kind: operationSelect}
+		for i, cases := 0, wire.NewReader(whole.cases); cases.Next(); i++ {
+			if owners[i] == group {
+				share.cases = append(share.cases, whole.cases[cases.Start:cases.End]...)
 			}
 		}
 		s.sendRequest(t, pending, group, share)
@@ -317,7 +363,7 @@ func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptG
 	for _, group := range groups {
 		if int(group) != exceptGroup {
 			release := s.newGroupMessage(kindRelease, t.Number)
-			release.OperationId = id
+			release.operationID = id
 			s.send(int(group), release)
 		}
 	}
@@ -348,7 +394,8 @@ func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 }
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	record := t.ExtendRecord(pending, choice)
+	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
+	record := append(append(s.recordBytes.allocate(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
 	if len(record) > limits.MaxRecordBytes {
 		s.abort(t, abortcode.LimitExceeded,
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", len(record), limits.MaxRecordBytes))

@@ -27,12 +27,15 @@ type Change struct {
 }
 
 // ApplyTo returns the stored value that results from applying the change to value.
-func (c Change) ApplyTo(value []byte) []byte {
+func (c Change) ApplyTo(value []byte) []byte { return c.applyWithBuffer(nil, value) }
+
+// applyWithBuffer is ApplyTo with an empty buffer for the value of a counter.
+func (c Change) applyWithBuffer(buffer, value []byte) []byte {
 	if keyspace.GetKind(c.Address) != keyspace.Counter {
 		return c.Value
 	}
 	if amount := DecodeCounter(value) + c.Delta; amount != 0 {
-		return binary.AppendUvarint(nil, uint64(amount))
+		return binary.AppendUvarint(buffer, uint64(amount))
 	}
 	return nil
 }
@@ -41,7 +44,7 @@ func (c Change) ApplyTo(value []byte) []byte {
 func (s *State) GetValue(address []byte) []byte { return s.data.Get(address) }
 
 func (s *State) commitChange(change Change) {
-	s.data.Put(change.Address, change.ApplyTo(s.data.Get(change.Address)))
+	s.data.Put(change.Address, change.applyWithBuffer(s.scratch.amount[:0], s.data.Get(change.Address)))
 	s.result.Changes = append(s.result.Changes, change)
 }
 
@@ -52,33 +55,18 @@ func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists 
 	return home, exists && int64(item.Rank) <= timestamp
 }
 
-// loadCounterState returns a record that the next call overwrites.
-func (s *State) loadCounterState(address []byte) *enginepb.CounterState {
-	counter := &s.scratch.counter
-	counter.Reserved, counter.PreparedCredit = 0, 0
-	loadRecord(&s.counters, address, counter)
-	return counter
-}
-
-func (s *State) adjustCounterState(address []byte, reserved, preparedCredit int64) {
-	counter := s.loadCounterState(address)
-	counter.Reserved += reserved
-	counter.PreparedCredit += preparedCredit
-	s.storeRecord(&s.counters, address, counter)
-}
-
-func (s *State) checkCounterChange(p *participation, effect *programpb.Effect) *enginepb.Failure {
-	if effect.Delta < 0 {
-		if _, _, reserved := p.countGranted(operationReserve, effect.Address); reserved+effect.Delta < 0 {
+func (s *State) checkCounterChange(p *participation, e *effect) *enginepb.Failure {
+	if e.delta < 0 {
+		if _, _, reserved := p.countGranted(operationReserve, e.address); reserved+e.delta < 0 {
 			return newFailure(abortcode.InvalidArgument, "the change of %d to %s exceeds the reservation of %d",
-				effect.Delta, describeAddress(effect.Address), reserved)
+				e.delta, describeAddress(e.address), reserved)
 		}
 		return nil
 	}
-	counter := s.loadCounterState(effect.Address)
-	if effect.Delta > math.MaxInt64-DecodeCounter(s.data.Get(effect.Address))-counter.PreparedCredit {
+	_, preparedCredit := s.counters.get(e.address)
+	if e.delta > math.MaxInt64-DecodeCounter(s.data.Get(e.address))-preparedCredit {
 		return newFailure(abortcode.Overflow, "adding %d to %s would exceed the limit of %d",
-			effect.Delta, describeAddress(effect.Address), int64(math.MaxInt64))
+			e.delta, describeAddress(e.address), int64(math.MaxInt64))
 	}
 	return nil
 }
@@ -86,41 +74,39 @@ func (s *State) checkCounterChange(p *participation, effect *programpb.Effect) *
 // requestCommittedValue serves a reservation or an unlocked read. A transaction that is prepared on the
 // address may already be acknowledged as committed, so a read, or a reservation that would fail, first
 // waits for those transactions.
-func (s *State) requestCommittedValue(p *participation, hold *enginepb.Hold) {
-	if !s.tryCommittedValue(p, hold, s.root.Clock) {
-		hold.Position, hold.BlockingTimestamp = s.takeSequence(), s.root.Clock
-		s.blockedWaiters.Insert(newWaiterItem(p, hold, hold.Operation.Address))
+func (s *State) requestCommittedValue(p *participation, h *hold) {
+	if !s.tryCommittedValue(p, h, s.root.Clock) {
+		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
+		s.blockedWaiters.Insert(newWaiterItem(p, h, h.address))
 	}
 }
 
 // tryCommittedValue answers the hold unless it has to wait for a prepare at or below blockingTimestamp.
-func (s *State) tryCommittedValue(p *participation, hold *enginepb.Hold, blockingTimestamp int64) bool {
-	operation := hold.Operation
-	value := s.data.Get(operation.Address)
-	if operation.Kind == operationReserve {
-		counter := s.loadCounterState(operation.Address)
-		if operation.Amount >= 0 && operation.Amount <= DecodeCounter(value)-counter.Reserved {
-			counter.Reserved += operation.Amount
-			s.storeRecord(&s.counters, operation.Address, counter)
-			hold.Position, hold.BlockingTimestamp = 0, 0
-			s.answer(p, hold, s.scratch.choices.allocate())
+func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp int64) bool {
+	value := s.data.Get(h.address)
+	if h.kind == operationReserve {
+		reserved, _ := s.counters.get(h.address)
+		if h.amount >= 0 && h.amount <= DecodeCounter(value)-reserved {
+			s.counters.add(h.address, h.amount, 0)
+			h.position, h.blockingTimestamp = 0, 0
+			s.answer(p, h, s.scratch.choices.allocate())
 			return true
 		}
 	}
-	if _, isBlocked := s.FindPrepared(operation.Address, blockingTimestamp); isBlocked {
+	if _, isBlocked := s.FindPrepared(h.address, blockingTimestamp); isBlocked {
 		return false
 	}
 	choice := s.scratch.choices.allocate()
 	switch {
-	case operation.Kind == operationReserve:
+	case h.kind == operationReserve:
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
-	case keyspace.GetKind(operation.Address) == keyspace.Counter:
+	case keyspace.GetKind(h.address) == keyspace.Counter:
 		choice.Number = DecodeCounter(value)
 	default:
 		choice.Value = value
 	}
-	p.removeHold(hold)
-	s.answer(p, hold, choice)
+	p.removeHold(h)
+	s.answer(p, h, choice)
 	return true
 }
 
@@ -132,8 +118,8 @@ func (s *State) resumeBlockedWaiters(addressHash uint64) {
 		if !exists {
 			return
 		}
-		p, hold := s.findWaiter(item)
-		if !s.tryCommittedValue(p, hold, hold.BlockingTimestamp) {
+		p, h := s.findWaiter(item)
+		if !s.tryCommittedValue(p, h, h.blockingTimestamp) {
 			return
 		}
 		s.blockedWaiters.Delete(item)

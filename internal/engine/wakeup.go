@@ -44,19 +44,19 @@ func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int
 }
 
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
-	p, hold := s.findWaiter(waiter)
-	for _, selectCase := range hold.Operation.Cases {
-		if !bytes.Equal(selectCase.Address, m.Content.Address) {
+	p, h := s.findWaiter(waiter)
+	for c := range h.visitCases {
+		if !bytes.Equal(c.address, m.Content.Address) {
 			continue
 		}
 		if m.isCopy() {
 			// An earlier publication whose wake-up has not reached this waiter takes precedence.
-			if earliest := s.findMessage(p, hold, selectCase); earliest != nil {
-				s.grantMessage(p, hold, selectCase, earliest)
+			if earliest := s.findMessage(p, h, &c); earliest != nil {
+				s.grantMessage(p, h, &c, earliest)
 				return
 			}
-		} else if s.canReceive(p, hold, selectCase, m) {
-			s.grantMessage(p, hold, selectCase, m)
+		} else if s.canReceive(p, h, &c, m) {
+			s.grantMessage(p, h, &c, m)
 			return
 		}
 	}

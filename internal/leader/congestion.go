@@ -2,11 +2,8 @@ package leader
 
 import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
-	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 // blockedChecksPerTick is the number of blocked transactions that one tick looks at.
@@ -61,24 +58,7 @@ func (c *congestionControl) findCongestedGroup(step *enginepb.Step) (group int, 
 	if !c.isCongested(c.largestGroup) {
 		return 0, false
 	}
-	var progress programpb.Step
-	var completion programpb.Completion
-	if progress.UnmarshalVTUnsafe(step.Progress) != nil || completion.UnmarshalVTUnsafe(progress.Completion) != nil {
-		return 0, false // Apply aborts the transaction.
-	}
-	var groups []int
-	for _, operation := range progress.Operations {
-		if len(operation.Address) > 0 {
-			groups = append(groups, keyspace.GetOwner(operation.Address, c.GroupCount))
-		}
-		for _, selectCase := range operation.Cases {
-			groups = append(groups, keyspace.GetOwner(selectCase.Address, c.GroupCount))
-		}
-	}
-	for _, effect := range completion.Effects {
-		groups = append(groups, engine.GetEffectOwner(effect, c.GroupCount))
-	}
-	for _, group := range groups {
+	for _, group := range c.State.ListInvolvedGroups(step.Progress) {
 		if c.isCongested(group) {
 			return group, true
 		}

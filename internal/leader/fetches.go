@@ -266,5 +266,5 @@ func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
 	choice.Operation = job.operation
 	entry := &f.proposer.reserve(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
 	entry.FetchReplies = append(entry.FetchReplies, &enginepb.FetchReply{Transaction: job.transaction, Choice: choice})
-	f.steps.predict(t, t.ExtendRecord(operation, choice), true)
+	f.steps.predict(t, f.State.PredictRecord(t, operation, choice), true)
 }

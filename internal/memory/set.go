@@ -42,6 +42,8 @@ func (item Item) getHash() uint64 {
 type Set struct {
 	tree *btree.BTreeG[Item]
 	hash uint64
+	// These speed up insertions and deletions near the previous one, as of timers with equal durations.
+	insertHint, deleteHint btree.PathHint
 }
 
 func (s *Set) getTree() *btree.BTreeG[Item] {
@@ -53,14 +55,14 @@ func (s *Set) getTree() *btree.BTreeG[Item] {
 
 // Insert adds item if it is absent.
 func (s *Set) Insert(item Item) {
-	if _, existed := s.getTree().Set(item); !existed {
+	if _, existed := s.getTree().SetHint(item, &s.insertHint); !existed {
 		s.hash += item.getHash()
 	}
 }
 
 // Delete removes item if it is present.
 func (s *Set) Delete(item Item) {
-	if _, existed := s.getTree().Delete(item); existed {
+	if _, existed := s.getTree().DeleteHint(item, &s.deleteHint); existed {
 		s.hash -= item.getHash()
 	}
 }

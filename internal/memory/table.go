@@ -140,10 +140,20 @@ func (t *Table) Get(key []byte) (value []byte, exists bool) {
 	return found.value, found.record != nil
 }
 
+func appendHeader(buffer, key, value []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(key))), uint64(len(value)))
+}
+
+// HashRecord returns what a key and its value contribute to the sum that is a table's hash.
+func HashRecord(key, value []byte) uint64 {
+	var buffer [128]byte
+	return xxh3.Hash(append(append(appendHeader(buffer[:0], key, value), key...), value...))
+}
+
 // Put copies key and value into the table.
 func (t *Table) Put(key, value []byte) {
 	var buffer [2 * binary.MaxVarintLen32]byte
-	header := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(value)))
+	header := appendHeader(buffer[:0], key, value)
 	h, record := t.records.allocate(len(header) + len(key) + len(value))
 	copy(record, header)
 	copy(record[len(header):], key)

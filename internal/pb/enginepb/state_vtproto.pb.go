@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -1213,6 +1214,62 @@ func (m *Subscriber) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Transaction = sync.Pool{
+	New: func() interface{} {
+		return &Transaction{}
+	},
+}
+
+func (m *Transaction) ResetVT() {
+	if m != nil {
+		f0 := m.Input[:0]
+		f1 := m.Record[:0]
+		for _, mm := range m.Pending {
+			mm.ResetVT()
+		}
+		f2 := m.Pending[:0]
+		f3 := m.Participants[:0]
+		m.Reset()
+		m.Input = f0
+		m.Record = f1
+		m.Pending = f2
+		m.Participants = f3
+	}
+}
+func (m *Transaction) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Transaction.Put(m)
+	}
+}
+func TransactionFromVTPool() *Transaction {
+	return vtprotoPool_Transaction.Get().(*Transaction)
+}
+
+var vtprotoPool_PendingOperation = sync.Pool{
+	New: func() interface{} {
+		return &PendingOperation{}
+	},
+}
+
+func (m *PendingOperation) ResetVT() {
+	if m != nil {
+		f0 := m.Groups[:0]
+		f1 := m.Body[:0]
+		m.Reset()
+		m.Groups = f0
+		m.Body = f1
+	}
+}
+func (m *PendingOperation) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_PendingOperation.Put(m)
+	}
+}
+func PendingOperationFromVTPool() *PendingOperation {
+	return vtprotoPool_PendingOperation.Get().(*PendingOperation)
+}
 func (m *Root) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2987,7 +3044,14 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pending = append(m.Pending, &PendingOperation{})
+			if len(m.Pending) == cap(m.Pending) {
+				m.Pending = append(m.Pending, &PendingOperation{})
+			} else {
+				m.Pending = m.Pending[:len(m.Pending)+1]
+				if m.Pending[len(m.Pending)-1] == nil {
+					m.Pending[len(m.Pending)-1] = &PendingOperation{}
+				}
+			}
 			if err := m.Pending[len(m.Pending)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3102,7 +3166,7 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3643,7 +3707,7 @@ func (m *PendingOperation) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Groups) == 0 {
+				if elementCount != 0 && len(m.Groups) == 0 && cap(m.Groups) < elementCount {
 					m.Groups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -6042,7 +6106,14 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pending = append(m.Pending, &PendingOperation{})
+			if len(m.Pending) == cap(m.Pending) {
+				m.Pending = append(m.Pending, &PendingOperation{})
+			} else {
+				m.Pending = m.Pending[:len(m.Pending)+1]
+				if m.Pending[len(m.Pending)-1] == nil {
+					m.Pending[len(m.Pending)-1] = &PendingOperation{}
+				}
+			}
 			if err := m.Pending[len(m.Pending)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6157,7 +6228,7 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Participants) == 0 {
+				if elementCount != 0 && len(m.Participants) == 0 && cap(m.Participants) < elementCount {
 					m.Participants = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -6696,7 +6767,7 @@ func (m *PendingOperation) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Groups) == 0 {
+				if elementCount != 0 && len(m.Groups) == 0 && cap(m.Groups) < elementCount {
 					m.Groups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
