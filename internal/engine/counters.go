@@ -20,14 +20,14 @@ const (
 // counterTable maps the address of a counter to its tentative amounts, stored as an enginepb.CounterState. A contract
 // changes them four times, mostly for the same few accounts, so a direct-mapped write-back cache precedes the table.
 //
-// What is cached must not affect any result. getHash is always exact, and the table is exact after flush.
+// What is cached must not affect any result. The table is exact after flush, and always together with correction.
 type counterTable struct {
 	table memory.Table
 	slots []counterSlot
-	// hashCorrection is what a flush would add to the table's hash.
-	hashCorrection uint64
-	missCount      int
-	buffer         []byte
+	// correction is what a flush would add to the table.
+	correction memory.Contribution
+	missCount  int
+	buffer     []byte
 }
 
 // counterSlot fills two cache lines.
@@ -35,12 +35,12 @@ type counterSlot struct {
 	// address is nil in an unused slot. It points into addressStorage if that is large enough.
 	address                  []byte
 	reserved, preparedCredit int64
-	// These are the hashes of the present record and of the table's. Both are zero for an absent one.
-	recordHash, storedHash uint64
-	addressStorage         [72]byte
+	// These describe the present record and the table's. They are zero for an absent one.
+	current, stored memory.Contribution
+	addressStorage  [56]byte
 }
 
-func (t *counterTable) getHash() uint64 { return t.table.GetHash() + t.hashCorrection }
+func (t *counterTable) getHash() uint64 { return t.table.GetHash() + t.correction.Hash }
 
 func (t *counterTable) getSlot(address []byte) *counterSlot {
 	return &t.slots[hashAddress(address)&uint64(len(t.slots)-1)]
@@ -55,16 +55,21 @@ func (t *counterTable) add(address []byte, reserved, preparedCredit int64) {
 	slot := t.load(address)
 	slot.reserved += reserved
 	slot.preparedCredit += preparedCredit
-	t.hashCorrection -= slot.recordHash
-	slot.recordHash = hashCounterRecord(address, t.encode(slot))
-	t.hashCorrection += slot.recordHash
+	previous := slot.current
+	slot.current = measureCounterRecord(address, t.encode(slot))
+	t.correct(previous, slot.current)
 }
 
-func hashCounterRecord(address, encoded []byte) uint64 {
+func (t *counterTable) correct(removed, added memory.Contribution) {
+	t.correction.Hash += added.Hash - removed.Hash
+	t.correction.ByteCount += added.ByteCount - removed.ByteCount
+}
+
+func measureCounterRecord(address, encoded []byte) memory.Contribution {
 	if len(encoded) == 0 {
-		return 0
+		return memory.Contribution{}
 	}
-	return memory.HashRecord(address, encoded)
+	return memory.MeasureRecord(address, encoded)
 }
 
 func (t *counterTable) encode(slot *counterSlot) []byte {
@@ -93,18 +98,18 @@ func (t *counterTable) load(address []byte) *counterSlot {
 			slot.preparedCredit = int64(reader.Number)
 		}
 	}
-	slot.storedHash = hashCounterRecord(address, encoded)
-	slot.recordHash = slot.storedHash
+	slot.stored = measureCounterRecord(address, encoded)
+	slot.current = slot.stored
 	return slot
 }
 
 // writeBack hashes the slot as it is now, so damage in memory makes getHash differ for good.
 func (t *counterTable) writeBack(slot *counterSlot) {
-	if slot.recordHash == slot.storedHash {
+	if slot.current == slot.stored {
 		return
 	}
-	t.hashCorrection -= slot.recordHash - slot.storedHash
-	slot.storedHash = slot.recordHash
+	t.correct(slot.current, slot.stored)
+	slot.stored = slot.current
 	if encoded := t.encode(slot); len(encoded) > 0 {
 		t.table.Put(slot.address, encoded)
 	} else {
@@ -129,7 +134,7 @@ func (t *counterTable) prefetch(addresses [][]byte) {
 func (t *counterTable) prefetchMisses(addresses [][]byte) {
 	for _, address := range addresses {
 		if slot := t.getSlot(address); !bytes.Equal(slot.address, address) {
-			if t.table.AddPrefetch(address); slot.recordHash != slot.storedHash {
+			if t.table.AddPrefetch(address); slot.current != slot.stored {
 				t.table.AddPrefetch(slot.address)
 			}
 		}

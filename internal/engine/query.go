@@ -29,6 +29,7 @@ func (s *State) GetUsage() Usage {
 		ParticipationCount:   s.participations.table.GetCount(),
 		LeaderWorkCount:      s.leaderWork.GetCount(),
 		MessageBytes:         s.messages.table.GetLiveByteCount() + s.messageIndex.Heads.GetLiveByteCount(),
+		RecordBytes:          s.counters.correction.ByteCount,
 		OutboxBytes:          s.outbox.GetLiveByteCount(),
 	}
 	for _, table := range s.listTables() {

@@ -144,10 +144,17 @@ func appendHeader(buffer, key, value []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(key))), uint64(len(value)))
 }
 
-// HashRecord returns what a key and its value contribute to the sum that is a table's hash.
-func HashRecord(key, value []byte) uint64 {
+// Contribution is what one record adds to a table's hash and live byte count.
+type Contribution struct {
+	Hash      uint64
+	ByteCount int
+}
+
+// MeasureRecord returns the contribution of a key and its value.
+func MeasureRecord(key, value []byte) Contribution {
 	var buffer [128]byte
-	return xxh3.Hash(append(append(appendHeader(buffer[:0], key, value), key...), value...))
+	record := append(append(appendHeader(buffer[:0], key, value), key...), value...)
+	return Contribution{xxh3.Hash(record), len(record)}
 }
 
 // Put copies key and value into the table.

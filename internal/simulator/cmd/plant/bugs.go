@@ -23,7 +23,7 @@ var bugs = []bug{
 	{"skip-second-wait-of-read", "leader/reads.go",
 		"for ; session.clearCount < len(session.addresses);", "for ; session.phase == readOpening && session.clearCount < len(session.addresses);"},
 	{"read-does-not-raise-clock", "leader/reads.go",
-		"r.beginWait(session, readCompleting, request.Timestamp)", "r.beginWait(session, readCompleting, min(request.Timestamp, r.State.GetClock()))"},
+		"r.beginWait(session, readCompleting, timestamp)", "r.beginWait(session, readCompleting, min(timestamp, r.State.GetClock()))"},
 	{"read-without-read-index", "leader/reads.go", "r.Log.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"lookup-without-read-index", "replica/requests.go", "r.consensus.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"resend-claimed-fetch", "leader/fetches.go",
