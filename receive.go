@@ -15,7 +15,8 @@ import (
 type Message[T any] struct {
 	Value T
 	ID    string
-	// Sender is the sender that the message names. Nodes do not authenticate it.
+	// Sender is the sender that the message names. On a cluster with credentials, the client's token
+	// allowed that name, or a deployed program sent the message. Without credentials it is unverified.
 	Sender     string
 	Attributes map[string]string
 }
@@ -100,7 +101,8 @@ type Receiver[T any] struct {
 	pattern execution.Case
 }
 
-// From restricts the receiver to messages that name sender, which must not be empty.
+// From restricts the receiver to messages that name sender, which must not be empty. Without it, every
+// client that may send to the key can wake the transaction. See [Message] for how senders are authenticated.
 func (r Receiver[T]) From(sender string) Receiver[T] {
 	r.pattern.Sender = sender
 	r.pattern.Err = cmp.Or(r.pattern.Err, execution.CheckRequiredText("sender", sender))

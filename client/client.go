@@ -12,11 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -31,6 +33,7 @@ const (
 )
 
 type config struct {
+	credentialOptions
 	maxPendingWrites int
 	maxPendingBytes  int
 	refuseWhenFull   bool
@@ -72,8 +75,14 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		return nil, newError(validation.NewError("queue limits", "%d writes and %d bytes must both be positive",
 			settings.maxPendingWrites, settings.maxPendingBytes), nil)
 	}
-	client := &Client{transport: rpc.NewTransport()}
-	var err error
+	loaded, err := settings.loadCredentials()
+	if err != nil {
+		return nil, newError(validation.NewError("credentials", "%v", err), nil)
+	}
+	if len(addresses) == 0 && settings.usesEnvironment {
+		addresses = credentials.GetEnvironmentAddresses()
+	}
+	client := &Client{transport: rpc.NewTransportWithCredentials(loaded)}
 	if client.topology, err = discoverTopology(ctx, client.transport, addresses); err != nil {
 		client.transport.CloseIdleConnections()
 		return nil, convertError(ctx, err)
@@ -119,6 +128,9 @@ func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses [
 		}
 		failures = append(failures, next.err)
 	}
+	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.DecodeError(err).Code != rpc.Unauthenticated }) {
+		return nil, reprisev1.NewError(rpc.Unauthenticated, "%v", failures[0])
+	}
 	return nil, reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
 }
 
@@ -131,6 +143,9 @@ func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, er
 		cancel()
 		if err == nil {
 			return topology, checkTopology(topology)
+		}
+		if rpc.IsTLSMismatch(err) {
+			return nil, reprisev1.NewError(rpc.Unauthenticated, "%s", rpc.DecodeError(err).Message)
 		}
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = rpc.DecodeError(err)
@@ -154,7 +169,7 @@ func checkTopology(topology *reprisev1.Topology) error {
 }
 
 func parseAddress(text string) (string, error) {
-	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "/")
+	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "https://"), "/")
 	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/?#@ ") {
 		return "", validation.NewError("address", "%q does not have the form host:port", text)
 	}

@@ -25,6 +25,10 @@ const (
 	ErrOverloaded Code = "overloaded"
 	// ErrOutcomeUnknown means that a write may or may not take effect. Retry it with the same ID.
 	ErrOutcomeUnknown Code = "outcome_unknown"
+	// ErrUnauthenticated means that the CA or the token is missing or wrong, or that the token has expired or is revoked.
+	ErrUnauthenticated Code = "unauthenticated"
+	// ErrPermissionDenied means that no scope of the token allows the request.
+	ErrPermissionDenied Code = "permission_denied"
 	// ErrInternal means that a node failed unexpectedly.
 	ErrInternal Code = "internal"
 )
@@ -43,6 +47,8 @@ var codes = map[reprisev1.ErrorCode]Code{
 	rpc.Unavailable:        ErrUnavailable,
 	rpc.Overloaded:         ErrOverloaded,
 	rpc.OutcomeUnknown:     ErrOutcomeUnknown,
+	rpc.Unauthenticated:    ErrUnauthenticated,
+	rpc.PermissionDenied:   ErrPermissionDenied,
 }
 
 // Error is the error of a call. It matches its Code and, if the call's context or Close ended the

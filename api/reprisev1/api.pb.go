@@ -41,20 +41,26 @@ const (
 	// Refused: the state does not allow it, as when a program has disabled cancellation.
 	ErrorCode_ERROR_CODE_FAILED_PRECONDITION ErrorCode = 7
 	ErrorCode_ERROR_CODE_INTERNAL            ErrorCode = 8
+	// Refused: the token is missing, invalid, expired or revoked.
+	ErrorCode_ERROR_CODE_UNAUTHENTICATED ErrorCode = 9
+	// Refused: no scope of the token allows the request.
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 10
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0: "ERROR_CODE_UNSPECIFIED",
-		1: "ERROR_CODE_INVALID_ARGUMENT",
-		2: "ERROR_CODE_NOT_FOUND",
-		3: "ERROR_CODE_NOT_LEADER",
-		4: "ERROR_CODE_UNAVAILABLE",
-		5: "ERROR_CODE_OVERLOADED",
-		6: "ERROR_CODE_OUTCOME_UNKNOWN",
-		7: "ERROR_CODE_FAILED_PRECONDITION",
-		8: "ERROR_CODE_INTERNAL",
+		0:  "ERROR_CODE_UNSPECIFIED",
+		1:  "ERROR_CODE_INVALID_ARGUMENT",
+		2:  "ERROR_CODE_NOT_FOUND",
+		3:  "ERROR_CODE_NOT_LEADER",
+		4:  "ERROR_CODE_UNAVAILABLE",
+		5:  "ERROR_CODE_OVERLOADED",
+		6:  "ERROR_CODE_OUTCOME_UNKNOWN",
+		7:  "ERROR_CODE_FAILED_PRECONDITION",
+		8:  "ERROR_CODE_INTERNAL",
+		9:  "ERROR_CODE_UNAUTHENTICATED",
+		10: "ERROR_CODE_PERMISSION_DENIED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -66,6 +72,8 @@ var (
 		"ERROR_CODE_OUTCOME_UNKNOWN":     6,
 		"ERROR_CODE_FAILED_PRECONDITION": 7,
 		"ERROR_CODE_INTERNAL":            8,
+		"ERROR_CODE_UNAUTHENTICATED":     9,
+		"ERROR_CODE_PERMISSION_DENIED":   10,
 	}
 )
 
@@ -388,7 +396,8 @@ type MessageRequest struct {
 	// The channel or topic.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The parts of the key. JSON also accepts a single string.
-	Key        []string          `protobuf:"bytes,3,rep,name=key,proto3" json:"key,omitempty"`
+	Key []string `protobuf:"bytes,3,rep,name=key,proto3" json:"key,omitempty"`
+	// On a cluster with credentials, the caller's token must allow this sender.
 	Sender     string            `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	Payload    *Payload          `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Attributes map[string]string `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -738,7 +747,7 @@ type Transaction struct {
 	Audit *Audit `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
 	// The transaction is open, and waits for a migration because its program panicked after HoldOnPanic.
 	Held *bool `protobuf:"varint,10,opt,name=held,proto3,oneof" json:"held,omitempty"`
-	// The panic's value and stack, while the transaction is held.
+	// The panic's value and stack, while the transaction is held. Only administrators get it.
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
 	Deployment    string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
@@ -2800,7 +2809,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\f \x01(\x04R\rsnapshotIndex\x12)\n" +
 	"\x10history_complete\x18\r \x01(\bR\x0fhistoryComplete\x12\x16\n" +
 	"\x06alarms\x18\x0e \x03(\tR\x06alarmsB\x0e\n" +
-	"\f_leader_slot*\x91\x02\n" +
+	"\f_leader_slot*\xd3\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2810,7 +2819,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x15ERROR_CODE_OVERLOADED\x10\x05\x12\x1e\n" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\x06\x12\"\n" +
 	"\x1eERROR_CODE_FAILED_PRECONDITION\x10\a\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\b*\x94\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\b\x12\x1e\n" +
+	"\x1aERROR_CODE_UNAUTHENTICATED\x10\t\x12 \n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\n" +
+	"*\x94\x01\n" +
 	"\x11TransactionStatus\x12 \n" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +

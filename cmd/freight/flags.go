@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/pflag"
 
+	"github.com/gendry-freight/reprise/internal/clientflags"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
@@ -62,6 +63,8 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.IntVar(&e.options.GroupCount, "groups", defaultGroupCount, "groups of five nodes to start")
 	flags.DurationVar(&e.drainTimeout, "drain", defaultDrainTimeout, "how long to wait for due contracts after the last event")
 	flags.StringSliceVar(&e.options.ClusterAddresses, "cluster", nil, "use the running cluster with nodes at these `host:port` addresses")
+	clientflags.Register(flags, &e.options.Credentials)
+	flags.BoolVar(&e.options.Secure, "secure", false, "run the started nodes with TLS and tokens")
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -11,19 +12,34 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/clientflags"
+	"github.com/gendry-freight/reprise/internal/credentials"
 )
 
 // clusterFlags are the flags of a command that calls a running cluster.
 type clusterFlags struct {
-	addresses  []string
-	timeout    time.Duration
-	printsJSON bool
+	addresses   []string
+	credentials credentials.ClientSource
+	// ignoresEnvironment is set for a cluster that the command has started itself.
+	ignoresEnvironment bool
+	timeout            time.Duration
+	printsJSON         bool
 }
 
 func (f *clusterFlags) register(flags *pflag.FlagSet, defaultTimeout time.Duration) {
-	flags.StringSliceVar(&f.addresses, "address", []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}, "the client `HOST:PORT` of any node; repeatable")
+	f.registerConnection(flags)
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit; for a migration, the limit without progress")
 	flags.BoolVar(&f.printsJSON, "json", false, "print the result as JSON")
+}
+
+// registerConnection adds only the flags for the address and the credentials.
+func (f *clusterFlags) registerConnection(flags *pflag.FlagSet) {
+	addresses := credentials.GetEnvironmentAddresses()
+	if len(addresses) == 0 {
+		addresses = []string{"127.0.0.1:" + strconv.Itoa(defaultPort)}
+	}
+	flags.StringSliceVar(&f.addresses, "address", addresses, "the client `HOST:PORT` of any node; repeatable; $"+credentials.AddressVariable+" sets the default")
+	clientflags.Register(flags, &f.credentials)
 }
 
 func (f clusterFlags) validate() error {
@@ -42,7 +58,13 @@ func (f clusterFlags) run(command *cobra.Command, action func(context.Context, *
 	defer cancel()
 	connectContext, cancelConnect := context.WithTimeout(ctx, connectTimeout)
 	defer cancelConnect()
-	cluster, err := client.New(connectContext, f.addresses)
+	if !f.ignoresEnvironment {
+		f.credentials = f.credentials.ApplyEnvironment()
+	}
+	cluster, err := client.New(connectContext, f.addresses, clientflags.GetOptions(f.credentials)...)
+	if errors.Is(err, client.ErrUnauthenticated) {
+		return fmt.Errorf("connect to the cluster: %w; see --ca and --token-file", err)
+	}
 	if err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}

@@ -68,8 +68,8 @@ Set GOARCH to build for nodes of another architecture.`,
 }
 
 // deployExecutable deploys executable and prints the result.
-func deployExecutable(command *cobra.Command, addresses []string, executable []byte, timeout time.Duration) (deployment client.Deployment, err error) {
-	err = clusterFlags{addresses: addresses, timeout: timeout}.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
+func deployExecutable(command *cobra.Command, flags clusterFlags, executable []byte) (deployment client.Deployment, err error) {
+	err = flags.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
 		if deployment, err = uploadExecutable(ctx, command, cluster, executable, false); err == nil {
 			printDeployment(command, deployment)
 		}

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 const exitCheckInterval = 500 * time.Millisecond
@@ -35,6 +38,7 @@ package in PROGRAM_DIRECTORY, and serve until Ctrl-C. The nodes end with this co
 	flags.IntVar(&options.cluster.GroupCount, "groups", 0, "the number of groups (default: 1, or that of the cluster in --data-dir)")
 	flags.StringVar(&options.cluster.Directory, "data-dir", "", "keep data and logs in `DIRECTORY` (default: a temporary one that is removed)")
 	flags.IntVar(&options.cluster.PreferredClientPort, "port", defaultPort, "the first node's client port; if it is 0 or in use, any free port")
+	flags.BoolVar(&options.cluster.Secure, "secure", false, "create credentials, and require TLS and tokens")
 	options.endpoints.register(flags)
 	registerVetFlag(command)
 	return command
@@ -74,7 +78,8 @@ func (o *devOptions) run(command *cobra.Command, arguments []string) (err error)
 	addresses := cluster.GetClientAddresses()
 	program := "PROGRAM"
 	if executable != nil {
-		deployment, err := deployExecutable(command, addresses, executable, defaultDeployTimeout)
+		flags := clusterFlags{addresses: addresses, credentials: cluster.GetCredentials(), ignoresEnvironment: true, timeout: defaultDeployTimeout}
+		deployment, err := deployExecutable(command, flags, executable)
 		if err != nil {
 			return err
 		}
@@ -82,16 +87,23 @@ func (o *devOptions) run(command *cobra.Command, arguments []string) (err error)
 			program = deployment.Programs[0]
 		}
 	}
+	var exports, curlFlags string
+	if config.Secure {
+		exports = fmt.Sprintf("\nSelect the credentials:\n  export %s=%q %s=%q\n", credentials.CAVariable, cluster.GetCredentials().CAFile,
+			credentials.TokenFileVariable, filepath.Join(cluster.GetCredentialsDirectory(), credentials.AdministratorTokenFileName))
+		curlFlags = fmt.Sprintf(` --cacert "$%s" --oauth2-bearer "$(cat "$%s")"`, credentials.CAVariable, credentials.TokenFileVariable)
+	}
 	fmt.Fprintf(command.OutOrStdout(), `Nodes:      %[1]d
 Address:    %[2]s
-
+%[7]s
 Start a transaction with your program's input, then wait for its outcome:
-  curl http://%[2]s%[3]s -H 'Content-Type: application/json' \
+  curl %[6]s%[3]s%[8]s -H 'Content-Type: application/json' \
     -d '{"id": "t-1", "program": "%[5]s", "input": {}}'
-  curl http://%[2]s%[4]s -H 'Content-Type: application/json' -d '{"id": "t-1"}'
+  curl %[6]s%[4]s%[8]s -H 'Content-Type: application/json' -d '{"id": "t-1"}'
 
 Deploy again with 'reprise deploy DIRECTORY --address %[2]s'. Press Ctrl-C to stop.
-`, len(addresses), addresses[0], reprisev1connect.RepriseServiceStartProcedure, reprisev1connect.RepriseServiceWaitProcedure, program)
+`, len(addresses), addresses[0], reprisev1connect.RepriseServiceStartProcedure, reprisev1connect.RepriseServiceWaitProcedure, program,
+		cluster.GetBaseURL(platform.NodeID{}), exports, curlFlags)
 	return reportExits(command, cluster)
 }
 

@@ -42,6 +42,7 @@ empty data directory never creates a group: it waits to be rebuilt from its peer
 	shared.IntVar(&options.config.Self.Slot, "slot", 0, "the node's position in its group, from 0 to 4")
 	shared.StringVar(&options.config.DataDirectory, "data-dir", "", "the `DIRECTORY` for the node's log and data")
 	shared.StringVar(&options.config.RuntimeDirectory, "runtime-dir", "", "a memory-backed `DIRECTORY` that is in no backup (default: under /dev/shm)")
+	shared.StringVar(&options.config.CredentialsDirectory, "credentials", "", "the node's `DIRECTORY` from 'reprise credentials create'; it turns on TLS and tokens")
 	options.logFlags.register(shared)
 	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
 		cobra.CheckErr(command.MarkPersistentFlagRequired(name))
@@ -49,7 +50,7 @@ empty data directory never creates a group: it waits to be rebuilt from its peer
 	flags := command.Flags()
 	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
 	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")
-	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without authentication or encryption")
+	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without --credentials, so that anyone who reaches the node can run code on it")
 	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options))
 	return command
 }
@@ -62,6 +63,9 @@ func (o *nodeOptions) loadConfig(command *cobra.Command) (config node.Config, er
 	}
 	if config.DataDirectory == "" {
 		return config, errors.New("--data-dir is empty, expected a directory")
+	}
+	if config.CredentialsDirectory == "" && command.Flags().Changed("credentials") {
+		return config, errors.New("--credentials is empty, expected a directory")
 	}
 	if config.Topology, err = topology.Load(o.topologyPath); err != nil {
 		return config, err

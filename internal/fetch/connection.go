@@ -140,10 +140,10 @@ func (c *connection) readReply() platform.FetchResult {
 	if err != nil {
 		return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
 	}
-	return platform.FetchResult{
+	return c.target.secrets.filterReply(platform.FetchResult{
 		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
 		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
-	}
+	})
 }
 
 // decodeSignature returns nil unless header is a signature in standard base64.

@@ -49,7 +49,7 @@ type endpoint struct {
 }
 
 func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endpoint, error) {
-	target, err := newTarget(settings, client.config.TLS)
+	target, err := newTarget(name, settings, client.config.TLS)
 	if err != nil {
 		return nil, err
 	}

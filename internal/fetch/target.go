@@ -22,15 +22,20 @@ type target struct {
 	tlsConfig *tls.Config
 	// requestPrefix holds the request line and the constant headers.
 	requestPrefix []byte
+	secrets       secrets
 }
 
 // newTarget requires settings to be valid.
-func newTarget(settings topology.Endpoint, baseTLSConfig *tls.Config) (*target, error) {
+func newTarget(endpointName string, settings topology.Endpoint, baseTLSConfig *tls.Config) (*target, error) {
 	location, err := url.Parse(settings.URL)
 	if err != nil {
 		return nil, err
 	}
-	t := &target{}
+	configuredHeaders, err := settings.ResolveHeaders(endpointName)
+	if err != nil {
+		return nil, err
+	}
+	t := &target{secrets: newSecrets(settings, configuredHeaders, location.RawQuery)}
 	defaultPort := "80"
 	if location.Scheme == "https" {
 		defaultPort = "443"
@@ -42,7 +47,7 @@ func newTarget(settings topology.Endpoint, baseTLSConfig *tls.Config) (*target, 
 	t.address = net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
 
 	headers := http.Header{"Content-Type": {"application/json"}, "User-Agent": {"reprise"}, "Accept-Encoding": {"identity"}}
-	for name, value := range settings.Headers {
+	for name, value := range configuredHeaders {
 		headers.Set(name, value)
 	}
 	prefix := bytes.NewBuffer(fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n", location.RequestURI(), location.Host))

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -35,6 +36,8 @@ type Config struct {
 	PreferredClientPort int
 	// DisableFaultInjection omits --enable-fault-injection, which Partition requires.
 	DisableFaultInjection bool
+	// Secure turns on TLS and tokens, with credentials in Directory/credentials that the first such start creates.
+	Secure bool
 	// NodeArguments are appended to the command line of each node.
 	NodeArguments []string
 	// Environment holds KEY=VALUE entries that override the environment of each node.
@@ -49,6 +52,7 @@ type Cluster struct {
 	directoryLock *os.File
 	ports         loopback.Reservations
 	httpClient    *http.Client
+	credentials   credentials.ClientSource
 	// nodes is ordered by group, then by slot.
 	nodes []*node
 
@@ -81,6 +85,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		return fmt.Errorf("the operating system is %s, expected linux", runtime.GOOS)
 	}
 	if err := c.prepareDirectory(ctx); err != nil {
+		return err
+	}
+	if err := c.prepareCredentials(); err != nil {
 		return err
 	}
 	for _, node := range c.nodes {

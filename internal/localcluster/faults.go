@@ -146,7 +146,7 @@ func (c *Cluster) postBlockedSlots(ctx context.Context, node *node) (isRetryable
 	if err != nil {
 		return false, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.getBaseURL(node.id)+"/debug/partition", bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.GetBaseURL(node.id)+"/debug/partition", bytes.NewReader(body))
 	if err != nil {
 		return false, err
 	}

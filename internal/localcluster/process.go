@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/childprocess"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -90,6 +91,9 @@ func (c *Cluster) startNode(node *node) error {
 	arguments := append([]string{"node"}, c.getNodeFlags(node.id, c.GetTopologyPath())...)
 	if !c.config.DisableFaultInjection {
 		arguments = append(arguments, "--enable-fault-injection")
+	}
+	if c.config.Secure {
+		arguments = append(arguments, "--credentials", credentials.GetNodeDirectory(c.GetCredentialsDirectory(), node.id))
 	}
 	command := exec.Command(c.config.Binary, append(arguments, c.config.NodeArguments...)...)
 	command.Stdout, command.Stderr, command.Env = logFile, logFile, c.getEnvironment()

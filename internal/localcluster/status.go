@@ -30,7 +30,7 @@ func (c *Cluster) GetNodeStatus(ctx context.Context, id platform.NodeID) (*repri
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return reprisev1connect.NewAdminServiceClient(c.httpClient, c.getBaseURL(id)).GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
+	return reprisev1connect.NewAdminServiceClient(c.httpClient, c.GetBaseURL(id)).GetNodeStatus(ctx, &reprisev1.GetNodeStatusRequest{})
 }
 
 // FindLeader waits until a running node of the group serves as leader, and returns it. If a deposed
@@ -176,7 +176,11 @@ func describeStatuses(statuses []*reprisev1.NodeStatus) string {
 	return strings.Join(descriptions, "; ")
 }
 
-func (c *Cluster) getBaseURL(id platform.NodeID) string {
+// GetBaseURL returns the scheme, host and port of a node's API.
+func (c *Cluster) GetBaseURL(id platform.NodeID) string {
+	if c.config.Secure {
+		return "https://" + c.topology.GetNode(id).Client
+	}
 	return "http://" + c.topology.GetNode(id).Client
 }
 

@@ -80,7 +80,9 @@ func (b backend) ActivateDeployment(ctx context.Context, id string) (*reprisev1.
 
 func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
 	status, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeStatus, *reprisev1.Error)) {
-		done(r.GetStatus(), nil)
+		status := r.GetStatus()
+		status.Alarms = append(status.Alarms, b.listCertificateAlarms()...)
+		done(status, nil)
 	})
 	if err == nil || ctx.Err() != nil {
 		return status, err

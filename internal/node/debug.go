@@ -4,26 +4,22 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/pprof"
+
+	"github.com/gendry-freight/reprise/internal/server"
 )
 
 const maxDebugRequestBytes = 1 << 10
 
-// addDebugRoutes adds the routes that the configuration enables to the API.
-func (n *node) addDebugRoutes(api http.Handler) http.Handler {
-	if !n.config.EnableFaultInjection && !n.config.EnableProfiling {
-		return api
-	}
-	mux := http.NewServeMux()
-	mux.Handle("/", api)
+// addDebugRoutes adds the routes that the configuration enables.
+func (n *node) addDebugRoutes(routes *server.Routes) {
 	if n.config.EnableFaultInjection {
-		mux.Handle("POST /debug/partition", http.NewCrossOriginProtection().Handler(http.HandlerFunc(n.setPartition)))
+		routes.Handle("POST /debug/partition", http.HandlerFunc(n.setPartition))
 	}
 	if n.config.EnableProfiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		routes.Handle("GET /debug/pprof/", http.HandlerFunc(pprof.Index))
+		routes.Handle("GET /debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+		routes.Handle("GET /debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	}
-	return mux
 }
 
 func (n *node) setPartition(writer http.ResponseWriter, request *http.Request) {

@@ -33,10 +33,18 @@ func Vouch(config Config) error {
 	if err != nil {
 		return err
 	}
-	return consensus.Vouch(consensus.Config{
+	err = consensus.Vouch(consensus.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, FileSystem: disk.OS{}, Directory: config.DataDirectory,
 		MarkerFileSystem: disk.OS{}, MarkerPath: located.path, BootID: located.bootID,
 	})
+	if err != nil {
+		return err
+	}
+	registryStore, err := openRegistryStore(config, located)
+	if err != nil {
+		return err
+	}
+	return registryStore.MarkIntact()
 }
 
 // lockDataDirectory makes config.DataDirectory absolute, creates it, and keeps other processes out of it.

@@ -3,6 +3,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/eventloop"
 	"github.com/gendry-freight/reprise/internal/fetch"
@@ -42,7 +44,9 @@ type Config struct {
 	RuntimeDirectory string
 	// EnableFaultInjection serves POST /debug/partition, and EnableProfiling serves /debug/pprof/.
 	EnableFaultInjection, EnableProfiling bool
-	// AllowInsecureNetwork allows addresses other than loopback, although nothing is authenticated.
+	// CredentialsDirectory, unless empty, holds the node's credentials. It turns on TLS and tokens.
+	CredentialsDirectory string
+	// AllowInsecureNetwork allows addresses other than loopback without credentials.
 	AllowInsecureNetwork bool
 	Logger               *slog.Logger
 }
@@ -53,6 +57,8 @@ type node struct {
 	marker    marker
 	transport *transport.Transport
 	metrics   *nodeMetrics
+	// credentials is nil on a cluster without credentials.
+	credentials *credentials.Node
 	// instance is nil between two instances, and lastFailure is then the reason.
 	instance    atomic.Pointer[instance]
 	lastFailure atomic.Pointer[string]
@@ -76,23 +82,42 @@ func Run(ctx context.Context, config Config) error {
 	if n.marker, err = locateMarker(config); err != nil {
 		return err
 	}
-	addresses := config.Topology.GetNode(config.Self)
-	peerListener, err := listen(addresses.Peer, config.AllowInsecureNetwork)
+	if n.credentials, err = loadCredentials(config); err != nil {
+		return err
+	}
+	for name, endpoint := range config.Topology.Endpoints {
+		if _, err := endpoint.ResolveHeaders(name); err != nil {
+			return err
+		}
+	}
+	registryStore, err := openRegistryStore(config, n.marker)
 	if err != nil {
 		return err
 	}
-	n.transport = transport.New(transport.Config{
+	addresses := config.Topology.GetNode(config.Self)
+	peerListener, err := n.listen(addresses.Peer)
+	if err != nil {
+		return err
+	}
+	transportConfig := transport.Config{
 		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliver,
-	})
-	clientListener, err := listen(addresses.Client, config.AllowInsecureNetwork)
+	}
+	if n.credentials != nil {
+		transportConfig.TLS, transportConfig.VerifyPeer = n.credentials.NewMutualTLSConfig(), n.credentials.VerifyPeer
+	}
+	n.transport = transport.New(transportConfig)
+	clientListener, err := n.listen(addresses.Client)
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
+	if n.credentials != nil {
+		clientListener = tls.NewListener(clientListener, n.credentials.NewAPIServerTLSConfig())
+	}
 	api := server.New(server.Config{
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
-		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes,
+		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: registryStore,
 	})
-	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer)
+	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
 
 	// The node keeps running for a moment after ctx has ended, to hand over leadership.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -105,7 +130,15 @@ func Run(ctx context.Context, config Config) error {
 	group, groupContext := errgroup.WithContext(runContext)
 	group.Go(func() error { return n.runInstances(groupContext) })
 	group.Go(func() error {
-		return server.ServeHandler(groupContext, clientListener, n.addDebugRoutes(api.Handler()), config.Logger)
+		return server.ServeHandler(groupContext, clientListener, api.Handler(), config.Logger)
+	})
+	group.Go(func() error {
+		api.GetRegistry().Run(groupContext)
+		return nil
+	})
+	group.Go(func() error {
+		n.watchCertificate(groupContext)
+		return nil
 	})
 	group.Go(func() error {
 		tuneGarbageCollector(groupContext)
@@ -119,19 +152,20 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (n *node) addRoutes(routes *server.Routes) {
+	n.addDebugRoutes(routes)
 	n.addInspectionRoutes(routes)
 	n.addBackupRoutes(routes)
 	n.addMonitoringRoutes(routes)
 }
 
-func listen(address string, allowInsecureNetwork bool) (net.Listener, error) {
+func (n *node) listen(address string) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if !resolved.IP.IsLoopback() && !allowInsecureNetwork {
+	if !resolved.IP.IsLoopback() && n.credentials == nil && !n.config.AllowInsecureNetwork {
 		return nil, fmt.Errorf("the address %s is not a loopback address, and anyone who reaches it could deploy code; "+
-			"pass --allow-insecure-network on a trusted network", address)
+			"pass --credentials (see 'reprise credentials create'), or --allow-insecure-network on a trusted network", address)
 	}
 	return net.ListenTCP("tcp", resolved)
 }

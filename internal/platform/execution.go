@@ -50,6 +50,8 @@ const (
 	FetchInvalidSignature
 	// FetchReplyTooLarge means that the reply body exceeded limits.MaxPayloadBytes.
 	FetchReplyTooLarge
+	// FetchReplyHasSecret means that a 2xx reply contained a credential of the endpoint.
+	FetchReplyHasSecret
 )
 
 // FetchResult is the end of one attempt.

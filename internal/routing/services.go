@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -24,4 +25,27 @@ func CallLeader[Client, Response any](ctx context.Context, r *Router, group int,
 // GetNodeClient returns a client for one node. Its calls are not retried.
 func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.ClientConstructor[Client]) Client {
 	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].node.(*rpc.Node), newClient)
+}
+
+// CallAnyNode is like CallLeader for a call that every node serves. It tries one node after another, across the groups.
+func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout time.Duration,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
+	var backoff Backoff
+	var lastErr *reprisev1.Error
+	for attemptCount := 0; ; attemptCount++ {
+		attemptErr := r.runAttempt(ctx, call{group: attemptCount % len(r.groups), timeout: timeout, acceptsFollower: true,
+			invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+				response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
+				return err
+			}}, attemptCount/len(r.groups))
+		if attemptErr == nil {
+			return response, nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = attemptErr
+		}
+		if !rpc.IsRetryable(attemptErr) || !backoff.Wait(ctx, attemptErr) {
+			return response, lastErr
+		}
+	}
 }

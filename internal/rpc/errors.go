@@ -19,6 +19,8 @@ const (
 	Overloaded         = reprisev1.ErrorCode_ERROR_CODE_OVERLOADED
 	OutcomeUnknown     = reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 	FailedPrecondition = reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION
+	Unauthenticated    = reprisev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+	PermissionDenied   = reprisev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	Internal           = reprisev1.ErrorCode_ERROR_CODE_INTERNAL
 )
 
@@ -30,6 +32,8 @@ var connectCodes = map[reprisev1.ErrorCode]connect.Code{
 	Overloaded:         connect.CodeResourceExhausted,
 	OutcomeUnknown:     connect.CodeUnknown,
 	FailedPrecondition: connect.CodeFailedPrecondition,
+	Unauthenticated:    connect.CodeUnauthenticated,
+	PermissionDenied:   connect.CodePermissionDenied,
 }
 
 // IsRetryable reports whether repeating the request that failed with err can succeed.
@@ -88,8 +92,10 @@ func decodeWireError(err *connect.Error) *reprisev1.Error {
 	switch err.Code() {
 	case connect.CodeInvalidArgument:
 		code = InvalidArgument
-	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
-		code = FailedPrecondition
+	case connect.CodeUnauthenticated:
+		code = Unauthenticated
+	case connect.CodePermissionDenied:
+		code = PermissionDenied
 	}
 	return reprisev1.NewError(code, "%s", err.Message())
 }

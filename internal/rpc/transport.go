@@ -26,17 +26,22 @@ const (
 	pingTimeout               = 2 * time.Second
 )
 
-// Transport holds a process's connections to nodes. Every outgoing request passes through it, so TLS
-// and credentials belong here.
+// Transport holds a process's connections to nodes. Every outgoing request passes through it.
 //
 // Wait uses HTTP/2, because thousands of long polls must not need a connection each. All other calls
 // use HTTP/1.1, which costs less CPU: see journal/client-transport.md.
 type Transport struct {
 	http1, http2 *http.Transport
+	// scheme is the start of each URL.
+	scheme   string
+	getToken func() string
 }
 
-// NewTransport returns a Transport that uses no proxy and follows no redirect.
-func NewTransport() *Transport {
+// NewTransport returns a Transport for a cluster without credentials.
+func NewTransport() *Transport { return NewTransportWithCredentials(Credentials{}) }
+
+// NewTransportWithCredentials returns a Transport that uses no proxy and follows no redirect.
+func NewTransportWithCredentials(credentials Credentials) *Transport {
 	http1 := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		DisableCompression:  true,
@@ -47,9 +52,14 @@ func NewTransport() *Transport {
 	}
 	http2 := http1.Clone()
 	http2.Protocols = new(http.Protocols)
-	http2.Protocols.SetUnencryptedHTTP2(true)
 	http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
-	return &Transport{http1: http1, http2: http2}
+	if credentials.TLS == nil {
+		http2.Protocols.SetUnencryptedHTTP2(true)
+		return &Transport{http1: http1, http2: http2, scheme: "http://"}
+	}
+	http2.Protocols.SetHTTP2(true)
+	http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
+	return &Transport{http1: http1, http2: http2, scheme: "https://", getToken: credentials.GetToken}
 }
 
 // CloseIdleConnections closes the connections that carry no request.
@@ -69,8 +79,19 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	if c.clusterID != "" {
 		request.Header.Set(ClusterIDHeader, url.QueryEscape(c.clusterID))
 	}
+	if c.transport.getToken != nil {
+		request.Header.Set("Authorization", "Bearer "+c.transport.getToken())
+	}
 	if request.URL.Path == reprisev1connect.RepriseServiceWaitProcedure {
 		return c.transport.http2.RoundTrip(request)
 	}
-	return c.transport.http1.RoundTrip(request)
+	response, err := c.transport.http1.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPlainResponse(response); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
 }

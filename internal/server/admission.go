@@ -50,6 +50,7 @@ func newAdmission(next http.Handler) *admission {
 	longPolls := newRequestPool("waits and streams", 32768, 64<<20, maxSmallRequestBytes)
 	uploads := newRequestPool("uploads of executables", 16, 2*maxDeployRequestBytes, maxDeployRequestBytes)
 	probes := newRequestPool("status requests", 4096, 16<<20, maxSmallRequestBytes)
+	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
 	return &admission{
 		next:        next,
 		defaultPool: newRequestPool("writes and reads", 8192, 128<<20, limits.MaxRequestBytes),
@@ -66,6 +67,8 @@ func newAdmission(next http.Handler) *admission {
 			reprisev1connect.MonitoringServiceGetClusterStatusProcedure: probes,
 
 			"/metrics": probes, "/livez": probes, "/readyz": probes, "/safe-to-stop": probes,
+
+			reprisev1connect.RegistryServiceExchangeEntriesProcedure: exchanges,
 		},
 	}
 }
@@ -82,17 +85,22 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 		err = pool.newOverloadError(pool.maxRequests, "requests")
 	}
 	if err != nil {
-		// A caller whose upload is cut off cannot tell that its request was refused.
-		if request.ContentLength <= pool.maxBodyBytes {
-			_, _ = io.CopyN(io.Discard, request.Body, pool.maxBodyBytes)
-		}
-		_ = errorWriter.Write(response, request, err)
+		refuseRequest(response, request, err, pool.maxBodyBytes)
 		return
 	}
 	defer pool.requests.Release(1)
 	admitted := *request
 	admitted.Body = body
 	a.next.ServeHTTP(deadlineWriter{response}, &admitted)
+}
+
+// refuseRequest first discards a body of up to maxBodyBytes, because a caller whose upload is cut off cannot
+// tell that its request was refused.
+func refuseRequest(response http.ResponseWriter, request *http.Request, err error, maxBodyBytes int64) {
+	if request.ContentLength <= maxBodyBytes {
+		_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes)
+	}
+	_ = errorWriter.Write(response, request, err)
 }
 
 // meteredBody charges a request's body to its pool. A body of unknown length, as in gRPC, is charged as

@@ -24,7 +24,7 @@ type requestGuard struct {
 	next        http.Handler
 	crossOrigin http.CrossOriginProtection
 	// allowedHosts holds lowercase names. Under DNS rebinding a page is same-origin with the node, and
-	// only the Host header reveals it.
+	// only the Host header reveals it. TLS prevents that by itself, and then any name may lead to the node.
 	allowedHosts map[string]bool
 	// clusterID is escaped as in rpc.ClusterIDHeader.
 	clusterID string
@@ -51,7 +51,7 @@ func (g *requestGuard) ServeHTTP(response http.ResponseWriter, request *http.Req
 }
 
 func (g *requestGuard) checkRequest(request *http.Request) error {
-	if host := getHostName(request.Host); !g.allowedHosts[host] {
+	if host := getHostName(request.Host); request.TLS == nil && !g.allowedHosts[host] {
 		if address, err := netip.ParseAddr(host); err != nil || !address.IsLoopback() {
 			return connect.NewError(connect.CodePermissionDenied,
 				fmt.Errorf("header Host: %q is neither loopback nor in the topology", payload.Abbreviate(request.Host)))

@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
+	"github.com/gendry-freight/reprise/internal/registry"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -17,17 +19,43 @@ type Routes struct {
 	// HandlerOptions must be passed to the constructor of each service's handler.
 	HandlerOptions connect.HandlerOption
 
-	mux *http.ServeMux
+	// Registry is the node's copy of the cluster registry. It is nil without Config.RegistryStore.
+	Registry *registry.Registry
+
+	mux             *http.ServeMux
+	accessByPattern map[string]access
 }
 
-// Handle adds a route for administrators. pattern is as for http.ServeMux.
-func (r *Routes) Handle(pattern string, handler http.Handler) { r.mux.Handle(pattern, handler) }
+func (r *Routes) addRoute(pattern string, required access, handler http.Handler) {
+	r.mux.Handle(pattern, handler)
+	r.accessByPattern[pattern] = required
+}
+
+// addAPIService adds a service whose methods are for administrators unless accessByProcedure lists them.
+func (r *Routes) addAPIService(path string, handler http.Handler) {
+	r.Handle(path, handler)
+	for procedure, required := range accessByProcedure {
+		if strings.HasPrefix(procedure, path) {
+			r.addRoute(procedure, required, handler)
+		}
+	}
+}
+
+// Handle adds a route for administrators. pattern is as for http.ServeMux. A request's context ends
+// when its token expires or is revoked.
+func (r *Routes) Handle(pattern string, handler http.Handler) {
+	r.addRoute(pattern, accessAdminister, handler)
+}
 
 // HandleMetrics adds a route for administrators and monitoring systems. It must reveal no user's data.
-func (r *Routes) HandleMetrics(pattern string, handler http.Handler) { r.mux.Handle(pattern, handler) }
+func (r *Routes) HandleMetrics(pattern string, handler http.Handler) {
+	r.addRoute(pattern, accessMetrics, handler)
+}
 
 // HandlePublic adds a route that needs no credentials.
-func (r *Routes) HandlePublic(pattern string, handler http.Handler) { r.mux.Handle(pattern, handler) }
+func (r *Routes) HandlePublic(pattern string, handler http.Handler) {
+	r.addRoute(pattern, accessPublic, handler)
+}
 
 // MayForward reports whether the handler with the context ctx may call other nodes. Calls through a
 // routing.Router never allow it, so a request is forwarded at most once.

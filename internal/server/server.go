@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/registry"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -36,6 +40,11 @@ type Config struct {
 	Self     platform.NodeID
 	Topology *topology.Topology
 	Backend  Backend
+	// Credentials, unless nil, makes the server require tokens. It requires RegistryStore, and a listener with
+	// the configuration from Credentials.NewAPIServerTLSConfig.
+	Credentials *credentials.Node
+	// RegistryStore, unless nil, makes the server take part in the cluster registry. See Server.GetRegistry.
+	RegistryStore *registry.Store
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
@@ -52,11 +61,16 @@ type Server struct {
 	logger    *slog.Logger
 	transport *rpc.Transport
 	handler   http.Handler
+	registry  *registry.Registry
 }
 
 // New returns a Server. It starts no goroutine and opens no connection.
 func New(config Config) *Server {
-	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport()}
+	var nodeCredentials rpc.Credentials
+	if config.Credentials != nil {
+		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
+	}
+	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransportWithCredentials(nodeCredentials)}
 	routes := routing.Config{
 		Topology:     convertTopology(config.Topology),
 		Transport:    server.transport,
@@ -69,23 +83,37 @@ func New(config Config) *Server {
 	api.localRouter = routing.New(routes)
 
 	options := connect.WithHandlerOptions(
-		// Authentication belongs here, as a connect.WithRequestGate, which runs before a body is read.
 		connect.WithCodec(protoCodec{}),
 		connect.WithCodec(jsonCodec{name: "json"}),
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(config.Interceptors...),
 	)
-	mux := http.NewServeMux()
-	mux.Handle(reprisev1connect.NewRepriseServiceHandler(api, options))
-	mux.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
-	if config.AddRoutes != nil {
-		routes.Local, routes.LocalOnly = nil, false
-		config.AddRoutes(&Routes{Router: routing.New(routes), HandlerOptions: options, mux: mux})
+	routes.Local, routes.LocalOnly = nil, false
+	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
+	table.addAPIService(reprisev1connect.NewRepriseServiceHandler(api, options))
+	table.addAPIService(reprisev1connect.NewAdminServiceHandler(api, options))
+	if config.RegistryStore != nil {
+		server.registry = registry.New(registry.Config{
+			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),
+			GetPeer: func(id platform.NodeID) registry.Peer {
+				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
+			},
+		})
+		table.Registry = server.registry
+		table.Handle(reprisev1connect.NewRegistryServiceHandler(server.registry, options))
 	}
-	server.handler = newRequestGuard(routes.Topology, newAdmission(mux))
+	if config.AddRoutes != nil {
+		config.AddRoutes(table)
+	}
+	server.handler = newRequestGuard(routes.Topology, &authenticator{
+		next: newAdmission(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
+	})
 	return server
 }
+
+// GetRegistry returns nil without Config.RegistryStore. The caller must call its Run method while it serves.
+func (s *Server) GetRegistry() *registry.Registry { return s.registry }
 
 func convertTopology(source *topology.Topology) *reprisev1.Topology {
 	converted := &reprisev1.Topology{ClusterId: source.ClusterID}
@@ -99,7 +127,7 @@ func convertTopology(source *topology.Topology) *reprisev1.Topology {
 	return converted
 }
 
-// Handler returns the handler of both services. Whoever serves it must accept unencrypted HTTP/2, as
+// Handler returns the handler of all routes. Whoever serves it must accept HTTP/2, as
 // Serve does: gRPC and the Go client's Wait need it.
 func (s *Server) Handler() http.Handler { return s.handler }
 
@@ -108,6 +136,19 @@ func (s *Server) Handler() http.Handler { return s.handler }
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.transport.CloseIdleConnections()
 	return ServeHandler(ctx, listener, s.handler, s.logger)
+}
+
+// errorLogWriter passes the messages of net/http to a logger.
+type errorLogWriter struct{ logger *slog.Logger }
+
+// Write logs failed handshakes at the debug level, because anyone who reaches the port can cause them.
+func (w errorLogWriter) Write(line []byte) (int, error) {
+	if message := strings.TrimSpace(string(line)); strings.Contains(message, "TLS handshake error") {
+		w.logger.Debug(message)
+	} else {
+		w.logger.Warn(message)
+	}
+	return len(line), nil
 }
 
 // ServeHandler is like Server.Serve for a handler that wraps Server.Handler or adds routes to it.
@@ -122,9 +163,10 @@ func ServeHandler(ctx context.Context, listener net.Listener, handler http.Handl
 		IdleTimeout:       2 * rpc.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(errorLogWriter{logger}, "", 0),
 	}
 	httpServer.Protocols.SetHTTP1(true)
+	httpServer.Protocols.SetHTTP2(true)
 	httpServer.Protocols.SetUnencryptedHTTP2(true)
 
 	stopped := make(chan struct{})

@@ -65,7 +65,7 @@ func (s *service) Cancel(ctx context.Context, request *reprisev1.CancelRequest) 
 }
 
 func (s *service) submitOne(ctx context.Context, kind routing.WriteKind, request routing.WriteRequest) (*reprisev1.WriteResult, error) {
-	result := s.selectRouter(ctx).Submit(ctx, []routing.Write{{Kind: kind, Request: request}})[0]
+	result := submitAllowedWrites(ctx, s.selectRouter(ctx), []routing.Write{{Kind: kind, Request: request}})[0]
 	if err := result.GetError(); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -85,7 +85,7 @@ func (s *service) Submit(ctx context.Context, request *reprisev1.SubmitRequest) 
 	writes = appendWrites(writes, routing.Send, request.Sends)
 	writes = appendWrites(writes, routing.Publication, request.Publications)
 	writes = appendWrites(writes, routing.Cancellation, request.Cancellations)
-	results := s.selectRouter(ctx).Submit(ctx, writes)
+	results := submitAllowedWrites(ctx, s.selectRouter(ctx), writes)
 	return &reprisev1.SubmitResponse{
 		Starts:        results[:startsEnd],
 		Sends:         results[startsEnd:sendsEnd],
@@ -105,26 +105,39 @@ func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*re
 	if err := validation.CheckWait(request); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
+	if err := getCaller(ctx).checkLookup(request.IncludeAudit, request.Id); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, limits.DefaultWaitTimeout)
-	return EncodeResult(s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit))
+	transaction, err := s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit)
+	getCaller(ctx).removeTentativeState(transaction)
+	return EncodeResult(transaction, preferTokenError(ctx, err))
 }
 
 func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
 	if err := cmp.Or(validation.CheckBatchSize("ids", len(request.Ids)), validation.CheckIDs(request.Ids)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return EncodeResult(s.selectRouter(ctx).Lookup(ctx, request))
+	if err := getCaller(ctx).checkLookup(request.IncludeAudit, request.Ids...); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	response, err := s.selectRouter(ctx).Lookup(ctx, request)
+	getCaller(ctx).removeTentativeState(response.GetTransactions()...)
+	return EncodeResult(response, err)
 }
 
 func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
-	if err := validation.CheckGroup(request.Group, len(s.topology.Groups)); err != nil {
+	if err := cmp.Or(getCaller(ctx).checkStream(), validation.CheckGroup(request.Group, len(s.topology.Groups))); err != nil {
 		return rpc.EncodeError(err)
 	}
-	return encodeError(s.selectRouter(ctx).StreamOutcomes(ctx, request, stream.Send))
+	return encodeError(preferTokenError(ctx, s.selectRouter(ctx).StreamOutcomes(ctx, request, stream.Send)))
 }
 
 func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
 	if err := validation.CheckRead(request); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	if err := getCaller(ctx).checkRead(request.Keys); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
 	return EncodeResult(s.localRouter.Read(ctx, request))
@@ -156,5 +169,9 @@ func (s *service) ActivateDeployment(ctx context.Context, request *reprisev1.Act
 }
 
 func (s *service) GetNodeStatus(ctx context.Context, _ *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
-	return EncodeResult(s.backend.GetNodeStatus(ctx))
+	status, err := s.backend.GetNodeStatus(ctx)
+	if err != nil {
+		return nil, encodeError(err)
+	}
+	return getCaller(ctx).filterStatus(status), nil
 }

@@ -36,6 +36,9 @@ type Endpoint struct {
 	PublicKeys []string `toml:"public_keys,omitempty"`
 	// Headers are added to each request. They may hold credentials.
 	Headers map[string]string `toml:"headers,omitempty"`
+	// HeaderFiles and HeaderVariables give a header the content of a file or of an environment variable on each node.
+	HeaderFiles     map[string]string `toml:"header_files,omitempty"`
+	HeaderVariables map[string]string `toml:"header_variables,omitempty"`
 	// MaxConcurrency limits the requests in flight per group.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
 	// PipelineDepth, if above 1, lets that many requests share one connection and one write. It saves
@@ -77,6 +80,16 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
 	*d = Duration(parsed)
 	return err
+}
+
+// ListNodeIDs returns all nodes, ordered by group, then by slot.
+func (t *Topology) ListNodeIDs() (ids []platform.NodeID) {
+	for groupIndex, group := range t.Groups {
+		for slot := range group.Nodes {
+			ids = append(ids, platform.NodeID{Group: groupIndex, Slot: slot})
+		}
+	}
+	return ids
 }
 
 // GetNode returns the addresses of the node with the given id.

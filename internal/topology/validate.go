@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,9 +30,10 @@ const (
 )
 
 var (
-	hostNamePattern    = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
-	headerNamePattern  = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`|~-]+$")
-	headerValuePattern = regexp.MustCompile(`^[^\x00-\x08\x0a-\x1f\x7f]*$`)
+	hostNamePattern     = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+	variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	headerNamePattern   = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`|~-]+$")
+	headerValuePattern  = regexp.MustCompile(`^[^\x00-\x08\x0a-\x1f\x7f]*$`)
 )
 
 // reservedHeaders determine the framing, encoding or identity of a request.
@@ -108,11 +110,14 @@ func normalizeAddress(address string) (string, error) {
 			return "", fmt.Errorf("host %q is a wildcard, expected an address that other machines can connect to", host)
 		}
 		host = ip.Unmap().String()
-	} else if !hostNamePattern.MatchString(host) {
+	} else if !IsHostName(host) {
 		return "", fmt.Errorf("host %q is neither an IP address nor a host name", host)
 	}
 	return net.JoinHostPort(strings.ToLower(host), strconv.Itoa(port)), nil
 }
+
+// IsHostName reports whether text has the form of a host name.
+func IsHostName(text string) bool { return hostNamePattern.MatchString(text) }
 
 func parsePort(text string) (int, error) {
 	port, err := strconv.ParseUint(text, 10, 16)
@@ -147,7 +152,7 @@ func (e Endpoint) validate(field string) error {
 			return newFieldError(fmt.Sprintf("%s.public_keys[%d]", field, index), "%v", err)
 		}
 	}
-	if err := validateHeaders(field+".headers", e.Headers); err != nil {
+	if err := e.validateHeaders(field); err != nil {
 		return err
 	}
 	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
@@ -179,21 +184,30 @@ func validateURL(field, text string) error {
 	return nil
 }
 
-func validateHeaders(field string, headers map[string]string) error {
+func (e Endpoint) validateHeaders(endpointField string) error {
 	var canonicalNames []string
-	for _, name := range slices.Sorted(maps.Keys(headers)) {
-		canonicalName := http.CanonicalHeaderKey(name)
-		switch headerField := field + "." + name; {
-		case !headerNamePattern.MatchString(name):
-			return newFieldError(headerField, "%q is not a valid header name", name)
-		case slices.Contains(reservedHeaders, canonicalName):
-			return newFieldError(headerField, "header %s is reserved", canonicalName)
-		case slices.Contains(canonicalNames, canonicalName):
-			return newFieldError(headerField, "header %s is set twice", canonicalName)
-		case !headerValuePattern.MatchString(headers[name]):
-			return newFieldError(headerField, "value contains a control character")
+	for _, table := range []struct {
+		name    string
+		headers map[string]string
+	}{{"headers", e.Headers}, {"header_files", e.HeaderFiles}, {"header_variables", e.HeaderVariables}} {
+		for _, name := range slices.Sorted(maps.Keys(table.headers)) {
+			canonicalName, value := http.CanonicalHeaderKey(name), table.headers[name]
+			switch field := endpointField + "." + table.name + "." + name; {
+			case !headerNamePattern.MatchString(name):
+				return newFieldError(field, "%q is not a valid header name", name)
+			case slices.Contains(reservedHeaders, canonicalName):
+				return newFieldError(field, "header %s is reserved", canonicalName)
+			case slices.Contains(canonicalNames, canonicalName):
+				return newFieldError(field, "header %s is set twice", canonicalName)
+			case !headerValuePattern.MatchString(value):
+				return newFieldError(field, "value contains a control character")
+			case table.name == "header_files" && !filepath.IsAbs(value):
+				return newFieldError(field, "is not an absolute path")
+			case table.name == "header_variables" && !variableNamePattern.MatchString(value):
+				return newFieldError(field, "is not the name of an environment variable")
+			}
+			canonicalNames = append(canonicalNames, canonicalName)
 		}
-		canonicalNames = append(canonicalNames, canonicalName)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (c *connection) writeWithoutBlocking(buffer []byte) (writtenBytes int) {
 
 // openConnection configures socket, starts TLS on it if configured, and calls exchangeHellos.
 // It closes socket if that fails.
-func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(io.ReadWriter) error) (*connection, error) {
+func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(net.Conn) error) (*connection, error) {
 	c := &connection{stream: socket, socket: socket}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	context.AfterFunc(c.ctx, c.close)
@@ -85,6 +85,14 @@ func (t *Transport) newHello(peer platform.NodeID, isBulk bool) hello {
 	}
 }
 
+// verifyPeer requires a completed handshake.
+func (t *Transport) verifyPeer(stream net.Conn, peer platform.NodeID) error {
+	if session, isTLS := stream.(*tls.Conn); isTLS && t.config.VerifyPeer != nil {
+		return t.config.VerifyPeer(session.ConnectionState(), peer)
+	}
+	return nil
+}
+
 func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error) {
 	address := t.config.Topology.GetNode(peer).Peer
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
@@ -98,7 +106,7 @@ func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error)
 		}
 		return tls.Client(socket, config)
 	}
-	return t.openConnection(socket, startTLS, func(stream io.ReadWriter) error {
+	return t.openConnection(socket, startTLS, func(stream net.Conn) error {
 		local := t.newHello(peer, isBulk)
 		if err := writeHello(stream, local); err != nil {
 			return err
@@ -107,7 +115,7 @@ func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error)
 		if err != nil {
 			return err
 		}
-		return local.checkCounterpart(remote)
+		return errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, peer))
 	})
 }
 
@@ -134,7 +142,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) accept(socket net.Conn) error {
 	var remote hello
 	startTLS := func() *tls.Conn { return tls.Server(socket, t.config.TLS) }
-	accepted, err := t.openConnection(socket, startTLS, func(stream io.ReadWriter) (err error) {
+	accepted, err := t.openConnection(socket, startTLS, func(stream net.Conn) (err error) {
 		remote, err = readHello(stream)
 		// The answer precedes the checks, so that the peer can name the cause of a refusal too.
 		local := t.newHello(remote.from, remote.isBulk)
@@ -142,7 +150,7 @@ func (t *Transport) accept(socket net.Conn) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(local.checkCounterpart(remote), writeErr)
+		return errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, remote.from), writeErr)
 	})
 	if err != nil {
 		return err

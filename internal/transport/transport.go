@@ -55,6 +55,8 @@ type Config struct {
 	// TLS, unless nil, is used for both dialed and accepted connections. An empty ServerName stands for
 	// the host of the peer's address.
 	TLS *tls.Config
+	// VerifyPeer, unless nil, checks that a TLS session belongs to the node that the other end claims to be.
+	VerifyPeer func(tls.ConnectionState, platform.NodeID) error
 	// Deliver is called concurrently for each received message, and must not block. The receiver owns
 	// payload, and calls release once, from any goroutine, when it has consumed or dropped the message.
 	// Reading from a peer pauses while 16 MiB of its messages are not released.

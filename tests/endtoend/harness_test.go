@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 )
 
@@ -54,9 +55,9 @@ func newHarness(t *testing.T) *harness {
 	return &harness{T: t, ctx: ctx}
 }
 
-func (h *harness) connect(addresses []string) {
+func (h *harness) connect(addresses []string, options ...client.Option) {
 	h.Helper()
-	connected, err := client.New(h.ctx, addresses)
+	connected, err := client.New(h.ctx, addresses, options...)
 	h.requireNoError(err)
 	h.client = connected
 	h.Cleanup(func() { _ = connected.Close() })
@@ -75,7 +76,7 @@ func startCluster(t *testing.T, config localcluster.Config) *harness {
 		}
 		h.cluster.Stop()
 	})
-	h.connect(h.cluster.GetClientAddresses())
+	h.connect(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	executable, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, executable)

@@ -455,7 +455,7 @@ type AdminServiceClient interface {
 	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
 	// Moves the next chunk of one group's open transactions to a deployment, or checks whether they could move.
 	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
-	// Returns the state of the node that receives the request.
+	// Returns the state of the node that receives the request. Every token may call it; its scopes select the fields.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
 }
 
@@ -603,7 +603,7 @@ type AdminServiceHandler interface {
 	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
 	// Moves the next chunk of one group's open transactions to a deployment, or checks whether they could move.
 	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
-	// Returns the state of the node that receives the request.
+	// Returns the state of the node that receives the request. Every token may call it; its scopes select the fields.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
 }
 

@@ -14,6 +14,8 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/clientflags"
+	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/keyspace"
@@ -32,13 +34,16 @@ const (
 type Options struct {
 	// ClusterAddresses, if not empty, are nodes of a running cluster. FeedAddress must then be its feed.
 	ClusterAddresses []string
+	// Credentials apply to ClusterAddresses. The environment variables supply absent values.
+	Credentials credentials.ClientSource
 	// FeedAddress, if not empty, is a running feed.
 	FeedAddress string
 	// FeedArguments are passed to a feed that is started.
 	FeedArguments []string
-	// GroupCount, Settings, EnableProfiling and the Fetch fields apply to a cluster that is started.
+	// GroupCount, Settings, Secure, EnableProfiling and the Fetch fields apply to a cluster that is started.
 	GroupCount         int
 	Settings           topology.Settings
+	Secure             bool
 	EnableProfiling    bool
 	FetchConcurrency   int
 	FetchPipelineDepth int
@@ -59,6 +64,10 @@ func (o *Options) Validate() error {
 		return errors.New("--cluster requires --feed, the feed that the cluster fetches its quotes from")
 	case isClusterGiven && o.Settings != topology.Settings{}:
 		return errors.New("--setting does not apply with --cluster; edit the cluster's topology file")
+	case isClusterGiven && o.Secure:
+		return errors.New("--secure does not apply with --cluster; pass --ca and --token-file")
+	case !isClusterGiven && o.Credentials != credentials.ClientSource{}:
+		return errors.New("--ca, --token and --token-file require --cluster; --secure starts a cluster with credentials")
 	case o.Shard.Count > 1 && !isClusterGiven:
 		return errors.New("--shard requires --cluster and --feed")
 	case o.FeedAddress != "" && len(o.FeedArguments) > 0:
@@ -144,16 +153,16 @@ func (e *Environment) startComponents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	addresses := e.ClusterAddresses
+	addresses, source := e.ClusterAddresses, e.Credentials.ApplyEnvironment()
 	if len(addresses) == 0 {
 		if err := e.startCluster(ctx, filepath.Join(filepath.Dir(executable), "reprise"), endpoint); err != nil {
 			return err
 		}
-		addresses = e.cluster.GetClientAddresses()
+		addresses, source = e.cluster.GetClientAddresses(), e.cluster.GetCredentials()
 	}
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if e.client, err = client.New(connectContext, addresses); err != nil {
+	if e.client, err = client.New(connectContext, addresses, clientflags.GetOptions(source)...); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	e.cleanups = append(e.cleanups, func() { e.client.Close() })
@@ -193,7 +202,7 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	}
 	config := localcluster.Config{
 		Binary: binary, Directory: filepath.Join(e.directory, "cluster"), GroupCount: e.GroupCount,
-		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings,
+		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings, Secure: e.Secure,
 	}
 	if e.EnableProfiling {
 		config.NodeArguments = []string{"--enable-profiling"}
@@ -210,13 +219,16 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 		if err != nil {
 			return err
 		}
-		for slot, node := range e.cluster.GetTopology().Groups[group].Nodes {
+		for slot := range platform.GroupSize {
 			role := "follower"
 			if slot == leader.Slot {
 				role = "leader"
 			}
-			e.Logf("node %d/%d (%s): http://%s/debug/pprof/", group, slot, role, node.Client)
+			e.Logf("node %d/%d (%s): %s/debug/pprof/", group, slot, role, e.cluster.GetBaseURL(platform.NodeID{Group: group, Slot: slot}))
 		}
+	}
+	if e.EnableProfiling && e.Secure {
+		e.Logf("credentials: %s", e.cluster.GetCredentialsDirectory())
 	}
 	return nil
 }

@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/token"
+)
+
+const defaultRevocationTimeout = 30 * time.Second
+
+func newTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "token", Short: "Create, inspect and revoke the tokens of clients", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newTokenCreateCommand(), newTokenInspectCommand(), newTokenRevokeCommand(), newRevocationsCommand())
+	return command
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var directory, outputPath string
+	var scopeTexts []string
+	request := token.Request{Lifetime: token.DefaultLifetime}
+	command := &cobra.Command{
+		Use:   "create SUBJECT --scope SCOPE...",
+		Short: "Sign a token with the cluster's token key",
+		Long: `Sign a token for the holder named SUBJECT. No node is contacted.
+
+A scope is an action, optionally with limits. A pattern is a value, or a prefix followed by *.
+  start[:program=PATTERN,id=PATTERN]
+  send:sender=PATTERN[,channel=PATTERN|topic=PATTERN,key=PATTERN]
+  read[:id=PATTERN]  or  read:counter=PATTERN|map=PATTERN[,key=PATTERN]
+  cancel[:id=PATTERN]
+  metrics
+  administer`,
+		Example: `  reprise token create carrier-7 --output carrier-7.token --scope send:sender=carrier-7 \
+    --scope 'read:id=carrier-7/*' --scope read:counter=accounts,key=carrier-7`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Subject = arguments[0]
+			for _, text := range scopeTexts {
+				scope, err := token.ParseScope(text)
+				if err != nil {
+					return err
+				}
+				request.Scopes = append(request.Scopes, scope)
+			}
+			text, claims, err := credentials.IssueToken(directory, request)
+			if err != nil {
+				return err
+			}
+			if outputPath == "" {
+				_, err = fmt.Fprintln(command.OutOrStdout(), text)
+			} else {
+				err = disk.WriteFileAtomically(disk.OS{}, outputPath, []byte(text+"\n"))
+			}
+			if err == nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Token %s of %q expires at %s.\n", claims.ID, claims.Subject, claims.ExpiresAt.UTC().Format(time.RFC3339))
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&scopeTexts, "scope", nil, "a `SCOPE` that the token allows; repeatable")
+	flags.Var((*lifetimeValue)(&request.Lifetime), "lifetime", "the time until the token expires, as in 90d or 12h")
+	flags.StringVar(&directory, "credentials", defaultCredentialsDirectory, "the `DIRECTORY` that holds ca.crt and token.key")
+	flags.StringVarP(&outputPath, "output", "o", "", "write to `FILE`, which only its owner can read (default: standard output)")
+	cobra.CheckErr(command.MarkFlagRequired("scope"))
+	return command
+}
+
+// readClaims decodes the token of source without verifying it.
+func readClaims(source credentials.ClientSource) (*token.Claims, error) {
+	text, err := source.LoadToken()
+	if err != nil {
+		return nil, err
+	}
+	if text == "" {
+		return nil, fmt.Errorf("no token is given as FILE, in $%s or in $%s", credentials.TokenVariable, credentials.TokenFileVariable)
+	}
+	return token.Decode(text)
+}
+
+type tokenOutput struct {
+	ID         string    `json:"id"`
+	Subject    string    `json:"subject"`
+	ClusterID  string    `json:"cluster_id"`
+	IssueTime  time.Time `json:"issue_time"`
+	ExpiryTime time.Time `json:"expiry_time"`
+	IsExpired  bool      `json:"expired"`
+	Scopes     []string  `json:"scopes"`
+}
+
+func newTokenInspectCommand() *cobra.Command {
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:   "inspect [FILE]",
+		Short: "Show a token's ID, subject, expiry and scopes",
+		Long:  "Show the token in FILE, or the one that the environment selects. Its signature and revocation are not checked.",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			claims, err := readClaims(credentials.ClientSource{TokenFile: strings.Join(arguments, "")}.ApplyEnvironment())
+			if err != nil {
+				return err
+			}
+			output := tokenOutput{
+				ID: claims.ID, Subject: claims.Subject, ClusterID: claims.Audience[0], IssueTime: time.UnixMicro(claims.IssueTimeMicros).UTC(),
+				ExpiryTime: claims.ExpiresAt.UTC(), IsExpired: !time.Now().Before(claims.ExpiresAt.Time),
+			}
+			for _, scope := range claims.Scopes {
+				output.Scopes = append(output.Scopes, scope.String())
+			}
+			if printsJSON {
+				return printJSON(command, output)
+			}
+			expiryLabel := "Expires:"
+			if output.IsExpired {
+				expiryLabel = "Expired:"
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "ID:      %q\nSubject: %q\nCluster: %q\nIssued:  %s\n%s %s\nScopes:  %q\n", output.ID, output.Subject,
+				output.ClusterID, output.IssueTime.Format(time.RFC3339), expiryLabel, output.ExpiryTime.Format(time.RFC3339), output.Scopes)
+			return err
+		},
+	}
+	command.Flags().BoolVar(&printsJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	var flags clusterFlags
+	var ids, subjects []string
+	command := &cobra.Command{
+		Use:   "revoke [FILE]... [--id ID]... [--subject SUBJECT]...",
+		Short: "Revoke tokens on every node",
+		Long: `Revoke tokens, given as files, by their IDs, or as all that a subject was issued until now.
+
+It requires a majority of every group, and takes a few seconds longer if a node is unreachable.`,
+		RunE: func(command *cobra.Command, paths []string) error {
+			entries, err := listRevocationEntries(paths, ids, subjects)
+			if err != nil {
+				return err
+			}
+			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+				response, err := cluster.PutRegistryEntries(ctx, entries...)
+				if err != nil {
+					return fmt.Errorf("revoke: %w", err)
+				}
+				if nodes := response.UnreachableNodes; len(nodes) > 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "Nodes that did not answer, and synchronize before they accept tokens: %s\n", strings.Join(nodes, ", "))
+				}
+				return printRevocations(command, entries, flags.printsJSON)
+			})
+		},
+	}
+	flags.register(command.Flags(), defaultRevocationTimeout)
+	command.Flags().StringArrayVar(&ids, "id", nil, "the `ID` of a token; repeatable")
+	command.Flags().StringArrayVar(&subjects, "subject", nil, "revoke every token that `SUBJECT` was issued until now; repeatable")
+	return command
+}
+
+func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.RegistryEntry, err error) {
+	fromFile := func(path string, now time.Time) (*reprisev1.RegistryEntry, error) {
+		claims, err := readClaims(credentials.ClientSource{TokenFile: path})
+		if err != nil {
+			return nil, err
+		}
+		return claims.NewRevocation(now), nil
+	}
+	for _, kind := range []struct {
+		texts    []string
+		newEntry func(string, time.Time) (*reprisev1.RegistryEntry, error)
+	}{{paths, fromFile}, {ids, token.NewIDRevocation}, {subjects, token.NewSubjectRevocation}} {
+		for _, text := range kind.texts {
+			entry, err := kind.newEntry(text, time.Now())
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) == 0 {
+		return nil, errors.New("expected a token FILE, --id or --subject")
+	}
+	return entries, nil
+}
+
+func newRevocationsCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use: "revocations", Short: "List the revoked tokens and subjects", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+				entries, err := cluster.ListRegistryEntries(ctx, token.RevocationPrefix)
+				if err != nil {
+					return fmt.Errorf("list revocations: %w", err)
+				}
+				return printRevocations(command, entries, flags.printsJSON)
+			})
+		},
+	}
+	flags.register(command.Flags(), defaultRevocationTimeout)
+	return command
+}
+
+type revocationOutput struct {
+	// Kind is "token" or "subject".
+	Kind string    `json:"kind"`
+	Name string    `json:"name"`
+	Time time.Time `json:"time"`
+}
+
+func printRevocations(command *cobra.Command, entries []*reprisev1.RegistryEntry, printsJSON bool) error {
+	revocations := make([]revocationOutput, len(entries))
+	for index, entry := range entries {
+		kind, name, _ := strings.Cut(strings.TrimPrefix(entry.Name, token.RevocationPrefix), "/")
+		revocations[index] = revocationOutput{Kind: kind, Name: name, Time: time.UnixMicro(entry.Revision).UTC()}
+	}
+	if printsJSON {
+		return printJSON(command, revocations)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "REVOKED\tNAME\tTIME")
+	for _, revocation := range revocations {
+		fmt.Fprintf(table, "%s\t%q\t%s\n", revocation.Kind, revocation.Name, revocation.Time.Format(time.RFC3339))
+	}
+	return table.Flush()
+}
