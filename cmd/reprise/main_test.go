@@ -65,6 +65,13 @@ func TestInvalidArgumentsAreNamedWithoutSecrets(t *testing.T) {
 		{[]string{"deploy", ".", "--timeout=0"}, "--timeout is 0s"},
 		{[]string{"deployment", "pause"}, "usage: reprise deployment pause ID"},
 		{[]string{"deployment", "lst"}, "see 'reprise deployment --help'"},
+		{withNodeFlags("--credentials="), "--credentials is empty"},
+		{[]string{"token", "create", "a", "--scope=send"}, "requires sender=NAME"},
+		{[]string{"token", "create", "a", "--scope=read", "--lifetime=0d"}, "expected a positive duration"},
+		{[]string{"token", "revoke"}, "expected a token FILE, --id or --subject"},
+		{[]string{"token", "revoke", "eyJsecret"}, "looks like a token"},
+		{[]string{"token", "revoke", "--id=secret"}, "expected 26 characters"},
+		{[]string{"credentials", "renew", "1/0", "--topology", nodeFlags[1]}, "expected GROUP/SLOT from 0/0 to 0/4"},
 		{[]string{"dev", "absent"}, "absent: no such file"},
 		{[]string{"dev", "--groups=-1"}, "group count is -1, expected 1 to 4096"},
 		{[]string{"dev", "--port=65536"}, "--port is 65536"},
@@ -99,6 +106,18 @@ func TestInitAndVouchRequireTheRightDirectory(t *testing.T) {
 		if (err == nil) != step.isValid {
 			t.Fatalf("step %d, %q: error = %v", index, step.arguments, err)
 		}
+	}
+}
+
+func TestNodeWithoutCredentialsRefusesToListenBeyondLoopback(t *testing.T) {
+	nodeFlags := writeNodeFlags(t)
+	cluster, err := topology.Load(nodeFlags[1])
+	testkit.RequireNoError(t, err)
+	// The address is reserved for documentation. The refusal precedes any use of it.
+	cluster.Groups[0].Nodes[0].Peer = "192.0.2.1:7500"
+	testkit.RequireNoError(t, cluster.Save(nodeFlags[1]))
+	if err := runCommand(t.Context(), append([]string{"node"}, nodeFlags...)...); !strings.Contains(fmt.Sprint(err), "pass --credentials") {
+		t.Fatalf("error = %v, expected a refusal that names --credentials", err)
 	}
 }
 

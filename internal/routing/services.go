@@ -27,17 +27,18 @@ func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.Clie
 	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].node.(*rpc.Node), newClient)
 }
 
-// CallAnyNode is like CallLeader for a call that every node serves. It tries one node after another, across the groups.
+// CallAnyNode is like CallLeader for a call that every node serves. It moves on to the next group after as many
+// failures as a group has nodes. It prefers leaders, because a monitor ends a slow attempt on a follower.
 func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
 	var backoff Backoff
 	var lastErr *reprisev1.Error
 	for attemptCount := 0; ; attemptCount++ {
-		attemptErr := r.runAttempt(ctx, call{group: attemptCount % len(r.groups), timeout: timeout, acceptsFollower: true,
+		attemptErr := r.runAttempt(ctx, call{group: attemptCount / platform.GroupSize % len(r.groups), timeout: timeout,
 			invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
 				response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
 				return err
-			}}, attemptCount/len(r.groups))
+			}}, 0)
 		if attemptErr == nil {
 			return response, nil
 		}
