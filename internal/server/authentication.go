@@ -24,10 +24,12 @@ const (
 	accessScoped
 	// accessLongPoll is accessScoped for a call that must end with its token.
 	accessLongPoll
-	// accessStatus requires a valid token. Like accessMetrics, it is served while the registry is not
-	// current, so that a cluster without a majority can be diagnosed.
+	// accessStatus requires a valid token, accessMetrics also the scope metrics, and accessDiagnosis the scope
+	// administer. These three are served while the registry is not current, so that a cluster without a
+	// majority can be diagnosed. Their routes change nothing.
 	accessStatus
 	accessMetrics
+	accessDiagnosis
 	accessPublic
 )
 
@@ -35,8 +37,6 @@ const (
 type caller struct {
 	subject string
 	scopes  token.Scopes
-	// mayBeRevoked is set if the registry was not current.
-	mayBeRevoked bool
 }
 
 // trustedCaller stands for another node, and for everyone on a cluster without credentials.
@@ -105,15 +105,15 @@ func (a *authenticator) authenticate(request *http.Request, required access) (*c
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
 	}
 	origin := &caller{subject: claims.Subject, scopes: claims.Scopes}
-	if required == accessStatus || required == accessMetrics {
-		origin.mayBeRevoked = !a.registry.IsCurrent()
-	} else if err := a.registry.WaitUntilCurrent(request.Context()); err != nil {
-		return nil, nil, err
+	if required != accessStatus && required != accessMetrics && required != accessDiagnosis {
+		if err := a.registry.WaitUntilCurrent(request.Context()); err != nil {
+			return nil, nil, err
+		}
 	}
 	switch err := claims.CheckRevocation(a.registry.FindEntry); {
 	case err != nil:
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
-	case required == accessAdminister && !claims.Scopes.AllowsAll(token.Administer):
+	case (required == accessAdminister || required == accessDiagnosis) && !claims.Scopes.AllowsAll(token.Administer):
 		return nil, nil, origin.newDenial("this call, which requires the scope %s", token.Administer)
 	case required == accessMetrics && !claims.Scopes.AllowsAll(token.Metrics):
 		return nil, nil, origin.newDenial("this call, which requires the scope %s", token.Metrics)

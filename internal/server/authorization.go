@@ -109,14 +109,14 @@ func (c *caller) removeTentativeState(transactions ...*reprisev1.Transaction) {
 	}
 }
 
-// filterStatus returns the fields that the caller may see. Alarms name transactions, and the counts show
-// the volume of other users' business.
+// filterStatus returns the fields that the caller may see. Alarms and reasons name transactions, and the
+// counts show the volume of other users' business.
 func (c *caller) filterStatus(status *reprisev1.NodeStatus) *reprisev1.NodeStatus {
 	switch {
-	case c.scopes.AllowsAll(token.Administer) && !c.mayBeRevoked:
+	case c.scopes.AllowsAll(token.Administer):
 		return status
 	case c.scopes.AllowsAll(token.Metrics):
-		status.Alarms = nil
+		status.Alarms, status.Reason = nil, ""
 		return status
 	}
 	return &reprisev1.NodeStatus{Group: status.Group, Slot: status.Slot, Role: status.Role, Serving: status.Serving, LeaderSlot: status.LeaderSlot, Term: status.Term}

@@ -15,7 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/payload"
 )
 
-// accessByProcedure lists the procedures that are not reserved for administrators.
+// accessByProcedure lists the procedures whose access is not accessAdminister.
 var accessByProcedure = map[string]access{
 	reprisev1connect.RepriseServiceStartProcedure:          accessScoped,
 	reprisev1connect.RepriseServiceSendProcedure:           accessScoped,
@@ -28,6 +28,9 @@ var accessByProcedure = map[string]access{
 	reprisev1connect.RepriseServiceStreamOutcomesProcedure: accessLongPoll,
 	reprisev1connect.RepriseServiceGetTopologyProcedure:    accessStatus,
 	reprisev1connect.AdminServiceGetNodeStatusProcedure:    accessStatus,
+
+	reprisev1connect.MonitoringServiceGetNodeReportProcedure:    accessDiagnosis,
+	reprisev1connect.MonitoringServiceGetClusterStatusProcedure: accessDiagnosis,
 }
 
 // getMethodsByService returns the names of the API's methods by paths such as "/reprise.v1.RepriseService/".

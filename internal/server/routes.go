@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
-	"strings"
+	"path"
 
 	"connectrpc.com/connect"
 
@@ -31,20 +31,15 @@ func (r *Routes) addRoute(pattern string, required access, handler http.Handler)
 	r.accessByPattern[pattern] = required
 }
 
-// addAPIService adds a service whose methods are for administrators unless accessByProcedure lists them.
-func (r *Routes) addAPIService(path string, handler http.Handler) {
-	r.Handle(path, handler)
+// Handle adds a route for administrators. pattern is as for http.ServeMux. A request's context ends
+// when its token expires or is revoked. accessByProcedure lists the methods of services that have other rules.
+func (r *Routes) Handle(pattern string, handler http.Handler) {
+	r.addRoute(pattern, accessAdminister, handler)
 	for procedure, required := range accessByProcedure {
-		if strings.HasPrefix(procedure, path) {
+		if path.Dir(procedure)+"/" == pattern {
 			r.addRoute(procedure, required, handler)
 		}
 	}
-}
-
-// Handle adds a route for administrators. pattern is as for http.ServeMux. A request's context ends
-// when its token expires or is revoked.
-func (r *Routes) Handle(pattern string, handler http.Handler) {
-	r.addRoute(pattern, accessAdminister, handler)
 }
 
 // HandleMetrics adds a route for administrators and monitoring systems. It must reveal no user's data.

@@ -91,8 +91,8 @@ func New(config Config) *Server {
 	)
 	routes.Local, routes.LocalOnly = nil, false
 	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
-	table.addAPIService(reprisev1connect.NewRepriseServiceHandler(api, options))
-	table.addAPIService(reprisev1connect.NewAdminServiceHandler(api, options))
+	table.Handle(reprisev1connect.NewRepriseServiceHandler(api, options))
+	table.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
 	if config.RegistryStore != nil {
 		server.registry = registry.New(registry.Config{
 			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),

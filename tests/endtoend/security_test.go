@@ -235,7 +235,16 @@ func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
 	for _, node := range nodes {
 		h.requireNoError(h.cluster.Kill(node))
 	}
-	for _, node := range nodes[:platform.Majority] {
+	// A node without a majority may have missed a revocation. It serves only what a diagnosis needs.
+	h.requireNoError(h.cluster.Restart(nodes[0]))
+	h.waitUntil("the node serves its report", func() bool {
+		status, _ := h.callWithToken(nodes[0], h.cluster.GetCredentials().Token, reprisev1connect.MonitoringServiceGetNodeReportProcedure, "{}")
+		return status == http.StatusOK
+	})
+	h.requireAnswer(nodes[0], token, reprisev1connect.MonitoringServiceGetNodeReportProcedure, "{}", http.StatusForbidden, "administer")
+	h.requireAnswer(nodes[0], "", "/livez", "", http.StatusOK, "ok")
+	h.requireAnswer(nodes[0], token, readPath, readOwnKey, http.StatusServiceUnavailable, "may not know every revoked token")
+	for _, node := range nodes[1:platform.Majority] {
 		h.requireNoError(h.cluster.Restart(node))
 	}
 	h.deposit("shipper", 1)
