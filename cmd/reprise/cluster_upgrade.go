@@ -1,5 +1,110 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
 
-func addUpgradeCommand(*cobra.Command) {}
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/client"
+)
+
+const (
+	defaultUpgradeTimeout = time.Minute
+	// maxPrintedNodes keeps a row of the table short in a large cluster.
+	maxPrintedNodes = 5
+)
+
+type upgradeOutput struct {
+	// ActiveFormatVersion is the lowest of any group, and AvailableFormatVersion the highest that every node
+	// supports. Each is zero if it is unknown.
+	ActiveFormatVersion    uint32               `json:"active_format_version"`
+	AvailableFormatVersion uint32               `json:"available_format_version"`
+	Nodes                  []client.NodeVersion `json:"nodes"`
+}
+
+func addUpgradeCommand(parent *cobra.Command) {
+	var flags clusterFlags
+	var version uint32
+	command := &cobra.Command{
+		Use:   "upgrade [--to VERSION]",
+		Short: "Show the nodes' releases, or raise the cluster's format version",
+		Long: `Show each node's release and the format versions that it supports, and the cluster's active version.
+
+Restart the nodes with the new executable first, one per group at a time. Until --to raises the format version,
+any node can go back to the previous executable. Raising it needs every node of every group, and cannot be undone.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+				output := summarizeVersions(cluster.ListNodeVersions(ctx))
+				if command.Flags().Changed("to") {
+					if lowest := max(output.ActiveFormatVersion, 1); version < lowest {
+						return fmt.Errorf("--to is %d, expected at least %d; a format version cannot be lowered", version, lowest)
+					}
+					if err := cluster.RaiseFormatVersion(ctx, version); err != nil {
+						return fmt.Errorf("raise the format version: %w", err)
+					}
+					output = summarizeVersions(cluster.ListNodeVersions(ctx))
+				}
+				if flags.printsJSON {
+					return printJSON(command, output)
+				}
+				return printVersions(command.OutOrStdout(), output)
+			})
+		},
+	}
+	flags.register(command.Flags(), defaultUpgradeTimeout)
+	command.Flags().Uint32Var(&version, "to", 0, "raise the active format version to `VERSION`")
+	parent.AddCommand(command)
+}
+
+func summarizeVersions(nodes []client.NodeVersion) upgradeOutput {
+	output, groupVersions := upgradeOutput{AvailableFormatVersion: math.MaxUint32, Nodes: nodes}, make([]uint32, nodes[len(nodes)-1].Group+1)
+	for _, node := range nodes {
+		output.AvailableFormatVersion = min(output.AvailableFormatVersion, node.MaxFormatVersion)
+		groupVersions[node.Group] = max(groupVersions[node.Group], node.ActiveFormatVersion)
+	}
+	output.ActiveFormatVersion = slices.Min(groupVersions)
+	return output
+}
+
+// printVersions prints one row for all nodes that have given the same answer.
+func printVersions(destination io.Writer, output upgradeOutput) error {
+	var rows []string
+	nodesByRow := map[string][]string{}
+	for _, node := range output.Nodes {
+		row := fmt.Sprintf("%s\t%d-%d\t%d", cmp.Or(node.Release, "(not reported)"), node.MinFormatVersion, node.MaxFormatVersion, node.ActiveFormatVersion)
+		if node.Failure != "" {
+			row = "(no answer)\t-\t-"
+		}
+		if nodesByRow[row] == nil {
+			rows = append(rows, row)
+		}
+		nodesByRow[row] = append(nodesByRow[row], fmt.Sprintf("%d/%d", node.Group, node.Slot))
+	}
+	table := tabwriter.NewWriter(destination, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "RELEASE\tSUPPORTED\tACTIVE\tCOUNT\tNODES")
+	for _, row := range rows {
+		nodes := nodesByRow[row]
+		if len(nodes) > maxPrintedNodes {
+			nodes = append(nodes[:maxPrintedNodes:maxPrintedNodes], "...")
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\n", row, len(nodesByRow[row]), strings.Join(nodes, " "))
+	}
+	switch active, available := output.ActiveFormatVersion, output.AvailableFormatVersion; {
+	case available == 0:
+		fmt.Fprintln(table, "\nThe format version can be raised only while every node answers; --json shows why some do not.")
+	case available > active:
+		fmt.Fprintf(table, "\nFormat version %d is active. Every node supports %d: 'reprise cluster upgrade --to %[2]d' activates it for good.\n", active, available)
+	default:
+		fmt.Fprintf(table, "\nFormat version %d is active. It is the highest that every node supports.\n", active)
+	}
+	return table.Flush()
+}

@@ -116,7 +116,7 @@ func setReplicaAside(fileSystem platform.FileSystem, directory string) error {
 	if err := disk.MakeDirectoriesDurably(fileSystem, directory); err != nil {
 		return err
 	}
-	for _, name := range slices.Concat(applicationDirectories, []string{consensusDirectory}) {
+	for _, name := range ListReplicaDirectories() {
 		sourcePath, targetPath := path.Join(directory, name), path.Join(directory, damagedDirectory, name)
 		hasSource, sourceErr := disk.Exists(fileSystem, sourcePath)
 		hasTarget, targetErr := disk.Exists(fileSystem, targetPath)

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"github.com/gendry-freight/reprise/internal/formatversion"
-	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -58,26 +57,4 @@ func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 		Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 		Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
 	})
-}
-
-// OverdueScan finds the transactions whose deadline is at or before Time, in order of deadline.
-type OverdueScan struct {
-	Time int64
-	next memory.Item
-}
-
-// ContinueOverdueScan visits up to timerCount timers, and returns the numbers of the transactions among them.
-func (s *State) ContinueOverdueScan(scan *OverdueScan, timerCount int) (numbers []uint64, isComplete bool) {
-	for range timerCount {
-		timer, exists := s.timers.Seek(scan.next)
-		if !exists || int64(timer.Key) > scan.Time {
-			return numbers, true
-		}
-		if timerKind(timer.Rank>>32) == timerDeadline {
-			numbers = append(numbers, timer.Value)
-		}
-		scan.next = timer
-		scan.next.Value++
-	}
-	return numbers, false
 }

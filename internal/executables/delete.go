@@ -13,7 +13,7 @@ import (
 // remains of interrupted writes. It calls isInUse on the loop right before each deletion, and calls onIncomplete
 // if a file has to be left for a later call.
 func (s *Store) DeleteUnused(isInUse func(Digest) bool, onIncomplete func()) {
-	directory := filepath.Join(s.config.Directory, subdirectory)
+	directory := filepath.Join(s.config.Directory, Subdirectory)
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		entries, err := s.config.FileSystem.List(directory)
 		return func() {

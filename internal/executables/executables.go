@@ -17,7 +17,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/transfer"
 )
 
-const subdirectory = "executables"
+// Subdirectory holds the executables in a data directory.
+const Subdirectory = "executables"
 
 // Digest is the SHA-256 of an executable.
 type Digest = [sha256.Size]byte
@@ -49,13 +50,14 @@ type file struct {
 // New returns a store that has not yet looked at the disk.
 func New(config Config) *Store { return &Store{config: config, files: map[Digest]*file{}} }
 
-func getRelativePath(digest Digest) string {
-	return filepath.Join(subdirectory, hex.EncodeToString(digest[:]))
+// GetRelativePath returns the path of an executable in a data directory.
+func GetRelativePath(digest Digest) string {
+	return filepath.Join(Subdirectory, hex.EncodeToString(digest[:]))
 }
 
 func (s *Store) getFile(digest Digest) *file {
 	if s.files[digest] == nil {
-		s.files[digest] = &file{path: filepath.Join(s.config.Directory, getRelativePath(digest))}
+		s.files[digest] = &file{path: filepath.Join(s.config.Directory, GetRelativePath(digest))}
 	}
 	return s.files[digest]
 }
@@ -73,7 +75,7 @@ var ErrNotAProgram = errors.New("the executable cannot be deployed")
 func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error)) {
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		digest := sha256.Sum256(content)
-		path := filepath.Join(s.config.Directory, getRelativePath(digest))
+		path := filepath.Join(s.config.Directory, GetRelativePath(digest))
 		existed := s.verify(path, digest) == nil
 		var err error
 		if !existed {
@@ -111,7 +113,7 @@ func (s *Store) Require(digest Digest, source platform.NodeID) {
 	case source.Slot != platform.NoSlot:
 		f.isBusy = true
 		downloadPath := f.path + ".download"
-		s.config.Transfer.Download(source, getRelativePath(digest), downloadPath, func(downloadErr error) {
+		s.config.Transfer.Download(source, GetRelativePath(digest), downloadPath, func(downloadErr error) {
 			s.install(f, func() error {
 				defer s.remove(downloadPath)
 				if downloadErr != nil {

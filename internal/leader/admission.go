@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -114,7 +115,7 @@ func (a *admission) admitStart(w *write) {
 		return
 	}
 	if w.request != nil && a.State.IsPaused(start.Deployment) {
-		w.rejection = a.newPausedError(start)
+		w.rejection = cmp.Or(a.backups.checkNotPaused(), a.newPausedError(start))
 		return
 	}
 	w.checkCount++

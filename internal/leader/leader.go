@@ -61,6 +61,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// FormatVersion is written into each entry. It is at least the State's.
 	FormatVersion uint32
+	// SelectBackupSlot returns the replica that should write the checkpoint of a backup.
+	SelectBackupSlot func() int
 }
 
 // Leader is confined to the loop.
@@ -77,6 +79,7 @@ type Leader struct {
 	reads      readServer
 	congestion congestionControl
 	releases   releaseManager
+	backups    backupManager
 }
 
 // New starts leading, and resumes whatever the previous leader left unfinished.
@@ -91,12 +94,13 @@ func New(config Config) *Leader {
 	l.reads.initialize(l)
 	l.congestion.initialize(l)
 	l.releases.initialize(l)
+	l.backups.initialize(l)
 
 	transactions, scheduledStarts := l.State.ListLeaderWork()
 	for _, number := range transactions {
 		t := l.State.FindTransaction(number)
 		l.steps.schedule(t)
-		l.fetches.resume(t)
+		l.backups.resumeFetches(t)
 		l.verdicts.requestReplay(number)
 	}
 	for _, sequence := range scheduledStarts {
@@ -136,6 +140,7 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.admission.handleApplied(l.proposer.handleApplied(), result)
 	l.steps.handleApplied(entry, result)
 	l.releases.handleApplied(entry, result)
+	l.backups.handleApplied(entry)
 	l.fetches.handleApplied(entry, result)
 	l.verdicts.handleApplied(index, entry, result, stateHash)
 	l.streams.handleApplied()
@@ -150,6 +155,7 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 			l.verdicts.receive(from.Slot, attestation)
 		}
 	} else {
+		l.backups.observeEpoch(frame.BackupEpoch)
 		l.streams.receive(from, frame, leaderChanged)
 	}
 	for _, request := range frame.ReadRequests {

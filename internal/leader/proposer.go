@@ -124,6 +124,7 @@ func (p *proposer) propose(next *proposal) bool {
 	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
+	p.backups.addCut(entry)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {
@@ -199,4 +200,11 @@ func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(i
 	next := l.proposer.reserve(change.SizeVT())
 	next.entry.DeploymentChanges = append(next.entry.DeploymentChanges, change)
 	next.callbacks = append(next.callbacks, done)
+}
+
+// reserveWithCallback returns a proposal that is not yet proposed, and adds done to its callbacks.
+func (p *proposer) reserveWithCallback(done func(isApplied bool)) *proposal {
+	next := p.reserve(0)
+	next.callbacks = append(next.callbacks, done)
+	return next
 }

@@ -80,7 +80,7 @@ func (m *streamManager) flush() {
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s, lastReceived := &m.streams[group], m.State.GetStream(group).LastReceived
 	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
-	return m.Peers.SendToLeader(group, &peerpb.Frame{Chunks: chunks, AcknowledgedSequence: lastReceived})
+	return m.Peers.SendToLeader(group, &peerpb.Frame{Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.State.GetBackupCut().GetEpoch()})
 }
 
 func (m *streamManager) rewind(s *stream) {

@@ -4,6 +4,5 @@ package leader
 // or false if the term ends first.
 func (l *Leader) RaiseFormatVersion(version uint32, done func(isApplied bool)) {
 	l.FormatVersion = max(l.FormatVersion, version)
-	next := l.proposer.reserve(0)
-	next.callbacks = append(next.callbacks, done)
+	l.proposer.reserveWithCallback(done)
 }

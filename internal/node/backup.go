@@ -1,5 +1,117 @@
 package node
 
-import "github.com/gendry-freight/reprise/internal/server"
+import (
+	"context"
+	"io"
+	"maps"
+	"os"
+	"slices"
 
-func (n *node) addBackupRoutes(*server.Routes) {}
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/server"
+)
+
+// backupDataBytes is the size of the messages of a file.
+const backupDataBytes = 512 << 10
+
+func (n *node) addBackupRoutes(routes *server.Routes) {
+	routes.Handle(reprisev1connect.NewBackupServiceHandler(backupService{n}, routes.HandlerOptions))
+	routes.Handle(reprisev1connect.NewUpgradeServiceHandler(upgradeService{n}, routes.HandlerOptions))
+}
+
+// backupService implements reprisev1connect.BackupServiceHandler.
+type backupService struct{ *node }
+
+func (s backupService) GetBackupCut(ctx context.Context, _ *reprisev1.GetBackupCutRequest) (*reprisev1.BackupCut, error) {
+	return server.EncodeResult(call(ctx, s.node, notLeader, (*replica.Replica).GetBackupCut))
+}
+
+func (s backupService) BeginBackup(ctx context.Context, request *reprisev1.BeginBackupRequest) (*reprisev1.BackupCut, error) {
+	return server.EncodeResult(call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.BackupCut, *reprisev1.Error)) {
+		r.BeginBackup(request.Epoch, done)
+	}))
+}
+
+func (s backupService) GetCheckpoint(ctx context.Context, request *reprisev1.GetCheckpointRequest) (*reprisev1.GetCheckpointResponse, error) {
+	return server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.GetCheckpointResponse, *reprisev1.Error)) {
+		done(r.GetCheckpoint(request))
+	}))
+}
+
+func (s backupService) ReleaseCheckpoint(ctx context.Context, request *reprisev1.ReleaseCheckpointRequest) (*reprisev1.ReleaseCheckpointResponse, error) {
+	return server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReleaseCheckpointResponse, *reprisev1.Error)) {
+		r.ReleaseCheckpoint(request.Epoch)
+		done(&reprisev1.ReleaseCheckpointResponse{}, nil)
+	}))
+}
+
+func (s backupService) DownloadFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+	_, err := server.EncodeResult(request, s.sendFile(ctx, request, stream))
+	return err
+}
+
+func (s backupService) sendFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+	locateFile := func() (string, error) {
+		return call(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
+			done(r.LocateCheckpointFile(request.Epoch, request.Path))
+		})
+	}
+	path, err := locateFile()
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return s.newReadError(err)
+	}
+	defer file.Close()
+	for buffer := make([]byte, backupDataBytes); err == nil; {
+		byteCount, readErr := file.Read(buffer)
+		if readErr == io.EOF {
+			return nil
+		} else if readErr != nil {
+			return s.newReadError(readErr)
+		}
+		if err = stream.Send(&reprisev1.BackupData{Data: buffer[:byteCount]}); err == nil {
+			_, err = locateFile()
+		}
+	}
+	return err
+}
+
+func (s backupService) newReadError(cause error) error {
+	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %v cannot read its checkpoint: %v", s.config.Self, cause)
+}
+
+func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.DownloadHistoryRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+	for sequence := uint64(1); ; {
+		part, err := server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.HistoryPart, *reprisev1.Error)) {
+			r.ReadCheckpointHistory(request.Epoch, sequence, done)
+		}))
+		if err != nil || len(part.Data) == 0 {
+			return err
+		}
+		if err := stream.Send(&reprisev1.BackupData{Data: part.Data}); err != nil {
+			return err
+		}
+		sequence = part.NextSequence
+	}
+}
+
+func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
+	status, err := call(ctx, s.node, notLeader, (*replica.Replica).GetRestoreStatus)
+	if endpoints := s.config.Topology.Endpoints; err == nil {
+		status.NonIdempotentEndpoints = slices.DeleteFunc(slices.Sorted(maps.Keys(endpoints)), func(name string) bool { return endpoints[name].Idempotent })
+	}
+	return server.EncodeResult(status, err)
+}
+
+func (s backupService) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) (*reprisev1.ResumeRestoreResponse, error) {
+	return server.EncodeResult(call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.ResumeRestoreResponse, *reprisev1.Error)) {
+		r.ResumeRestore(request, done)
+	}))
+}

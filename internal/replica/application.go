@@ -37,6 +37,9 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
 		return
 	}
+	if a.state.BeginsBackupEpoch(entry) {
+		a.backups.handleCut(index-1, entry)
+	}
 	result := a.state.Apply(entry)
 	if err := a.data.Err(); err != nil {
 		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))

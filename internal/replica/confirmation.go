@@ -42,10 +42,19 @@ func (g *groupMonitor) isConfirmedAfter(index uint64) bool {
 		if own.Index <= index {
 			break
 		}
-		for slot := range g.members {
-			if hash, exists := g.members[slot].findStateHash(own.Index); exists && hash == own.Hash && slot != g.config.Self.Slot {
-				return true
-			}
+		if g.isConfirmedAt(own.Index) {
+			return true
+		}
+	}
+	return false
+}
+
+// isConfirmedAt reports whether a peer has had this replica's state hash after the entry at index.
+func (g *groupMonitor) isConfirmedAt(index uint64) bool {
+	ownHash, hasOwnHash := g.members[g.config.Self.Slot].findStateHash(index)
+	for slot := range g.members {
+		if hash, exists := g.members[slot].findStateHash(index); exists && hasOwnHash && hash == ownHash && slot != g.config.Self.Slot {
+			return true
 		}
 	}
 	return false

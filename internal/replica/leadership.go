@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/clusterid"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/executables"
 	"github.com/gendry-freight/reprise/internal/leader"
@@ -65,10 +66,10 @@ func (r *Replica) startLeading(term uint64) {
 	r.leaderTerm = term
 	r.clock.BeginTerm()
 	r.leader = leader.New(leader.Config{
-		ClusterID: r.config.ClusterID, Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
+		ClusterID: clusterid.GetOrigin(r.config.ClusterID), Self: r.config.Self, GroupCount: r.config.GroupCount, Settings: settings,
 		Loop: r.config.Loop, Log: r.getLeaderLog(), State: r.state, Data: r.data, History: r.history, Clock: r.clock,
 		Peers: r.peers, Tasks: r.leadership.tasks, Fetcher: r.config.Fetcher, Logger: r.config.Logger,
-		FormatVersion: r.selectFormatVersion(),
+		FormatVersion: r.selectFormatVersion(), SelectBackupSlot: r.backups.selectSlot,
 	})
 	r.hasUnflushedEntries = true
 	r.config.Logger.Info("serving as leader", "term", term)

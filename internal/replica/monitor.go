@@ -71,6 +71,7 @@ func (g *groupMonitor) tick() {
 		return
 	}
 	g.checkConfirmation()
+	g.backups.tick()
 	g.updateLeadership()
 	g.checkStealTime()
 	for slot := range platform.GroupSize {

@@ -101,6 +101,7 @@ type Replica struct {
 	monitor  groupMonitor
 	replayer replayer
 	reads    readCoordinator
+	backups  checkpointer
 	watchers watcherSet
 	alarms   alarmSet
 }
@@ -133,7 +134,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.history, err = history.Open(history.Config{
 		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Engine: config.Engine,
-		Directory: filepath.Join(config.Directory, "history"), Retention: time.Duration(config.Settings.Retention),
+		Directory: filepath.Join(config.Directory, history.Subdirectory), Retention: time.Duration(config.Settings.Retention),
 		Logger: config.Logger, OnCorruption: r.stop,
 	})
 	if err != nil {
@@ -142,6 +143,7 @@ func Open(config Config) (*Replica, error) {
 		}
 		return nil, errors.Join(err, r.consensus.Close())
 	}
+	r.backups.initialize(r)
 	r.monitor.initialize(r)
 	return r, nil
 }

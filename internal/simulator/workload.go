@@ -42,7 +42,7 @@ var workloadActions = []weighted[func(*workload)]{
 	{(*workload).startContract, 8}, {(*workload).startScript, 12}, {(*workload).startVoyage, 1}, {(*workload).startFundsChain, 1},
 	{(*workload).sendJob, 4}, {(*workload).publishNews, 2}, {(*workload).readKeys, 6}, {(*workload).lookUpTransaction, 3},
 	{(*workload).cancelTransaction, 2}, {(*workload).repeatStart, 2}, {(*workload).submitInvalidWrite, 1}, {(*workload).deploySecondVersion, 1},
-	{(*workload).changeRelease, 1},
+	{(*workload).changeRelease, 1}, {(*workload).createBackup, 1},
 }
 
 // startWorkload schedules actionCount actions within duration, in bursts.

@@ -36,6 +36,7 @@ const (
 	CheckTime         Check = "time"
 	CheckLiveness     Check = "liveness"
 	CheckLeak         Check = "leak"
+	CheckBackup       Check = "backup"
 	// CheckPanic means that production code has panicked.
 	CheckPanic Check = "panic"
 )

@@ -25,6 +25,9 @@ const (
 type groupLog struct {
 	group int
 	state *engine.State
+	data  *memoryData
+	// cuts is in order of epoch.
+	cuts []*backupCut
 	// entries holds every index that a replica has applied, up to lastIndex.
 	entries   map[uint64]committedEntry
 	lastIndex uint64
@@ -65,7 +68,8 @@ func newGroupLog(group, groupCount int) *groupLog {
 		group: group, state: engine.New(group, groupCount), blockEnds: []int{0},
 		entries: map[uint64]committedEntry{}, proposals: map[uint64]proposal{}, minimumLead: maxTimeLead,
 	}
-	g.state.AttachData(&memoryData{values: map[string][]byte{}})
+	g.data = &memoryData{values: map[string][]byte{}}
+	g.state.AttachData(g.data)
 	g.stateHash = g.state.GetHash()
 	g.stateHashes = map[uint64]bool{g.stateHash: true}
 	return g
@@ -195,6 +199,9 @@ func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposed proposal) {
 
 // applyEntry passes a committed entry to the state machine and to the models.
 func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
+	if g.state.BeginsBackupEpoch(entry) {
+		g.recordCut(entry.BackupCut.Epoch)
+	}
 	now := max(entry.Time, g.state.GetTime())
 	timerStart := c.newTimerStart(entry, now)
 	for _, start := range entry.Starts {

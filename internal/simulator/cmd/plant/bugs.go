@@ -36,7 +36,7 @@ var bugs = []bug{
 	{"no-chunk-deduplication", "leader/streams.go",
 		"if chunk.Sequence <= position.LastReceived {", "if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\nchunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
 			"entry := &m.proposer.reserve(0).entry\nentry.Chunks = append(entry.Chunks, chunk)"},
-	{"new-leader-forgets-fetches", "leader/leader.go", "l.fetches.resume(t)", ""},
+	{"new-leader-forgets-fetches", "leader/leader.go", "l.backups.resumeFetches(t)", ""},
 	{"trust-local-clock", "groupclock/groupclock.go", "return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
 	{"accept-stale-step", "engine/transaction.go", "&& step.RecordHash == t.HashRecord(t.Record) {", "{"},
 	{"commit-before-prepared", "engine/commit.go", "t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0", "t.Ending.Attesters == 0"},
@@ -47,6 +47,9 @@ var bugs = []bug{
 	{"ignore-prepared-credit", "engine/values.go", "-preparedCredit {", "-0*preparedCredit {"},
 	{"reserve-without-waiting", "engine/values.go", "blockingTimestamp); isBlocked {", "blockingTimestamp); isBlocked && h.kind != operationReserve {"},
 	{"drop-rest-of-wake-up", "engine/wakeup.go", "if visitCount == wakeUpQuantum {", "if visitCount == wakeUpQuantum {\nbreak\n} else if false {"},
+	{"ignore-backup-epoch", "leader/leader.go", "l.backups.observeEpoch(frame.BackupEpoch)", ""},
+	{"acknowledge-without-backup-epoch", "leader/leader.go",
+		"l.backups.observeEpoch(frame.BackupEpoch)", "if len(frame.Chunks) > 0 {\nl.backups.observeEpoch(frame.BackupEpoch)\n}"},
 	{"compact-before-history-sync", "replica/snapshot.go", "a.history.Sync(finishPart)", "finishPart(nil)"},
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go", "a.monitor.confirmSnapshot(finishPart)", "finishPart(nil)"},

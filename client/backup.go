@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/backup"
+	"github.com/gendry-freight/reprise/internal/routing"
+)
+
+// BackupOptions configures CreateBackup. Its functions may be nil, and are never called concurrently.
+type BackupOptions struct {
+	// OnProgress gets the downloaded bytes of the present attempt, and an estimate of their total.
+	OnProgress func(downloadedBytes, estimatedBytes int64)
+	// OnNotice gets the reason for a retry or a wait.
+	OnNotice func(string)
+}
+
+// CreateBackup writes one consistent cut of the whole cluster into directory, which must be empty or missing, and
+// returns its ID. The backup has every write that was acknowledged before the call. If a node fails, it starts
+// again with a new cut. After an error the directory is empty.
+func (c *Client) CreateBackup(ctx context.Context, directory string, options BackupOptions) (id string, err error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	if options.OnProgress == nil {
+		options.OnProgress = func(int64, int64) {}
+	}
+	if options.OnNotice == nil {
+		options.OnNotice = func(string) {}
+	}
+	manifest, err := backup.Create(ctx, backup.Options{
+		Router: c.router, ClusterID: c.topology.ClusterId, Directory: directory, OnProgress: options.OnProgress, OnNotice: options.OnNotice,
+	})
+	if _, isAPIError := errors.AsType[*reprisev1.Error](err); isAPIError {
+		return "", convertError(ctx, err)
+	} else if err != nil {
+		return "", err
+	}
+	return manifest.ID, nil
+}
+
+// GetRestoreStatus returns, for each group, whether it is paused after a restore and which deadlines have passed.
+func (c *Client) GetRestoreStatus(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	statuses, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewBackupServiceClient,
+		func(ctx context.Context, service reprisev1connect.BackupServiceClient) (*reprisev1.RestoreStatus, error) {
+			return service.GetRestoreStatus(ctx, &reprisev1.GetRestoreStatusRequest{})
+		})
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	return statuses, nil
+}
+
+// ResumeRestore ends the pause of a restored cluster, whose source cluster must have stopped. Unless the request
+// holds the timers, every transaction whose deadline has passed is aborted. After an error some groups may still
+// be paused; repeating the call is safe.
+func (c *Client) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) error {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	_, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewBackupServiceClient,
+		func(ctx context.Context, service reprisev1connect.BackupServiceClient) (*reprisev1.ResumeRestoreResponse, error) {
+			return service.ResumeRestore(ctx, request)
+		})
+	if err != nil {
+		return convertError(ctx, err)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/node"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/restore"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func newRestoreCommand() *cobra.Command {
+	command := newParentCommand("restore", "Create a new cluster from a backup, and resume it")
+	command.AddCommand(newRestoreNodeCommand(), newRestoreDevCommand(), newRestoreStatusCommand(), newRestoreResumeCommand())
+	return command
+}
+
+func newRestoreNodeCommand() *cobra.Command {
+	options := &nodeOptions{}
+	command := &cobra.Command{
+		Use:   "node BACKUP --topology FILE --group G --slot S --data-dir DIRECTORY",
+		Short: "Fill the empty data directory of a new cluster's node from a backup",
+		Long: `Fill the empty data directory of a new cluster's node from a backup, instead of 'reprise node init'.
+
+Run it once for each node, before the cluster's first start. The topology needs the backup's number of groups, and
+the cluster ID that 'reprise backup verify' prints. Of the backup, a node needs only manifest.json, executables/
+and its own group's directory. The cluster starts paused; see 'reprise restore status'.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := options.loadConfig(command)
+			if err != nil {
+				return err
+			}
+			source, err := restore.Open(arguments[0])
+			if err == nil {
+				err = source.CheckTopology(config.Topology)
+			}
+			if err != nil {
+				return err
+			}
+			progress := newByteProgress(command, "Restoring", source.GetNodeBytes(config.Self.Group))
+			source.OnProgress = progress.addBytes
+			err = node.Restore(command.Context(), config, source)
+			if progress.clearBar(); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored %s for node %v of cluster %s.\n", config.DataDirectory, config.Self, config.Topology.ClusterID)
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.topologyPath, "topology", "", "the new cluster's topology `FILE`")
+	flags.IntVar(&options.config.Self.Group, "group", 0, "the node's group, counted from 0")
+	flags.IntVar(&options.config.Self.Slot, "slot", 0, "the node's position in its group, from 0 to 4")
+	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "the empty `DIRECTORY` for the node's log and data")
+	options.logFlags.register(flags)
+	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func newRestoreDevCommand() *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "dev BACKUP --data-dir DIRECTORY",
+		Short: "Restore a backup as a local cluster for 'reprise dev'",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := restore.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			var totalBytes int64
+			for group := range source.Groups {
+				totalBytes += platform.GroupSize * source.GetNodeBytes(group)
+			}
+			progress := newByteProgress(command, "Restoring", totalBytes)
+			source.OnProgress = progress.addBytes
+			err = localcluster.PrepareRestored(command.Context(), directory, source.GetRestoredClusterID()+"-dev", len(source.Groups),
+				func(ctx context.Context, target *topology.Topology, id platform.NodeID, dataDirectory string) error {
+					return node.Restore(ctx, node.Config{Topology: target, Self: id, DataDirectory: dataDirectory}, source)
+				})
+			if progress.clearBar(); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them, paused.\n", platform.GroupSize*len(source.Groups), directory)
+			return nil
+		},
+	}
+	command.Flags().StringVar(&directory, "data-dir", "", "the empty `DIRECTORY` for the topology and the data of all nodes")
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+	return command
+}

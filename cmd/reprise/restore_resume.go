@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+)
+
+const (
+	defaultRestoreTimeout = time.Minute
+	maxPrintedOverdueIDs  = 10
+)
+
+// The values of restoredGroup.State.
+const (
+	statePaused     = "paused"
+	stateTimersHeld = "timers_held"
+	stateRunning    = "running"
+)
+
+// The values of --non-idempotent-requests.
+const (
+	requestsUnknown = "unknown"
+	requestsSend    = "send"
+)
+
+type restoreStatusOutput struct {
+	BackupID                string          `json:"backup_id"`
+	OverdueTransactionCount uint64          `json:"overdue_transaction_count"`
+	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
+	Groups                  []restoredGroup `json:"groups"`
+}
+
+type restoredGroup struct {
+	Group                   uint32    `json:"group"`
+	State                   string    `json:"state"`
+	BackupTime              time.Time `json:"backup_time"`
+	OpenTransactionCount    uint64    `json:"open_transaction_count"`
+	OverdueTransactionCount uint64    `json:"overdue_transaction_count"`
+	OverdueTransactionIDs   []string  `json:"overdue_transaction_ids"`
+}
+
+func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
+	output := restoreStatusOutput{NonIdempotentEndpoints: []string{}}
+	statuses, err := cluster.GetRestoreStatus(ctx)
+	for _, status := range statuses {
+		if status.BackupId == "" {
+			return output, errors.New("the cluster was not restored from a backup")
+		}
+		group := restoredGroup{
+			Group: status.Group, State: stateRunning, BackupTime: time.UnixMicro(status.BackupTimeMicros).UTC(), OpenTransactionCount: status.OpenTransactionCount,
+			OverdueTransactionCount: status.OverdueTransactionCount, OverdueTransactionIDs: append([]string{}, status.OverdueTransactionIds...),
+		}
+		if status.IsPaused {
+			group.State = statePaused
+		} else if status.HoldsTimers {
+			group.State = stateTimersHeld
+		}
+		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
+		output.OverdueTransactionCount += status.OverdueTransactionCount
+		output.NonIdempotentEndpoints = append(output.NonIdempotentEndpoints, status.NonIdempotentEndpoints...)
+	}
+	slices.Sort(output.NonIdempotentEndpoints)
+	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
+	return output, err
+}
+
+func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *client.Client, printsJSON bool) error {
+	status, err := getRestoreStatus(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	if printsJSON {
+		return printJSON(command, status)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Restored from backup %s.\n\nGROUP\tSTATE\tBACKUP TIME\tOPEN\tOVERDUE\n", status.BackupID)
+	var overdueIDs []string
+	for _, group := range status.Groups {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.State, group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount, group.OverdueTransactionCount)
+		overdueIDs = append(overdueIDs, group.OverdueTransactionIDs...)
+	}
+	if len(overdueIDs) > 0 {
+		fmt.Fprintf(table, "\nTransactions past their deadline: %d, among them %q. They abort when the timers run.\n",
+			status.OverdueTransactionCount, overdueIDs[:min(len(overdueIDs), maxPrintedOverdueIDs)])
+	}
+	return table.Flush()
+}
+
+func newRestoreStatusCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use: "status", Short: "Show the pause of a restored cluster, and the deadlines that have passed", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+				return printRestoreStatus(ctx, command, cluster, flags.printsJSON)
+			})
+		},
+	}
+	flags.register(command.Flags(), defaultRestoreTimeout)
+	return command
+}
+
+type resumeFlags struct {
+	clusterFlags
+	isSourceStopped, holdsTimers, abortsOverdue bool
+	nonIdempotentRequests                       string
+}
+
+func newRestoreResumeCommand() *cobra.Command {
+	var options resumeFlags
+	command := &cobra.Command{
+		Use:   "resume --source-stopped",
+		Short: "End the pause of a restored cluster",
+		Long: `End the pause of a restored cluster: programs run, requests are sent and starts are accepted.
+
+With --hold-timers no deadline, timeout or TTL ends until the command is run again without it. In between,
+clients can repeat the writes that followed the backup, so that overdue transactions can still commit.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if options.nonIdempotentRequests = strings.ToLower(options.nonIdempotentRequests); !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
+				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
+			}
+			return options.run(command, func(ctx context.Context, cluster *client.Client) error {
+				status, err := getRestoreStatus(ctx, cluster)
+				if err != nil {
+					return err
+				}
+				if err := options.checkDecisions(status); err != nil {
+					return fmt.Errorf("nothing was changed:\n%w", err)
+				}
+				request := &reprisev1.ResumeRestoreRequest{HoldTimers: options.holdsTimers, RepeatRequests: options.nonIdempotentRequests == requestsSend}
+				if err := cluster.ResumeRestore(ctx, request); err != nil {
+					return fmt.Errorf("some groups may still be paused; repeating the command is safe: %w", err)
+				}
+				return printRestoreStatus(ctx, command, cluster, options.printsJSON)
+			})
+		},
+	}
+	flags := command.Flags()
+	options.register(flags, defaultRestoreTimeout)
+	flags.BoolVar(&options.isSourceStopped, "source-stopped", false, "confirm that the cluster from which the backup was taken no longer runs")
+	flags.BoolVar(&options.holdsTimers, "hold-timers", false, "run programs, but let no deadline, timeout or TTL end yet")
+	flags.BoolVar(&options.abortsOverdue, "abort-overdue", false, "confirm that transactions whose deadline has passed are aborted")
+	flags.StringVar(&options.nonIdempotentRequests, "non-idempotent-requests", "",
+		"`POLICY` for requests that the source cluster may have sent after the backup: unknown (the program gets ErrOutcomeUnknown) or send")
+	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
+	return command
+}
+
+// checkDecisions lists every decision that the resumption needs and the flags do not make.
+func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
+	if !slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.State != stateRunning }) {
+		return nil
+	}
+	if !f.isSourceStopped {
+		err = errors.New("- if the source cluster still runs, both clusters settle the same transactions; stop it, and pass --source-stopped")
+	}
+	if status.OverdueTransactionCount > 0 && !f.holdsTimers && !f.abortsOverdue {
+		err = errors.Join(err, fmt.Errorf("- %d transactions are past their deadline; pass --abort-overdue, or --hold-timers to let them finish first", status.OverdueTransactionCount))
+	}
+	if len(status.NonIdempotentEndpoints) > 0 && f.nonIdempotentRequests == "" {
+		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none of them again, or =%s",
+			status.NonIdempotentEndpoints, requestsUnknown, requestsSend))
+	}
+	return err
+}

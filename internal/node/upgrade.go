@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/server"
+)
+
+// upgradeService implements reprisev1connect.UpgradeServiceHandler.
+type upgradeService struct{ *node }
+
+func (s upgradeService) GetNodeVersion(ctx context.Context, _ *reprisev1.GetNodeVersionRequest) (*reprisev1.NodeVersion, error) {
+	activeVersion, err := call(ctx, s.node, notLeader, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
+		done(r.GetFormatVersion(), nil)
+	})
+	return server.EncodeResult(&reprisev1.NodeVersion{
+		Release: buildinfo.GetVersion(), MinFormatVersion: formatversion.Min, MaxFormatVersion: formatversion.GetMax(), ActiveFormatVersion: activeVersion,
+	}, err)
+}
+
+func (s upgradeService) RaiseFormatVersion(ctx context.Context, request *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error) {
+	activeVersion, err := call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
+		r.RaiseFormatVersion(request.FormatVersion, done)
+	})
+	return server.EncodeResult(&reprisev1.RaiseFormatVersionResponse{ActiveFormatVersion: activeVersion}, err)
+}
