@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -98,10 +97,11 @@ func (a *admission) validateForReceiver(w *write, receiver *engine.Transaction) 
 		return
 	}
 	w.checkCount++
-	id, digest := strings.Clone(receiver.Id), a.State.GetDeployment(receiver.Deployment).Digest
+	digest := a.State.GetDeployment(receiver.Deployment).Digest
 	a.Tasks.Add(receiver.Deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: w.message.Content.Payload}, func(result *programpb.TaskResult) {
 		if result.Rejection != "" && w.rejection == nil {
-			w.reject("%s (for the waiting transaction %q, which runs on deployment %.6x)", result.Rejection, id, digest)
+			// The sender may have no right to know the receiver's ID.
+			w.reject("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)
 		}
 		a.completeCheck(w)
 	})

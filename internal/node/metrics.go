@@ -31,6 +31,9 @@ func (n *node) readReport() *reprisev1.NodeReport {
 		done(r.GetReport(), nil)
 	})
 	if err == nil {
+		for _, text := range n.listCertificateAlarms() {
+			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.CertificateAlarmKind, Text: text})
+		}
 		return report
 	}
 	if failure := n.lastFailure.Load(); failure != nil {
