@@ -1,7 +1,6 @@
 package datastore
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -18,13 +17,45 @@ const (
 	scanWriteTimeout = 8 * time.Second
 )
 
-// Peek is like Get, but leaves the cache as it is, and its failure does not affect the store.
-func (s *Store) Peek(address []byte) ([]byte, error) {
-	if cached := s.cache.items[string(address)]; cached != nil {
-		return cached.value, nil
+// Peek is like Get for many addresses, but reads the database off the loop and leaves the cache as it is. The values
+// are those at the time of done: a write that follows the job in its queue has not left the cache by then.
+func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) {
+	if err := s.checkReadable(); err != nil {
+		s.config.Loop.After(0, func() { done(nil, err) })
+		return
 	}
-	s.keyBuffer = appendKey(s.keyBuffer[:0], address)
-	return s.database.Get(s.keyBuffer)
+	values := make([][]byte, len(addresses))
+	copyCached := func() (uncachedIndexes []int) {
+		for index, address := range addresses {
+			if cached := s.cache.items[string(address)]; cached != nil {
+				values[index] = cached.value
+			} else {
+				uncachedIndexes = append(uncachedIndexes, index)
+			}
+		}
+		return uncachedIndexes
+	}
+	uncachedIndexes := copyCached()
+	s.config.Loop.Submit(platform.QueueData, func() func() {
+		for _, index := range uncachedIndexes {
+			var err error
+			if values[index], err = s.database.Get(appendKey(nil, addresses[index])); err != nil {
+				return func() { done(nil, err) }
+			}
+		}
+		return func() {
+			copyCached()
+			done(values, nil)
+		}
+	})
+}
+
+// checkReadable returns nil if a job may read the database. Close uses the same queue, so it waits for the job.
+func (s *Store) checkReadable() error {
+	if s.err == nil && s.writeback.isClosed {
+		return ErrClosed
+	}
+	return s.err
 }
 
 // Scan reads the addresses with one prefix off the loop, past the cache. It is exact for each address that has
@@ -53,8 +84,8 @@ func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int
 	s := scan.store
 	fail := func(err error) { s.config.Loop.After(0, func() { done(nil, 0, err) }) }
 	switch isUnwritten := slices.Contains(s.writeback.sealed, scan.unwritten); {
-	case s.err != nil || s.writeback.isClosed:
-		fail(cmp.Or(s.err, ErrClosed))
+	case s.checkReadable() != nil:
+		fail(s.checkReadable())
 		return
 	case isUnwritten && s.config.Loop.Now()-scan.startTime >= scanWriteTimeout:
 		fail(fmt.Errorf("the disk has not taken the cached changes within %v", scanWriteTimeout))
@@ -64,7 +95,6 @@ func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int
 		return
 	}
 	scan.unwritten = nil
-	// Close uses the same queue, so the database stays open during the job.
 	s.config.Loop.Submit(platform.QueueData, func() func() {
 		var items []Item
 		var buffer []byte

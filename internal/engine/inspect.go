@@ -109,13 +109,12 @@ func (s *State) GetTentativeAmounts(address []byte) TentativeAmounts {
 	return TentativeAmounts{address, reserved, preparedCredit}
 }
 
-// ScanTentativeAmounts returns the addresses with the given prefix whose amounts are not zero, from part on; see
+// ScanTentativeAddresses returns the addresses with the given prefix whose amounts have recently not been zero, from part on; see
 // memory.Table.ScanPart. It stops after the part in which it has visited visitLimit addresses.
-func (s *State) ScanTentativeAmounts(prefix []byte, part, visitLimit int) (amounts []TentativeAmounts, nextPart int) {
+func (s *State) ScanTentativeAddresses(prefix []byte, part, visitLimit int) (addresses [][]byte, nextPart int) {
 	if part == 0 {
 		s.counters.flush()
 	}
-	var addresses [][]byte
 	for ; part < memory.PartCount && visitLimit > 0; part++ {
 		s.counters.table.ScanPart(part, func(address, _ []byte) {
 			if visitLimit--; bytes.HasPrefix(address, prefix) {
@@ -123,12 +122,7 @@ func (s *State) ScanTentativeAmounts(prefix []byte, part, visitLimit int) (amoun
 			}
 		})
 	}
-	for _, address := range addresses {
-		if current := s.GetTentativeAmounts(address); current.Reserved != 0 || current.PreparedCredit != 0 {
-			amounts = append(amounts, current)
-		}
-	}
-	return amounts, part
+	return addresses, part
 }
 
 // LockHolder is a granted lock.
@@ -138,7 +132,7 @@ type LockHolder struct {
 	Exclusive   bool
 }
 
-// ScanLockHolders is like ScanTentativeAmounts for the granted locks on addresses. A lock stores only the number
+// ScanLockHolders is like ScanTentativeAddresses for the granted locks on addresses. A lock stores only the number
 // of its holders, so this visits every participation. A scan that begins with part 0 finds each lasting holder.
 func (s *State) ScanLockHolders(addresses [][]byte, part, visitLimit int) (holders []LockHolder, nextPart int) {
 	if part == 0 {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/inspection/groupview"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/leader"
@@ -19,8 +18,8 @@ import (
 )
 
 const (
-	// maxSliceCounters is small because the loop may have to read each value from the disk.
-	maxSliceCounters = 256
+	// maxSliceCounters also bounds the reads for which a slice occupies the data store's queue.
+	maxSliceCounters = 2048
 	// reservationsCursorFormat has the term and the next part. Parts differ between processes.
 	reservationsCursorFormat = "%d.%d"
 )
@@ -36,21 +35,14 @@ func (s groupInspectionService) ScanReservations(ctx context.Context, request *r
 }
 
 func (s groupInspectionService) readReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	response := &reprisev1.ListReservationsResponse{}
-	for keys := range slices.Chunk(request.Keys, maxSliceCounters) {
-		counters, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func([]replica.CounterCopy, *reprisev1.Error)) {
-			amounts := make([]engine.TentativeAmounts, len(keys))
-			for index, key := range keys {
-				amounts[index] = inspector.State.GetTentativeAmounts(keyspace.NewAddress(keyspace.Counter, request.Counter, key))
-			}
-			done(inspector.AddCommittedValues(amounts))
-		})
-		if err != nil {
-			return nil, err
-		}
-		response.Keys = groupview.AppendReservations(response.Keys, s.getGroup(), counters)
+	addresses := make([][]byte, len(request.Keys))
+	for index, key := range request.Keys {
+		addresses[index] = keyspace.NewAddress(keyspace.Counter, request.Counter, key)
 	}
-	return response, nil
+	counters, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func([]replica.CounterCopy, *reprisev1.Error)) {
+		inspector.CopyCounters(addresses, done)
+	})
+	return &reprisev1.ListReservationsResponse{Keys: groupview.AppendReservations(nil, s.getGroup(), counters)}, err
 }
 
 func (s groupInspectionService) scanReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
@@ -76,13 +68,15 @@ func (s groupInspectionService) scanReservations(ctx context.Context, request *r
 				done(slice{}, reprisev1.NewError(rpc.FailedPrecondition, "the leader of group %d has changed during the scan; start it again", s.getGroup()))
 				return
 			}
-			amounts, nextPart := inspector.State.ScanTentativeAmounts(prefix, last.nextPart, maxSliceCounters)
-			counters, err := inspector.AddCommittedValues(amounts)
-			done(slice{counters, inspector.Term, nextPart}, err)
+			addresses, nextPart := inspector.State.ScanTentativeAddresses(prefix, last.nextPart, maxSliceCounters)
+			inspector.CopyCounters(addresses, func(counters []replica.CounterCopy, err *reprisev1.Error) {
+				done(slice{counters, inspector.Term, nextPart}, err)
+			})
 		})
 		if err != nil {
 			return nil, err
 		}
+		next.counters = slices.DeleteFunc(next.counters, func(counter replica.CounterCopy) bool { return counter.Reserved == 0 && counter.PreparedCredit == 0 })
 		last, response.Keys = next, groupview.AppendReservations(response.Keys, s.getGroup(), next.counters)
 	}
 	return response, nil

@@ -163,6 +163,9 @@ func FormatStatus(status programpb.ChoiceStatus) string {
 // EscapeText replaces each control character by an escape sequence, so that a user's text cannot command a
 // terminal, reorder a line or forge another one. It replaces invalid UTF-8 too.
 func EscapeText(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
 	var escaped strings.Builder
 	for _, character := range text {
 		if unicode.IsControl(character) || unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {

@@ -144,15 +144,17 @@ type CounterCopy struct {
 	Amount int64
 }
 
-// AddCommittedValues returns amounts with the present value of each address.
-func (i Inspector) AddCommittedValues(amounts []engine.TentativeAmounts) ([]CounterCopy, *reprisev1.Error) {
-	copies := make([]CounterCopy, len(amounts))
-	for index, tentative := range amounts {
-		value, err := i.replica.data.Peek(tentative.Address)
+// CopyCounters passes the state of counter keys at one moment to done.
+func (i Inspector) CopyCounters(addresses [][]byte, done func([]CounterCopy, *reprisev1.Error)) {
+	i.replica.data.Peek(addresses, func(values [][]byte, err error) {
 		if err != nil {
-			return nil, i.replica.newUnavailableError(err)
+			done(nil, i.replica.newUnavailableError(err))
+			return
 		}
-		copies[index] = CounterCopy{tentative, engine.DecodeCounter(value)}
-	}
-	return copies, nil
+		copies := make([]CounterCopy, len(addresses))
+		for index, address := range addresses {
+			copies[index] = CounterCopy{i.State.GetTentativeAmounts(address), engine.DecodeCounter(values[index])}
+		}
+		done(copies, nil)
+	})
 }
