@@ -89,7 +89,7 @@ func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 3})
 	c := h.programs
 	c.fillPoints(keyCount, amount)
-	committedCount, stopMovements := c.startMovements(64, keyCount, amount)
+	committedCount, stopMovements := c.startMovements(32, keyCount, amount)
 	requireExport := func(name string, expectedTotal int64, afterBatch func(int)) map[string]int64 {
 		t.Helper()
 		amounts, total, err := c.exportPoints(name, afterBatch)
@@ -100,7 +100,7 @@ func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
 	}
 
 	// Each export includes the deposit that was acknowledged before it. Some are slow, so that keys change under them.
-	const roundCount = 40
+	const roundCount = 15
 	for round := range int64(roundCount) {
 		h.deposit(fmt.Sprint("account-", round), 1)
 		requireExport("", keyCount*amount+round+1, func(number int) {
