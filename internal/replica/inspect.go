@@ -44,14 +44,15 @@ func (r *Replica) Inspect(confirmsLeadership bool, inspect func(Inspector), fail
 // DeploymentCopy is what an inspection shows of a deployment.
 type DeploymentCopy struct {
 	Digest []byte
-	Paused bool
+	// Paused is the deployment's own pause. TakesNoSteps also covers the pause after a restore.
+	Paused, TakesNoSteps bool
 }
 
 // CopyDeployments returns the deployments by number.
 func (i Inspector) CopyDeployments() map[uint32]DeploymentCopy {
 	copies := map[uint32]DeploymentCopy{}
 	for _, deployment := range i.State.GetDeployments() {
-		copies[deployment.Number] = DeploymentCopy{slices.Clone(deployment.Digest), deployment.Paused}
+		copies[deployment.Number] = DeploymentCopy{slices.Clone(deployment.Digest), deployment.Paused, i.State.IsPaused(deployment.Number)}
 	}
 	return copies
 }

@@ -151,7 +151,7 @@ func (s *Scan) AddOpen(slice OpenSlice) error {
 		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {
 			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
 		}
-		if summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].Paused); s.matchesSummary(summary) {
+		if summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps); s.matchesSummary(summary) {
 			s.addMatch(summary, newPosition(scanned.Timer))
 		}
 	}
