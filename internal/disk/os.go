@@ -57,7 +57,7 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 func (OS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
 
 // RemoveAll implements platform.FileSystem.
-func (OS) RemoveAll(path string) error { return os.RemoveAll(path) }
+func (OS) RemoveAll(path string) error { return removeAll(path) }
 
 // SyncDirectory implements platform.FileSystem.
 func (OS) SyncDirectory(path string) error {

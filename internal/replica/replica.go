@@ -6,6 +6,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -57,6 +58,8 @@ type Config struct {
 	FileSystem platform.FileSystem
 	Directory  string
 	Engine     kv.Engine
+	// PaceSnapshot, unless nil, wraps the destination of each memory dump.
+	PaceSnapshot func(io.Writer) io.Writer
 	// SegmentBytes is the size of a log segment. Zero selects the default.
 	SegmentBytes int64
 	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.

@@ -49,7 +49,11 @@ func (r *Replica) dumpMemory(frozen *engine.Snapshot, path string) error {
 		return err
 	}
 	writer := disk.NewWriter(file)
-	if err = frozen.Dump(writer); err == nil {
+	destination := io.Writer(writer)
+	if r.config.PaceSnapshot != nil {
+		destination = r.config.PaceSnapshot(writer)
+	}
+	if err = frozen.Dump(destination); err == nil {
 		err = writer.Sync()
 	}
 	return errors.Join(err, file.Close())
