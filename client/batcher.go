@@ -24,6 +24,8 @@ const (
 	burstBatchCount = 3
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
+	// Sweeps take at most one part in sweepDutyDivisor of the time.
+	sweepDutyDivisor = 50
 )
 
 // batcher collects the writes for one group into Submit calls, and retries those that fail. One
@@ -166,7 +168,9 @@ func (b *batcher) runScheduler() {
 		now := time.Now()
 		var expired []*pendingWrite
 		if isClosed || !now.Before(sweepTime) {
-			expired, sweepTime = b.sweepLocked(), now.Add(sweepInterval)
+			// A sweep of full queues takes milliseconds, during which no write can be added.
+			expired = b.sweepLocked()
+			sweepTime = now.Add(max(sweepInterval, sweepDutyDivisor*time.Since(now)))
 		}
 		sendTime, canSend := b.getSendTimeLocked()
 		for ; canSend && !sendTime.After(now); sendTime, canSend = b.getSendTimeLocked() {

@@ -37,28 +37,6 @@ func (a *arena[T]) reset() {
 	}
 }
 
-const (
-	byteBlockLength = 16 << 10
-	// maxSharedBytes is the largest allocation that shares a block.
-	maxSharedBytes = byteBlockLength / 8
-)
-
-// byteAllocator carves short-lived buffers out of blocks, which the garbage collector frees. It never reuses one.
-type byteAllocator struct{ free []byte }
-
-// allocate returns an empty buffer with the given capacity.
-func (a *byteAllocator) allocate(capacity int) []byte {
-	if capacity > maxSharedBytes {
-		return make([]byte, 0, capacity)
-	}
-	if capacity > len(a.free) {
-		a.free = make([]byte, byteBlockLength)
-	}
-	buffer := a.free[:0:capacity]
-	a.free = a.free[capacity:]
-	return buffer
-}
-
 // scratch holds what is needed only until the next entry starts. No record may point to any of it.
 type scratch struct {
 	groupMessages arena[groupMessage]

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/numbermap"
 )
@@ -54,7 +55,7 @@ type numberedTable[T any, P numberedRecord[T]] struct {
 	touched    []P
 	prefetched []P
 	entryCount int
-	copies     byteAllocator
+	copies     allocator.Bytes
 	// tagBits is the number of low bits of a key that are not part of its sequence number.
 	tagBits int
 }
@@ -102,7 +103,7 @@ func (t *numberedTable[T, P]) find(number uint64) P {
 	header := record.getHeader()
 	header.stored, header.modified = true, false
 	// Parts of the record may outlive its slot in the table.
-	record.decode(append(t.copies.allocate(len(encoded)), encoded...))
+	record.decode(t.copies.Clone(encoded))
 	return record
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -77,7 +78,7 @@ type State struct {
 	result       Result
 	scratch      scratch
 	encodeBuffer []byte
-	recordBytes  byteAllocator
+	recordBytes  allocator.Bytes
 	lastEndpoint string
 }
 

@@ -395,7 +395,7 @@ func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
-	record := append(append(s.recordBytes.allocate(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
+	record := append(append(s.recordBytes.New(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
 	if len(record) > limits.MaxRecordBytes {
 		s.abort(t, abortcode.LimitExceeded,
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", len(record), limits.MaxRecordBytes))

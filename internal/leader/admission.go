@@ -21,7 +21,7 @@ type admission struct {
 	starts   map[string]*write
 	messages map[messageDigest]*write
 	// requests holds the unanswered requests by their number.
-	requests    map[uint64]*request
+	requests    map[uint64]*Request
 	lastRequest uint64
 	// writeCount and byteCount cover the unfinished writes.
 	writeCount, byteCount int
@@ -31,15 +31,14 @@ type admission struct {
 
 func (a *admission) initialize(l *Leader) {
 	a.Leader = l
-	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*request{}
+	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*Request{}
 }
 
 // Submit performs the validated writes of a request for this group, and calls done once each has a result.
-func (l *Leader) Submit(submitted *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse)) {
+func (l *Leader) Submit(r *Request, done func(*reprisev1.SubmitResponse)) {
 	a := &l.admission
-	r := newRequest(submitted, done)
 	a.lastRequest++
-	r.number = a.lastRequest
+	r.number, r.done = a.lastRequest, done
 	a.requests[r.number] = r
 	load := l.measureLoad()
 	for i := range r.writes {
@@ -68,7 +67,9 @@ func (a *admission) prefetch(writes []write) {
 }
 
 func (a *admission) admitScheduledStart(sequence uint64) {
-	a.add(&write{start: a.State.GetScheduledStart(sequence), scheduledSequence: sequence})
+	start := a.State.GetScheduledStart(sequence)
+	start.Step = &enginepb.Step{}
+	a.add(&write{start: start, scheduledSequence: sequence})
 }
 
 func (a *admission) add(w *write) {
@@ -124,7 +125,6 @@ func (a *admission) admitStart(w *write) {
 		if result.Rejection != "" {
 			w.reject("%s", result.Rejection)
 		}
-		start.Step = &enginepb.Step{}
 		fillStep(start.Step, result)
 		if w.request != nil && w.refusal == nil {
 			w.refusal = a.congestion.checkStart(start.Step)
@@ -299,7 +299,7 @@ func (a *admission) finishScheduledStart(w *write) {
 	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
 }
 
-func (a *admission) releaseRequest(r *request) {
+func (a *admission) releaseRequest(r *Request) {
 	if r.unfinishedCount--; r.unfinishedCount == 0 {
 		delete(a.requests, r.number)
 		r.done(r.response)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -29,7 +30,10 @@ type fetchScheduler struct {
 	*Leader
 	endpoints []*endpointQueue
 	// claims holds the endpoint of each proposed claim, in the order of the log. Each occupies a slot.
-	claims fifo.Queue[*endpointQueue]
+	claims     fifo.Queue[*endpointQueue]
+	newReplies allocator.Values[enginepb.FetchReply]
+	newChoices allocator.Values[programpb.Choice]
+	bodies     allocator.Bytes
 	// failures has an entry for each job that has been retried and has not ended.
 	failures map[fetchKey]FetchFailure
 }
@@ -215,7 +219,7 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 		request := platform.FetchRequest{
 			Endpoint:       queue.name,
 			IdempotencyKey: signing.NewIdempotencyKey(f.ClusterID, t.Id, job.operation),
-			Body:           slices.Clone(operation.Body),
+			Body:           f.bodies.Clone(operation.Body),
 		}
 		f.Fetcher.Fetch(request, func(result platform.FetchResult) {
 			if !f.closed {
@@ -238,7 +242,8 @@ func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result
 		f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
 		return
 	}
-	choice := &programpb.Choice{Number: int64(result.HTTPStatus), Value: result.Body, Signature: result.Signature, Detail: result.Detail}
+	choice := f.newChoices.New()
+	choice.Number, choice.Value, choice.Signature, choice.Detail = int64(result.HTTPStatus), result.Body, result.Signature, result.Detail
 	switch {
 	case result.Status == platform.FetchLost:
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
@@ -265,6 +270,8 @@ func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
 	}
 	choice.Operation = job.operation
 	entry := &f.proposer.reserve(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
-	entry.FetchReplies = append(entry.FetchReplies, &enginepb.FetchReply{Transaction: job.transaction, Choice: choice})
+	reply := f.newReplies.New()
+	reply.Transaction, reply.Choice = job.transaction, choice
+	entry.FetchReplies = append(entry.FetchReplies, reply)
 	f.steps.predict(t, f.State.PredictRecord(t, operation, choice), true)
 }

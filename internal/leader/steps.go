@@ -2,6 +2,7 @@ package leader
 
 import (
 	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/numbermap"
@@ -25,6 +26,7 @@ type stepScheduler struct {
 	// runs holds, by transaction, the latest step that is executing or proposed.
 	runs     numbermap.Map[stepRun]
 	deferred fifo.Queue[uint64]
+	newRuns  allocator.Values[stepRun]
 }
 
 type stepRun struct {
@@ -72,7 +74,8 @@ func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirme
 }
 
 func (s *stepScheduler) execute(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
-	run := &stepRun{transaction: t.Number, deployment: t.Deployment, recordHash: t.HashRecord(record), isConfirmed: isConfirmed}
+	run := s.newRuns.New()
+	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, t.HashRecord(record), isConfirmed
 	s.runs.Put(t.Number, run)
 	s.Tasks.Add(t.Deployment, t.NewTask(record), func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -42,8 +43,9 @@ type verdictCollector struct {
 	// undecidedCount covers the young rounds.
 	undecidedCount int
 	// lags is each replica's average delay behind the majority.
-	lags      [platform.GroupSize]time.Duration
-	exclusion exclusionPolicy
+	lags        [platform.GroupSize]time.Duration
+	exclusion   exclusionPolicy
+	newVerdicts allocator.Values[enginepb.Verdict]
 	// dissents holds the latest dissents, including the late and the ignored ones, which are in no verdict.
 	dissents []recentDissent
 }
@@ -209,7 +211,8 @@ func (v *verdictCollector) decide(r *round) {
 			v.exclusion.recordDissent(r, position, matching, dissenting)
 			dissenting &^= v.exclusion.getExcluded(c.deployment)
 		}
-		verdict := &enginepb.Verdict{Transaction: c.transaction, Attesters: uint32(matching)}
+		verdict := v.newVerdicts.New()
+		verdict.Transaction, verdict.Attesters = c.transaction, uint32(matching)
 		if dissenting != 0 {
 			verdict.Mismatch = v.describeMismatch(r, position, matching, dissenting)
 		} else if matching.getCount() < platform.Majority {

@@ -15,8 +15,8 @@ import (
 // messageDigest identifies a message by its address, sender and ID.
 type messageDigest = [16]byte
 
-// request is a client's batch of writes.
-type request struct {
+// Request is a client's batch of writes. It is used once.
+type Request struct {
 	number   uint64
 	writes   []write
 	response *reprisev1.SubmitResponse
@@ -28,7 +28,7 @@ type request struct {
 // write is a start, a message or a cancellation on its way into the log.
 type write struct {
 	// request and result are nil for a scheduled start.
-	request           *request
+	request           *Request
 	result            *reprisev1.WriteResult
 	scheduledSequence uint64
 
@@ -54,13 +54,16 @@ type write struct {
 	successors []*write
 }
 
-func newRequest(submitted *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse)) *request {
+// NewRequest prepares validated writes for Submit. It may run on any goroutine, which relieves the loop.
+func NewRequest(submitted *reprisev1.SubmitRequest) *Request {
 	count := len(submitted.Starts) + len(submitted.Sends) + len(submitted.Publications) + len(submitted.Cancellations)
-	r := &request{writes: make([]write, 0, count), unfinishedCount: count + 1, done: done}
-	for _, start := range submitted.Starts {
-		r.writes = append(r.writes, write{start: &enginepb.Start{
-			Id: start.Id, Program: start.Program, Input: start.Input.GetCbor(), Duration: start.DeadlineMs * 1000,
-		}})
+	r := &Request{writes: make([]write, 0, count), unfinishedCount: count + 1}
+	starts, steps := make([]enginepb.Start, len(submitted.Starts)), make([]enginepb.Step, len(submitted.Starts))
+	for i, source := range submitted.Starts {
+		start := &starts[i]
+		start.Id, start.Program, start.Input, start.Duration = source.Id, source.Program, source.Input.GetCbor(), source.DeadlineMs*1000
+		start.Step = &steps[i]
+		r.writes = append(r.writes, write{start: start})
 	}
 	for _, send := range submitted.Sends {
 		r.writes = append(r.writes, newMessageWrite(send, keyspace.Channel, programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE))

@@ -10,6 +10,7 @@ type Executor interface {
 	// Execute runs an encoded programpb.TaskBatch and returns one result per task. A task that
 	// exhausts a worker gets a result with a failure code and does not affect the others. An error
 	// means that the executable cannot run at present; it says nothing about any task.
+	// The caller may reuse batch once every task has had its result.
 	// Several batches may be in progress, and they may finish in any order.
 	//
 	// A slow task does not withhold the other results: deliver is called, in any order, until each task

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -13,7 +14,7 @@ import (
 const outcomeBatchBytes = 2 << 20
 
 // Submit performs validated writes whose home or owner is this group.
-func (r *Replica) Submit(request *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+func (r *Replica) Submit(request *leader.Request, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 	if err := r.CheckServing(); err != nil {
 		done(nil, err)
 		return

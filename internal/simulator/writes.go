@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
@@ -117,7 +118,7 @@ func (c *Cluster) sendBatch(group int) {
 func (c *Cluster) SubmitAt(node *Node, request *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 	callNode(c, node, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		checkReply := c.Checker.BeginSubmit(node.ID.Group, request)
-		r.Submit(request, func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
+		r.Submit(leader.NewRequest(request), func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 			checkReply(response, err)
 			reply(response, err)
 		})

@@ -17,6 +17,7 @@ import (
 const (
 	maxBatchTasks = 512
 	maxBatchBytes = 2 << 20
+	maxSpareBytes = 256 << 10
 	// maxRunningBatches applies to each deployment.
 	maxRunningBatches = 16
 	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
@@ -65,9 +66,9 @@ type lane struct {
 	failure      error
 	failingSince time.Duration
 
-	open   batch
-	sealed fifo.Queue[*batch]
-	pacer  *pacer.Pacer
+	open, spare batch
+	sealed      fifo.Queue[*batch]
+	pacer       *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
 	taskCount     int
@@ -115,13 +116,10 @@ func (q *Queue) HasTasks(deployment uint32) bool {
 	return l != nil && l.taskCount > 0
 }
 
-// seal sizes the next batch like this one.
+// seal continues with the buffers of a finished batch, which are still in the processor's cache.
 func (l *lane) seal() {
 	l.sealed.Push(new(l.open))
-	l.open = batch{
-		encoded:   make([]byte, 0, min(len(l.open.encoded)*5/4, 256<<10)),
-		callbacks: make([]func(*programpb.TaskResult), 0, len(l.open.callbacks)*5/4),
-	}
+	l.open, l.spare = l.spare, batch{}
 }
 
 // Flush starts the batches that are due.
@@ -179,7 +177,8 @@ func (q *Queue) run(l *lane, b *batch) {
 func (q *Queue) deliver(l *lane, b *batch, results []*programpb.TaskResult) {
 	l.failure = nil
 	// The tasks that remain after the first delivery run apart from the other batches.
-	if !b.hasDelivered {
+	isFirstDelivery := !b.hasDelivered
+	if isFirstDelivery {
 		b.hasDelivered = true
 		l.runningCount--
 		q.byteCount -= len(b.encoded)
@@ -191,6 +190,9 @@ func (q *Queue) deliver(l *lane, b *batch, results []*programpb.TaskResult) {
 			l.taskCount--
 			done(result)
 		}
+	}
+	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxSpareBytes {
+		l.spare = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
 	}
 }
 
