@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/backup"
@@ -170,6 +171,46 @@ func (h *harness) checkPausedCluster(c *programCluster, acknowledged acknowledge
 	// The proof is accepted, but the contract does not ask for its quote.
 	c.sendAll(newProof(suspended))
 	time.Sleep(200 * time.Millisecond)
+}
+
+func TestBackupOutlastsItsLeaderAndNeedsAnAdministrator(t *testing.T) {
+	config := localcluster.Config{Secure: true}
+	h := startCluster(t, config)
+	h.deposit("account", 7)
+	token, _ := h.createToken("auditor", "--scope=read")
+	_, err := h.connectWithToken(token).CreateBackup(h.ctx, t.TempDir(), client.BackupOptions{})
+	if !errors.Is(err, client.ErrPermissionDenied) {
+		t.Fatalf("a backup with a token for reads has the error %v", err)
+	}
+
+	// Once the first backup has its checkpoint, a second one begins and the leader is killed.
+	directory, secondDirectory := t.TempDir(), t.TempDir()
+	secondNotices, secondResult := make(chan string, 16), make(chan error, 1)
+	var killErr error
+	interfere := sync.OnceFunc(func() {
+		go func() {
+			_, err := h.client.CreateBackup(h.ctx, secondDirectory, client.BackupOptions{OnNotice: func(notice string) { secondNotices <- notice }})
+			secondResult <- err
+			close(secondNotices)
+		}()
+		if notice := <-secondNotices; !strings.Contains(notice, "Waiting for another backup") {
+			t.Errorf("the second backup has the notice %q, expected that it waits", notice)
+		}
+		leader, err := h.cluster.FindLeader(h.ctx, 0)
+		killErr = errors.Join(err, h.cluster.Kill(leader))
+	})
+	_, err = h.client.CreateBackup(h.ctx, directory, client.BackupOptions{
+		OnProgress: func(int64, int64) { interfere() },
+		OnNotice:   func(notice string) { t.Errorf("the first backup has the notice %q, expected none", notice) },
+	})
+	h.requireNoError(errors.Join(err, killErr, <-secondResult))
+	requireCommand(t, true, "Verified", "backup", "verify", secondDirectory)
+	h.cluster.Stop()
+
+	h, _ = startRestoredCluster(t, directory, config)
+	h.requireBalances([]string{"account"}, 7)
+	h.requireNoError(h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{}))
+	h.deposit("other", 1)
 }
 
 func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {

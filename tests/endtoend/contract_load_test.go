@@ -17,6 +17,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -68,7 +69,7 @@ func startConfiguredCluster(t *testing.T, config localcluster.Config) (*harness,
 		}
 		h.cluster.Stop()
 	})
-	h.connect(h.cluster.GetClientAddresses())
+	h.connect(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	return h, &programCluster{TB: t, ctx: h.ctx, nodes: h.cluster, client: h.client}
 }
 

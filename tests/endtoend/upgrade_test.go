@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testkit"
 )
@@ -53,11 +54,21 @@ func (h upgradeHarness) getStatus(id platform.NodeID) *reprisev1.NodeStatus {
 	return status
 }
 
+// raiseGroupVersion calls a group's leader directly, without the command's check of all nodes.
+func (h upgradeHarness) raiseGroupVersion(group int) error {
+	h.Helper()
+	leader, err := h.cluster.FindLeader(h.ctx, group)
+	h.requireNoError(err)
+	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), "http://"+h.cluster.GetTopology().GetNode(leader).Client)
+	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: 2})
+	return err
+}
+
 // requireRefusal runs executable on the data of a stopped node, and requires that it exits by itself.
-func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, dataDirectory, expectedText string) {
+func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, expectedText string) {
 	h.Helper()
 	output, err := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(), fmt.Sprint("--group=", id.Group), fmt.Sprint("--slot=", id.Slot),
-		"--data-dir", dataDirectory, "--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
+		"--data-dir", h.cluster.GetPaths(id).DataDirectory, "--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
 	lastLine := string(output[bytes.LastIndexByte(bytes.TrimSpace(output), '\n')+1:])
 	if err == nil || h.ctx.Err() != nil || !strings.Contains(lastLine, "has format version 2") || !strings.Contains(lastLine, expectedText) {
 		h.Fatalf("the previous release ends with %v, expected a refusal that names %q:\n%s", err, expectedText, output)
@@ -96,6 +107,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.restartWith(previous, last)
 	load.waitForCommits(100)
 	h.requireCommand(false, "node 1/4 supports at most 1", "cluster", "upgrade", "--to=2")
+	if err := h.raiseGroupVersion(1); err == nil {
+		t.Fatal("a group with a node of the previous release has raised its version")
+	}
 	h.requireNoError(h.cluster.Kill(last))
 	h.requireCommand(false, "node 1/4 has not reported", "cluster", "upgrade", "--to=2")
 	h.restartWith(current, last)
@@ -105,6 +119,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		}
 	}
 
+	// An interrupted command leaves the groups at different versions.
+	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0) == nil })
+	load.waitForCommits(100)
+	h.requireCommand(false, "group 1 has format version 1", "backup", "create", t.TempDir())
 	h.requireCommand(false, "supports at most 2", "cluster", "upgrade", "--to=3")
 	h.requireCommand(true, "Format version 2 is active", "cluster", "upgrade", "--to=2")
 	h.requireCommand(true, `"available_format_version": 2`, "cluster", "upgrade", "--to=2", "--json")
@@ -116,11 +134,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	firstIndex = h.getStatus(last).AppliedIndex
 	h.waitUntil("the node has written a snapshot", func() bool { return h.getStatus(last).SnapshotIndex > firstIndex })
 	h.requireNoError(h.cluster.Kill(last))
-	h.requireRefusal(previous, last, h.cluster.GetPaths(last).DataDirectory, "memory dump")
+	h.requireRefusal(previous, last, "memory dump")
 	h.restartWith(current, last)
 	load.waitForCommits(100)
 	c.settleContracts(load.stop())
 	h.requireNoRebuild()
+
+	// With an empty disk it refuses the leader's snapshot. The first release keeps downloading it instead.
+	if *previousExecutable == "" {
+		h.requireNoError(h.cluster.Erase(last))
+		h.requireRefusal(previous, last, "memory dump")
+	}
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
@@ -130,7 +154,7 @@ func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
 	h.deposit("account", 7)
 	id := platform.NodeID{Slot: 2}
 	h.requireNoError(h.cluster.Kill(id))
-	h.requireRefusal(previous, id, h.cluster.GetPaths(id).DataDirectory, "log entry")
+	h.requireRefusal(previous, id, "log entry")
 	h.requireNoError(h.cluster.Restart(id))
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, id, true))
 	h.requireNoRebuild()

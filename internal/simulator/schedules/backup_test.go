@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/simulator"
 )
 
@@ -56,15 +55,18 @@ func TestAbandonedCheckpointIsDeleted(t *testing.T) {
 	})
 }
 
-func TestLeaderRefusesAVersionThatItsGroupLacks(t *testing.T) {
+// A follower whose state is damaged must not offer it, whether or not it has noticed yet.
+func TestCheckpointOfADamagedStateIsNeverOffered(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
-		s.require(s.Checker.GetState(0).GetFormatVersion() == formatversion.Latest, "a new group has format version %d", s.Checker.GetState(0).GetFormatVersion())
-		var refusal *reprisev1.Error
-		leader := s.WaitForLeader(0)
-		leader.Post(0, func() {
-			leader.GetReplica().RaiseFormatVersion(formatversion.Latest+1, func(_ uint32, err *reprisev1.Error) { refusal = err })
-		})
-		s.World.RunFor(settleTime)
-		s.require(refusal.GetCode() == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the error is %v, expected a refusal", refusal)
+		account := s.createAccount(0, 100)
+		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+			if cut := entry.BackupCut; cut != nil {
+				s.GetGroup(0)[cut.Slot].AlterState()
+			}
+		}
+		backup := s.BeginBackup(func(int) time.Duration { return 0 })
+		s.World.RunFor(2 * time.Second)
+		s.require(backup.Cuts[0] != nil && backup.Checkpoints[0] == nil, "the backup has the cut {%v} and the checkpoint {%v}", backup.Cuts[0], backup.Checkpoints[0])
+		s.requireBalances([]string{account}, 100)
 	})
 }

@@ -50,6 +50,7 @@ var bugs = []bug{
 	{"ignore-backup-epoch", "leader/leader.go", "l.backups.observeEpoch(frame.BackupEpoch)", ""},
 	{"acknowledge-without-backup-epoch", "leader/leader.go",
 		"l.backups.observeEpoch(frame.BackupEpoch)", "if len(frame.Chunks) > 0 {\nl.backups.observeEpoch(frame.BackupEpoch)\n}"},
+	{"unconfirmed-checkpoint", "replica/checkpoint.go", "return c.isWritten && c.isConfirmed", "return c.isWritten"},
 	{"compact-before-history-sync", "replica/snapshot.go", "a.history.Sync(finishPart)", "finishPart(nil)"},
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
 	{"unconfirmed-snapshot", "replica/snapshot.go", "a.monitor.confirmSnapshot(finishPart)", "finishPart(nil)"},
