@@ -61,7 +61,7 @@ func ParseScope(text string) (Scope, error) {
 		reader.TrimLeadingSpace = true
 		records, err := reader.ReadAll()
 		if err != nil || len(records) != 1 {
-			return Scope{}, fmt.Errorf("scope %q is not of the form ACTION:FIELD=PATTERN,...", text)
+			return Scope{}, fmt.Errorf("scope %q is not of the form ACTION:FIELD=PATTERN[,FIELD=PATTERN]", text)
 		}
 		scope.Limits = map[string]string{}
 		for _, limit := range records[0] {
