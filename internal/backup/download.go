@@ -92,6 +92,8 @@ func (d groupDownload) waitForCheckpoint(ctx context.Context) (*reprisev1.Checkp
 		response, err := d.client.GetCheckpoint(callContext, &reprisev1.GetCheckpointRequest{Epoch: d.manifest.Epoch})
 		cancel()
 		switch elapsed := time.Since(startTime); {
+		case connect.CodeOf(err) == connect.CodeDeadlineExceeded && ctx.Err() == nil:
+			return nil, d.newNodeError("it has not answered for %v", silenceTimeout)
 		case err != nil:
 			return nil, d.convertCallError(ctx, err)
 		case response.Checkpoint != nil:
