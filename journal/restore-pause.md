@@ -1,0 +1,45 @@
+# What a restored cluster may do
+
+## Problem
+
+The source cluster ran on after the backup. It fetched quotes and committed transactions that the backup has as
+open, and deadlines have passed since. The starting design says only: a new cluster ID, and resumptions paused.
+These are decisions of semantics; no alternative was built or timed.
+
+## The cluster ID
+
+Idempotency keys derive from the cluster ID, so a new ID would give a restored contract a second quote.
+
+| Option | Assessment |
+|---|---|
+| Any new ID, with the old one in the replicated state | Exported audit files would need both. Nothing stops an operator from restoring two groups from different backups. |
+| `ORIGIN.restored-BACKUP`, with keys from `ORIGIN` | Chosen. |
+
+The existing handshake then refuses the source cluster and any node from another backup, and `reprise verify` needs no
+further input. The end-to-end test settles every contract in the source after the backup and again in the restored
+cluster, and requires equal payouts. The costs: the operator cannot choose the name, a rehearsal shares the keys of
+production, and a cluster whose ID has more than 102 bytes cannot be backed up.
+
+## Deadlines
+
+| Option | Assessment |
+|---|---|
+| Let them run | A contract that was settled in time would abort as soon as the nodes start. |
+| Freeze the log time | `Now` would be wrong, and a timer set during the freeze would end early when the time jumps. |
+| Shift every deadline by the outage | Changes terms that clients have set, and needs a scan. |
+| Keep the log time, and compare timers with the backup's time | Chosen. A timer can only end late. |
+
+A pause alone would only postpone the aborts. So there is a state in between, in which programs run and timers are
+held: clients repeat their lost proofs, and overdue contracts commit.
+
+## What the pause lets through
+
+Chunks, verdicts and commits continue. Holding them was the first idea, but a read waits for the prepared transactions
+on its keys, so the operator could not have read the balances. They have no effect outside the cluster.
+
+## Requests that are not idempotent
+
+A claim in the source's log after the cut is lost, so any restored transaction may have sent its next request.
+Giving all of them an unknown outcome is safe, but fails every suspended contract that had not asked yet. Sending
+may repeat a payment. Neither is right as a default, so the command demands the choice, and the API's zero value
+is the safe one. `Apply` enforces it when it meets the claim, by the transaction's number, without a scan.
