@@ -156,6 +156,7 @@ func (n *node) addRoutes(routes *server.Routes) {
 	n.addInspectionRoutes(routes)
 	n.addBackupRoutes(routes)
 	n.addMonitoringRoutes(routes)
+	addConsoleRoutes(routes)
 }
 
 func (n *node) listen(address string) (net.Listener, error) {
