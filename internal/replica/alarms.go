@@ -15,14 +15,15 @@ const (
 	alarmDiverged alarmKind = iota
 	alarmDissent
 	alarmExecutor
-	// These two are derived from the state instead of being raised.
+	// These three are derived from the state instead of being raised.
 	alarmExclusion
 	alarmStorage
+	alarmRestore
 	alarmKindCount
 )
 
 // AlarmKinds holds the name of each kind of alarm.
-var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "exclusion", "storage"}
+var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "exclusion", "storage", "restore"}
 
 const (
 	permanent = time.Duration(math.MaxInt64 / 2)
@@ -66,6 +67,10 @@ func (r *Replica) listAlarms() (alarms []*reprisev1.ReplicaAlarm) {
 		exclusion := r.state.GetExclusion()
 		add(alarmExclusion, fmt.Sprintf("replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
 			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
+	}
+	// One node reports the pause of its group.
+	if r.leader != nil && r.state.GetRestoration().GetHoldsTimers() {
+		add(alarmRestore, "the group was restored from a backup and is not yet running; see 'reprise restore status'")
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status := r.consensus.GetStatus(); isVoter(status.Role) && !status.IsReceivingSnapshot {
