@@ -54,6 +54,7 @@ func WithRefusalWhenFull() Option { return func(c *config) { c.refuseWhenFull = 
 
 // Client is safe for concurrent use. A process needs one per cluster; sharing it makes batches larger.
 type Client struct {
+	// topology is the first one. Its addresses may be outdated; the router has the present ones.
 	topology  *reprisev1.Topology
 	transport *rpc.Transport
 	router    *routing.Router
@@ -92,6 +93,8 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	for group := range client.topology.Groups {
 		client.batchers = append(client.batchers, startBatcher(client, group, settings))
 	}
+	seedAddresses := slices.Clone(addresses)
+	client.goroutines.Go(func() { client.followTopology(seedAddresses) })
 	return client, nil
 }
 
@@ -204,5 +207,5 @@ func (c *Client) GetGroupCount() int { return len(c.topology.Groups) }
 // GetHomeGroup returns the group that executes the transaction with the given id.
 func (c *Client) GetHomeGroup(id string) int { return keyspace.GetHome(id, c.GetGroupCount()) }
 
-// GetTopology returns the cluster's ID and the addresses of its nodes. The caller must not modify it.
-func (c *Client) GetTopology() *reprisev1.Topology { return c.topology }
+// GetTopology returns the cluster's ID and the present addresses of its nodes. The caller must not modify it.
+func (c *Client) GetTopology() *reprisev1.Topology { return c.router.GetTopology() }

@@ -1636,7 +1636,10 @@ func (x *Topology) GetGroups() []*GroupAddresses {
 type GroupAddresses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The host:port of each node's API, by slot.
-	Addresses     []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The generation of each address, by slot. Replacing a machine raises it. Of two answers, the higher one is current.
+	// A missing value is zero.
+	Generations   []int64 `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1677,13 @@ func (*GroupAddresses) Descriptor() ([]byte, []int) {
 func (x *GroupAddresses) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *GroupAddresses) GetGenerations() []int64 {
+	if x != nil {
+		return x.Generations
 	}
 	return nil
 }
@@ -2731,9 +2741,10 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.reprise.v1.GroupAddressesR\x06groups\".\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.reprise.v1.GroupAddressesR\x06groups\"P\n" +
 	"\x0eGroupAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"/\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\x03R\vgenerations\"/\n" +
 	"\rDeployRequest\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x01 \x01(\fR\n" +

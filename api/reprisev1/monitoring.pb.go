@@ -470,7 +470,9 @@ type ReplicaState struct {
 	WriteBacklog       uint64 `protobuf:"varint,19,opt,name=write_backlog,json=writeBacklog,proto3" json:"write_backlog,omitempty"`
 	TransactionBacklog uint64 `protobuf:"varint,20,opt,name=transaction_backlog,json=transactionBacklog,proto3" json:"transaction_backlog,omitempty"`
 	// Absent until it has been measured.
-	Disk          *DiskUsage `protobuf:"bytes,21,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk *DiskUsage `protobuf:"bytes,21,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Identifies the endpoints of the topology file that the node has loaded.
+	EndpointsHash string `protobuf:"bytes,22,opt,name=endpoints_hash,json=endpointsHash,proto3" json:"endpoints_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -650,6 +652,13 @@ func (x *ReplicaState) GetDisk() *DiskUsage {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetEndpointsHash() string {
+	if x != nil {
+		return x.EndpointsHash
+	}
+	return ""
 }
 
 type ReplicaAlarm struct {
@@ -1098,7 +1107,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x06 \x01(\tR\tstateHash\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
-	"safeToStop\"\xbc\x06\n" +
+	"safeToStop\"\xe3\x06\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1123,7 +1132,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\foutbox_bytes\x18\x12 \x01(\x04R\voutboxBytes\x12#\n" +
 	"\rwrite_backlog\x18\x13 \x01(\x04R\fwriteBacklog\x12/\n" +
 	"\x13transaction_backlog\x18\x14 \x01(\x04R\x12transactionBacklog\x12)\n" +
-	"\x04disk\x18\x15 \x01(\v2\x15.reprise.v1.DiskUsageR\x04diskB\x0e\n" +
+	"\x04disk\x18\x15 \x01(\v2\x15.reprise.v1.DiskUsageR\x04disk\x12%\n" +
+	"\x0eendpoints_hash\x18\x16 \x01(\tR\rendpointsHashB\x0e\n" +
 	"\f_leader_slot\"6\n" +
 	"\fReplicaAlarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +

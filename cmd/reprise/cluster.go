@@ -4,7 +4,7 @@ import "github.com/spf13/cobra"
 
 func addClusterCommands(root *cobra.Command) {
 	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and maintain a cluster"}
-	command.AddCommand(newClusterStatusCommand())
+	command.AddCommand(newClusterInitCommand(), newClusterStatusCommand(), newClusterReplaceCommand())
 	addUpgradeCommand(command)
 	root.AddCommand(command)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,17 +77,16 @@ func (o *credentialsOptions) runRenew(command *cobra.Command, names []string) er
 	if err != nil {
 		return err
 	}
-	allIDs := cluster.ListNodeIDs()
 	var ids []platform.NodeID
 	for _, name := range names {
-		index := slices.IndexFunc(allIDs, func(id platform.NodeID) bool { return id.String() == name })
-		if index < 0 {
-			return fmt.Errorf("the node is %q, expected GROUP/SLOT from %v to %v", name, allIDs[0], allIDs[len(allIDs)-1])
+		id, err := cluster.ParseNodeID(name)
+		if err != nil {
+			return err
 		}
-		ids = append(ids, allIDs[index])
+		ids = append(ids, id)
 	}
 	if len(names) == 0 {
-		ids = allIDs
+		ids = cluster.ListNodeIDs()
 	}
 	if err := credentials.IssueNodes(o.directory, cluster, ids, o.nodes); err != nil {
 		return err

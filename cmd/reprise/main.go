@@ -12,13 +12,20 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// reloadsAnnotation marks a command that reloads its configuration at SIGHUP instead of stopping.
+const reloadsAnnotation = "reloads"
+
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	root, stopSignals := newRootCommand(), []os.Signal{syscall.SIGINT, syscall.SIGTERM}
+	if command, _, err := root.Find(os.Args[1:]); err != nil || command.Annotations[reloadsAnnotation] == "" {
+		stopSignals = append(stopSignals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	// The first signal asks for a graceful stop, and a second one ends the process.
 	context.AfterFunc(ctx, stop)
 	// A closed standard output or error must not end a node or a cluster.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "reprise:", err)
 		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
 			os.Exit(failure.GetExitStatus())

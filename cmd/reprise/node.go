@@ -3,6 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +29,15 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one node of a cluster, on the addresses that the topology file gives it.
 
 Before the first start of a new cluster, run 'reprise node init' for each of its nodes. A node with an
-empty data directory never creates a group: it waits to be rebuilt from its peers.`,
-		Args: cobra.NoArgs,
+empty data directory never creates a group: it waits to be rebuilt from its peers.
+
+SIGHUP reloads the endpoints from the topology file. SIGTERM hands over leadership and stops the node.`,
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{reloadsAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) error {
+			reloadSignal := make(chan os.Signal, 1)
+			signal.Notify(reloadSignal, syscall.SIGHUP)
+			options.config.TopologyPath, options.config.ReloadSignal = options.topologyPath, reloadSignal
 			config, err := options.loadConfig(command)
 			if err != nil {
 				return err

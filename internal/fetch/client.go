@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -34,8 +35,9 @@ type Config struct {
 
 // Client sends requests to the configured endpoints. It is safe for concurrent use.
 type Client struct {
-	config    Config
-	endpoints map[string]*endpoint
+	config Config
+	// endpoints points to an immutable map.
+	endpoints atomic.Pointer[map[string]*endpoint]
 
 	// ctx ends at Close, which closes every connection.
 	ctx        context.Context
@@ -68,28 +70,56 @@ func (c *Client) postResults(calls ...*call) {
 
 // New validates the endpoints. It opens connections only when requests need them.
 func New(config Config) (*Client, error) {
-	if err := topology.ValidateEndpoints(config.Endpoints); err != nil {
-		return nil, err
-	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	client := &Client{config: config, endpoints: map[string]*endpoint{}}
+	client := &Client{config: config}
+	client.endpoints.Store(&map[string]*endpoint{})
 	client.ctx, client.cancel = context.WithCancel(context.Background())
-	for name, settings := range config.Endpoints {
-		endpoint, err := newEndpoint(client, name, settings)
-		if err != nil {
-			client.Close()
-			return nil, fmt.Errorf("endpoints.%s: %w", name, err)
-		}
-		client.endpoints[name] = endpoint
+	activate, err := client.PrepareEndpoints(config.Endpoints)
+	if err != nil {
+		client.Close()
+		return nil, err
 	}
+	activate()
 	return client, nil
 }
 
+// PrepareEndpoints validates settings and reads their secrets. activate replaces all endpoints and does not block.
+// Call it on the loop, so that a request is sent under the configuration that GetEndpoint has just returned.
+// Requests in flight finish under their earlier configuration. Neither may be called concurrently with Close.
+func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activate func(), err error) {
+	if err := topology.ValidateEndpoints(settings); err != nil {
+		return nil, err
+	}
+	prepared := map[string]*endpoint{}
+	for name := range settings {
+		if prepared[name], err = newEndpoint(c, name, settings[name]); err != nil {
+			return nil, fmt.Errorf("endpoints.%s: %w", name, err)
+		}
+	}
+	return func() {
+		for name, previous := range c.getEndpoints() {
+			if next := prepared[name]; next != nil && next.hasSameConfiguration(previous) {
+				prepared[name] = previous // It keeps its connections.
+			} else {
+				previous.close()
+			}
+		}
+		for name, next := range prepared {
+			if next != c.getEndpoints()[name] {
+				c.goroutines.Go(next.expireIdleWorkers)
+			}
+		}
+		c.endpoints.Store(&prepared)
+	}, nil
+}
+
+func (c *Client) getEndpoints() map[string]*endpoint { return *c.endpoints.Load() }
+
 // GetEndpoint implements platform.Fetcher.
 func (c *Client) GetEndpoint(name string) (platform.Endpoint, bool) {
-	endpoint, ok := c.endpoints[name]
+	endpoint, ok := c.getEndpoints()[name]
 	if !ok {
 		return platform.Endpoint{}, false
 	}
@@ -102,7 +132,7 @@ func (c *Client) GetEndpoint(name string) (platform.Endpoint, bool) {
 func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
 	call := &call{request: request, done: done}
 	var err error
-	if endpoint, ok := c.endpoints[request.Endpoint]; !ok {
+	if endpoint, ok := c.getEndpoints()[request.Endpoint]; !ok {
 		err = fmt.Errorf("endpoint %q is not configured", request.Endpoint)
 	} else if !isValidIdempotencyKey(request.IdempotencyKey) {
 		err = fmt.Errorf("idempotency key %q is empty, has a control character, or starts or ends with a space", request.IdempotencyKey)
@@ -117,7 +147,7 @@ func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
 func (c *Client) Close() {
-	for _, endpoint := range c.endpoints {
+	for _, endpoint := range c.getEndpoints() {
 		endpoint.close()
 	}
 	c.cancel()

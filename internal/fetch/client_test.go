@@ -82,7 +82,7 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			url, requests := startScriptedServer(t)
-			endpoint := newClient(t, Config{}, topology.Endpoint{URL: url}).endpoints[endpointName]
+			endpoint := newClient(t, Config{}, topology.Endpoint{URL: url}).getEndpoints()[endpointName]
 			connection := &connection{target: endpoint.target}
 			defer connection.close()
 			for range 2 {
@@ -211,7 +211,7 @@ func TestConcurrencyLimitAndClose(t *testing.T) {
 func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	url, requests := startScriptedServer(t)
 	client := newClient(t, Config{}, topology.Endpoint{URL: url})
-	endpoint := client.endpoints[endpointName]
+	endpoint := client.getEndpoints()[endpointName]
 	results := startFetch(client, "idle")
 	idle := testkit.Receive(t, requests)
 	busyResults := startFetch(client, "busy")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type endpoint struct {
 	platform.Endpoint
 	client        *Client
 	name          string
+	settings      topology.Endpoint
 	timeout       time.Duration
 	target        *target
 	pipelineDepth int
@@ -57,6 +59,7 @@ func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endp
 		Endpoint:      platform.Endpoint{Idempotent: settings.Idempotent, MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency)},
 		client:        client,
 		name:          name,
+		settings:      settings,
 		timeout:       cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
 		target:        target,
 		pipelineDepth: settings.PipelineDepth,
@@ -68,8 +71,12 @@ func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endp
 		}
 		e.verification = &verificationQueue{client: client, verifier: verifier}
 	}
-	client.goroutines.Go(e.expireIdleWorkers)
 	return e, nil
+}
+
+// hasSameConfiguration also compares the headers from files and variables, which are in the request's prefix.
+func (e *endpoint) hasSameConfiguration(other *endpoint) bool {
+	return reflect.DeepEqual(e.settings, other.settings) && string(e.target.requestPrefix) == string(other.target.requestPrefix)
 }
 
 // dispatch adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
@@ -196,15 +203,18 @@ func (e *endpoint) expireIdleWorkers() {
 		case <-e.client.ctx.Done():
 			return
 		case <-ticks:
-			e.stopUnusedWorkers()
+			if isClosed := e.stopUnusedWorkers(); isClosed {
+				return
+			}
 		}
 	}
 }
 
-func (e *endpoint) stopUnusedWorkers() {
+func (e *endpoint) stopUnusedWorkers() (isClosed bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.stopIdleWorkersLocked(e.unusedWorkerCount)
+	return e.isClosed
 }
 
 // stopIdleWorkersLocked stops the workerCount workers that have been idle longest.

@@ -36,6 +36,9 @@ type fetchScheduler struct {
 	bodies     allocator.Bytes
 	// failures has an entry for each job that has been retried and has not ended.
 	failures map[fetchKey]FetchFailure
+	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
+	ownedClaimCount int
+	drain           drainState
 }
 
 type fetchKey struct {
@@ -73,7 +76,10 @@ func (f *fetchScheduler) recordFailure(job fetchJob, result platform.FetchResult
 	f.failures[key] = FetchFailure{f.failures[key].AttemptCount + 1, int32(result.HTTPStatus), result.Detail, f.State.GetTime()}
 }
 
-func (f *fetchScheduler) forgetFailure(job fetchJob) {
+func (f *fetchScheduler) endJob(job fetchJob) {
+	if job.ownsClaim {
+		f.ownedClaimCount--
+	}
 	if job.attemptCount == 0 {
 		return
 	}
@@ -101,6 +107,8 @@ type fetchJob struct {
 	attemptCount uint8
 	// ownsClaim is set once this Leader's claim is applied.
 	ownsClaim bool
+	// mayHaveBeenSent is set once an attempt may have reached the endpoint.
+	mayHaveBeenSent bool
 }
 
 func (f *fetchScheduler) initialize(l *Leader) { f.Leader = l }
@@ -144,6 +152,7 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 		queue.usedSlotCount--
 		if len(claimed) > 0 && claimed[0].Transaction.Number == claim.Transaction && claimed[0].Operation.Id == claim.Operation {
 			claimed = claimed[1:]
+			f.ownedClaimCount++
 			f.start(queue, fetchJob{transaction: claim.Transaction, operation: claim.Operation, ownsClaim: true})
 		}
 	}
@@ -201,14 +210,21 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
 	switch {
 	case operation == nil:
-		f.forgetFailure(job)
+		f.endJob(job)
 	case operation.Claimed && !job.ownsClaim:
 		f.proposeReply(job, &programpb.Choice{
 			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 			Detail: "the leader changed while the request may have been in flight",
 		})
+	case job.mayHaveBeenSent && !endpoint.Idempotent:
+		f.proposeReply(job, &programpb.Choice{
+			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
+			Detail: "the endpoint was removed or is no longer idempotent, and an earlier attempt may have reached it",
+		})
 	case !isConfigured:
 		f.proposeUnconfigured(job, queue.name)
+	case !endpoint.Idempotent && !job.ownsClaim && f.drain != drainNotStarted:
+		f.endJob(job) // The next leader claims it.
 	case !endpoint.Idempotent && !job.ownsClaim:
 		queue.usedSlotCount++
 		f.claims.Push(queue)
@@ -235,6 +251,7 @@ func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result
 		(result.HTTPStatus >= 500 || result.HTTPStatus == http.StatusTooManyRequests || result.HTTPStatus == http.StatusRequestTimeout))
 	if result.Status == platform.FetchNotSent || (isTransient && !job.ownsClaim) {
 		f.recordFailure(job, result)
+		job.mayHaveBeenSent = job.mayHaveBeenSent || isTransient
 		delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
 		if delay < maxRetryDelay {
 			job.attemptCount++
@@ -263,7 +280,7 @@ func (f *fetchScheduler) proposeUnconfigured(job fetchJob, name string) {
 }
 
 func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
-	f.forgetFailure(job)
+	f.endJob(job)
 	t, operation := f.findFetch(job)
 	if operation == nil {
 		return

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -25,6 +26,36 @@ func (c *Cluster) Kill(id platform.NodeID) error {
 		killNodes(node)
 		return nil
 	})
+}
+
+// Terminate stops a node with SIGTERM, and returns when it has exited. It fails if the node is down.
+func (c *Cluster) Terminate(id platform.NodeID) error {
+	return c.changeNode(id, func(node *node) error {
+		exited, err := node.sendSignal(syscall.SIGTERM)
+		if err == nil {
+			<-exited
+		}
+		return err
+	})
+}
+
+// Reload makes a node read the endpoints in the topology file again. It does not wait for that.
+func (c *Cluster) Reload(id platform.NodeID) error {
+	return c.changeNode(id, func(node *node) error {
+		_, err := node.sendSignal(syscall.SIGHUP)
+		return err
+	})
+}
+
+// sendSignal makes the node's exit an expected one if signal is SIGTERM.
+func (n *node) sendSignal(signal syscall.Signal) (exited <-chan struct{}, err error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.process == nil {
+		return nil, fmt.Errorf("node %v is down", n.id)
+	}
+	n.process.isKilled = n.process.isKilled || signal == syscall.SIGTERM
+	return n.process.exited, n.process.handle.Signal(signal)
 }
 
 // Erase kills a node and empties its data directory.

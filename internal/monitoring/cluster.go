@@ -132,6 +132,7 @@ func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 		requests.Go(func() { status.Groups[index] = group.getReport() })
 	}
 	requests.Wait()
+	reportDifferentEndpoints(status.Groups)
 	for _, group := range status.Groups {
 		status.Health = max(status.Health, group.Health)
 		activity.AddIncrease(status.Activity, nil, group.Activity)

@@ -55,7 +55,7 @@ func (w metricWriter) writeRole(state *reprisev1.ReplicaState) {
 	w.writeFlag("reprise_leader_known", "1 if the node knows a leader of its group.", state.LeaderSlot != nil)
 	w.writeFlag("reprise_ready", "1 if /readyz succeeds.", state.UnreadyCause == "")
 	w.writeFlag("reprise_history_complete", "1 if the node has all finished transactions.", state.HistoryComplete)
-	for _, kind := range slices.Concat(replica.AlarmKinds[:], []string{CertificateAlarmKind}) {
+	for _, kind := range slices.Concat(replica.AlarmKinds[:], []string{CertificateAlarmKind, ConfigurationAlarmKind}) {
 		isActive := slices.ContainsFunc(state.Alarms, func(alarm *reprisev1.ReplicaAlarm) bool { return alarm.Kind == kind })
 		w.writeFlag("reprise_alarm", "1 if an alarm of this kind is active.", isActive, "kind", kind)
 	}

@@ -51,6 +51,8 @@ const (
 
 func (b backend) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
 	prepared := leader.NewRequest(request)
+	b.writes.enter()
+	defer b.writes.leave()
 	return call(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		r.Submit(prepared, done)
 	})
@@ -84,6 +86,9 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 	status, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeStatus, *reprisev1.Error)) {
 		status := r.GetStatus()
 		status.Alarms = append(status.Alarms, b.listCertificateAlarms()...)
+		if alarm := b.configuration.Load().alarm; alarm != "" {
+			status.Alarms = append(status.Alarms, alarm)
+		}
 		done(status, nil)
 	})
 	if err == nil || ctx.Err() != nil {

@@ -34,6 +34,10 @@ func (n *node) readReport() *reprisev1.NodeReport {
 		for _, text := range n.listCertificateAlarms() {
 			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.CertificateAlarmKind, Text: text})
 		}
+		configured := n.configuration.Load()
+		if report.State.EndpointsHash = configured.hash; configured.alarm != "" {
+			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.ConfigurationAlarmKind, Text: configured.alarm})
+		}
 		return report
 	}
 	if failure := n.lastFailure.Load(); failure != nil {

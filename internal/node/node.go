@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,23 +22,24 @@ import (
 	"github.com/gendry-freight/reprise/internal/fetch"
 	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/registry"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/server"
 	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/internal/transport"
 	"github.com/gendry-freight/reprise/internal/workerpool"
 )
 
-const (
-	// restartDelay separates two replica instances, so that a lasting failure does not spin.
-	restartDelay = 500 * time.Millisecond
-	// handoverTimeout bounds the wait for a successor when a leader is told to stop.
-	handoverTimeout = time.Second
-)
+// restartDelay separates two replica instances, so that a lasting failure does not spin.
+const restartDelay = 500 * time.Millisecond
 
 // Config describes one node.
 type Config struct {
-	Topology      *topology.Topology
+	Topology *topology.Topology
+	// The endpoints are read from TopologyPath again at each ReloadSignal, which may be nil.
+	TopologyPath  string
+	ReloadSignal  <-chan os.Signal
 	Self          platform.NodeID
 	DataDirectory string
 	// RuntimeDirectory holds the marker by which a restarted process knows that its disk is current. It
@@ -53,10 +56,16 @@ type Config struct {
 
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
 type node struct {
-	config    Config
-	marker    marker
-	transport *transport.Transport
-	metrics   *nodeMetrics
+	config        Config
+	marker        marker
+	transport     *transport.Transport
+	metrics       *nodeMetrics
+	router        *routing.Router
+	registryStore *registry.Store
+	// addresses are those on which this process listens.
+	addresses     topology.Node
+	configuration atomic.Pointer[configuration]
+	writes        writeGate
 	// credentials is nil on a cluster without credentials.
 	credentials *credentials.Node
 	// instance is nil between two instances, and lastFailure is then the reason.
@@ -85,16 +94,18 @@ func Run(ctx context.Context, config Config) error {
 	if n.credentials, err = loadCredentials(config); err != nil {
 		return err
 	}
-	for name, endpoint := range config.Topology.Endpoints {
-		if _, err := endpoint.ResolveHeaders(name); err != nil {
-			return err
-		}
-	}
-	registryStore, err := openRegistryStore(config, n.marker)
+	initialConfiguration, err := newConfiguration(config.Topology.Endpoints)
 	if err != nil {
 		return err
 	}
-	addresses := config.Topology.GetNode(config.Self)
+	n.configuration.Store(initialConfiguration)
+	if n.registryStore, err = openRegistryStore(config, n.marker); err != nil {
+		return err
+	}
+	if n.addresses, err = n.selectOwnAddresses(); err != nil {
+		return err
+	}
+	addresses := n.addresses
 	peerListener, err := n.listen(addresses.Peer)
 	if err != nil {
 		return err
@@ -115,22 +126,34 @@ func Run(ctx context.Context, config Config) error {
 	}
 	api := server.New(server.Config{
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
-		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: registryStore,
+		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
 	})
+	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
 
-	// The node keeps running for a moment after ctx has ended, to hand over leadership.
+	// The node keeps running after ctx has ended: first to hand over leadership, then to answer the requests in progress.
 	runContext, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	group, groupContext := errgroup.WithContext(runContext)
+	serveContext, stopServing := context.WithCancel(groupContext)
+	defer stopServing()
 	defer context.AfterFunc(ctx, func() {
 		config.Logger.Info("node is stopping", "cause", context.Cause(ctx))
 		n.handOverLeadership(runContext)
-		stop()
+		stopServing()
 	})()
-	group, groupContext := errgroup.WithContext(runContext)
 	group.Go(func() error { return n.runInstances(groupContext) })
 	group.Go(func() error {
-		return server.ServeHandler(groupContext, clientListener, api.Handler(), config.Logger)
+		defer stop()
+		return api.ServeAndDrain(serveContext, clientListener)
+	})
+	group.Go(func() error {
+		n.followAddresses(groupContext, api, addressesChanged)
+		return nil
+	})
+	group.Go(func() error {
+		n.reloadOnSignal(groupContext)
+		return nil
 	})
 	group.Go(func() error {
 		api.GetRegistry().Run(groupContext)
@@ -152,6 +175,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (n *node) addRoutes(routes *server.Routes) {
+	n.router = routes.Router
 	n.addDebugRoutes(routes)
 	n.addInspectionRoutes(routes)
 	n.addBackupRoutes(routes)
@@ -184,7 +208,7 @@ func (n *node) deliver(from platform.NodeID, channel platform.Channel, payload [
 }
 
 func (n *node) runInstances(ctx context.Context) error {
-	for {
+	for n.waitUntilSlotIsOwned(ctx) {
 		err := n.runInstance(ctx)
 		if ctx.Err() != nil {
 			return nil
@@ -201,15 +225,27 @@ func (n *node) runInstances(ctx context.Context) error {
 		case <-time.After(restartDelay):
 		}
 	}
+	return nil
 }
 
 func (n *node) runInstance(ctx context.Context) error {
 	config, loop := n.config, eventloop.New()
-	fetcher, err := fetch.New(fetch.Config{Endpoints: config.Topology.Endpoints, Post: loop.Post, Logger: config.Logger})
+	configured := n.configuration.Load()
+	fetcher, err := fetch.New(fetch.Config{Endpoints: configured.endpoints, Post: loop.Post, Logger: config.Logger})
 	if err != nil {
 		return err
 	}
 	defer fetcher.Close()
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchers.Go(func() { n.followEndpoints(ctx, configured, fetcher, loop.Post) })
+	watchers.Go(func() {
+		if n.waitUntilReplaced(ctx) {
+			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
+		}
+	})
 	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart})
 	defer workers.Close()
 
@@ -231,18 +267,4 @@ func (n *node) runInstance(ctx context.Context) error {
 	})
 	n.instance.Store(nil)
 	return errors.Join(err, opened.Close())
-}
-
-func (n *node) handOverLeadership(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
-	if current := n.instance.Load(); current != nil {
-		current.loop.Post(current.replica.StepDown)
-	}
-	for {
-		if status, err := (backend{n}).GetNodeStatus(ctx); err != nil || status.Role != "leader" {
-			return
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
 }

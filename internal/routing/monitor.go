@@ -42,11 +42,15 @@ func (a *attempt) stopWaiting() { a.waitingSince.Store(nil) }
 type monitor struct {
 	group *group
 	slot  int
-	node  Node
+	node  atomic.Pointer[Node]
 
 	mutex    sync.Mutex
 	attempts map[*attempt]struct{}
 }
+
+func (m *monitor) getNode() Node { return *m.node.Load() }
+
+func (m *monitor) setNode(node Node) { m.node.Store(&node) }
 
 // hiddenDeadlineContext keeps Connect from sending the caller's deadline. A node that enforced it could
 // answer with an error just before the caller's own timer fires, which would look like a failed node.
@@ -73,7 +77,7 @@ func (m *monitor) runAttempt(ctx context.Context, request call) error {
 		delete(m.attempts, current)
 	}()
 
-	err := request.invoke(hiddenDeadlineContext{ctx}, m.node, current)
+	err := request.invoke(hiddenDeadlineContext{ctx}, m.getNode(), current)
 	if err != nil && ctx.Err() != nil && rpc.DecodeError(err).Code == rpc.OutcomeUnknown {
 		return fmt.Errorf("node %d/%d: %v", m.group.index, m.slot, context.Cause(ctx))
 	}
@@ -145,7 +149,7 @@ func (m *monitor) probeNode() error {
 		if !isPending[target.slot] {
 			isPending[target.slot] = true
 			go func() {
-				status, err := target.node.GetNodeStatus(hiddenDeadlineContext{ctx})
+				status, err := target.getNode().GetNodeStatus(hiddenDeadlineContext{ctx})
 				answers <- probeAnswer{slot: target.slot, status: status, err: err}
 			}()
 		}

@@ -72,6 +72,10 @@ func (r *Router) runAttempt(ctx context.Context, request call, slotOffset int) *
 	err := rpc.DecodeError(members.monitors[slot].runAttempt(ctx, request))
 	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !request.acceptsFollower {
 		members.recordFailure(slot, err)
+		select {
+		case r.failures <- struct{}{}:
+		default:
+		}
 	}
 	return err
 }

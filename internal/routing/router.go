@@ -8,6 +8,7 @@ package routing
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -51,11 +52,16 @@ type Config struct {
 type Router struct {
 	config Config
 	groups []*group
+	// topology is immutable, and replaced under topologyMutex.
+	topology      atomic.Pointer[reprisev1.Topology]
+	topologyMutex sync.Mutex
+	failures      chan struct{}
 }
 
 // New returns a Router. It opens no connection.
 func New(config Config) *Router {
-	router := &Router{config: config}
+	router := &Router{config: config, failures: make(chan struct{}, 1)}
+	router.topology.Store(config.Topology)
 	for index, addresses := range config.Topology.Groups {
 		members := &group{index: index}
 		router.groups = append(router.groups, members)
@@ -63,13 +69,12 @@ func New(config Config) *Router {
 			continue
 		}
 		for slot, address := range addresses.Addresses {
-			node := config.Local
-			if node != nil && config.LocalID == (platform.NodeID{Group: index, Slot: slot}) {
+			id := platform.NodeID{Group: index, Slot: slot}
+			if config.Local != nil && config.LocalID == id {
 				members.leaderSlot = slot
-			} else {
-				node = config.Transport.NewNode(address, config.Topology.ClusterId, index)
 			}
-			members.monitors = append(members.monitors, &monitor{group: members, slot: slot, node: node})
+			members.monitors = append(members.monitors, &monitor{group: members, slot: slot})
+			members.monitors[slot].setNode(router.newNode(id, address))
 		}
 	}
 	return router

@@ -24,7 +24,7 @@ func CallLeader[Client, Response any](ctx context.Context, r *Router, group int,
 
 // GetNodeClient returns a client for one node. Its calls are not retried.
 func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.ClientConstructor[Client]) Client {
-	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].node.(*rpc.Node), newClient)
+	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].getNode().(*rpc.Node), newClient)
 }
 
 // CallAnyNode is like CallLeader for a call that every node serves. It moves on to the next group after as many

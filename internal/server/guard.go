@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -25,19 +26,28 @@ type requestGuard struct {
 	crossOrigin http.CrossOriginProtection
 	// allowedHosts holds lowercase names. Under DNS rebinding a page is same-origin with the node, and
 	// only the Host header reveals it. TLS prevents that by itself, and then any name may lead to the node.
-	allowedHosts map[string]bool
+	allowedHosts atomic.Pointer[map[string]bool]
+	// refusal, unless empty, is the answer to every request.
+	refusal atomic.Pointer[string]
 	// clusterID is escaped as in rpc.ClusterIDHeader.
 	clusterID string
 }
 
 func newRequestGuard(topology *reprisev1.Topology, next http.Handler) *requestGuard {
-	guard := &requestGuard{next: next, allowedHosts: map[string]bool{"localhost": true}, clusterID: url.QueryEscape(topology.ClusterId)}
+	guard := &requestGuard{next: next, clusterID: url.QueryEscape(topology.ClusterId)}
+	guard.refusal.Store(new(""))
+	guard.setAllowedHosts(topology)
+	return guard
+}
+
+func (g *requestGuard) setAllowedHosts(topology *reprisev1.Topology) {
+	hosts := map[string]bool{"localhost": true}
 	for _, group := range topology.Groups {
 		for _, address := range group.Addresses {
-			guard.allowedHosts[getHostName(address)] = true
+			hosts[getHostName(address)] = true
 		}
 	}
-	return guard
+	g.allowedHosts.Store(&hosts)
 }
 
 func getHostName(address string) string { return strings.ToLower((&url.URL{Host: address}).Hostname()) }
@@ -51,7 +61,7 @@ func (g *requestGuard) ServeHTTP(response http.ResponseWriter, request *http.Req
 }
 
 func (g *requestGuard) checkRequest(request *http.Request) error {
-	if host := getHostName(request.Host); request.TLS == nil && !g.allowedHosts[host] {
+	if host := getHostName(request.Host); request.TLS == nil && !(*g.allowedHosts.Load())[host] {
 		if address, err := netip.ParseAddr(host); err != nil || !address.IsLoopback() {
 			return connect.NewError(connect.CodePermissionDenied,
 				fmt.Errorf("header Host: %q is neither loopback nor in the topology", payload.Abbreviate(request.Host)))
@@ -63,6 +73,9 @@ func (g *requestGuard) checkRequest(request *http.Request) error {
 	if expected := request.Header.Get(rpc.ClusterIDHeader); expected != "" && expected != g.clusterID {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
 			"%s belongs to cluster %q, not %q", request.Host, g.clusterID, payload.Abbreviate(expected)))
+	}
+	if reason := *g.refusal.Load(); reason != "" {
+		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%s", reason))
 	}
 	// Connect refuses these with an empty body. The form type is curl's default.
 	contentType := request.Header.Get("Content-Type")

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,8 +61,10 @@ type Config struct {
 type Server struct {
 	logger    *slog.Logger
 	transport *rpc.Transport
-	handler   http.Handler
 	registry  *registry.Registry
+	guard     *requestGuard
+	// routers are those that call other nodes.
+	routers []*routing.Router
 }
 
 // New returns a Server. It starts no goroutine and opens no connection.
@@ -106,7 +109,8 @@ func New(config Config) *Server {
 	if config.AddRoutes != nil {
 		config.AddRoutes(table)
 	}
-	server.handler = newRequestGuard(routes.Topology, &authenticator{
+	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
+	server.guard = newRequestGuard(routes.Topology, &authenticator{
 		next: newAdmission(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
 	return server
@@ -115,12 +119,28 @@ func New(config Config) *Server {
 // GetRegistry returns nil without Config.RegistryStore. The caller must call its Run method while it serves.
 func (s *Server) GetRegistry() *registry.Registry { return s.registry }
 
+// SetAddresses makes the server call and announce the addresses that have a higher generation than its own.
+func (s *Server) SetAddresses(addresses *topology.Topology) {
+	converted := convertTopology(addresses)
+	s.guard.setAllowedHosts(converted)
+	for _, router := range s.routers {
+		router.MergeTopology(converted)
+	}
+}
+
+// SetRefusal makes the server answer every request with UNAVAILABLE and reason, which is public. "" ends that.
+func (s *Server) SetRefusal(reason string) { s.guard.refusal.Store(&reason) }
+
 func convertTopology(source *topology.Topology) *reprisev1.Topology {
 	converted := &reprisev1.Topology{ClusterId: source.ClusterID}
 	for _, group := range source.Groups {
 		addresses := new(reprisev1.GroupAddresses)
 		for _, node := range group.Nodes {
 			addresses.Addresses = append(addresses.Addresses, node.Client)
+			addresses.Generations = append(addresses.Generations, node.Generation)
+		}
+		if slices.Max(addresses.Generations) == 0 {
+			addresses.Generations = nil
 		}
 		converted.Groups = append(converted.Groups, addresses)
 	}
@@ -129,13 +149,13 @@ func convertTopology(source *topology.Topology) *reprisev1.Topology {
 
 // Handler returns the handler of all routes. Whoever serves it must accept HTTP/2, as
 // Serve does: gRPC and the Go client's Wait need it.
-func (s *Server) Handler() http.Handler { return s.handler }
+func (s *Server) Handler() http.Handler { return s.guard }
 
 // Serve serves the API on listener, which it closes, until ctx ends or the listener fails. It then
 // cancels the calls in progress and gives them a second to answer. It returns nil if ctx ended.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.transport.CloseIdleConnections()
-	return ServeHandler(ctx, listener, s.handler, s.logger)
+	return ServeHandler(ctx, listener, s.guard, s.logger)
 }
 
 // errorLogWriter passes the messages of net/http to a logger.
@@ -153,7 +173,14 @@ func (w errorLogWriter) Write(line []byte) (int, error) {
 
 // ServeHandler is like Server.Serve for a handler that wraps Server.Handler or adds routes to it.
 func ServeHandler(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	return serveHandler(ctx, listener, handler, logger, func() {})
+}
+
+// serveHandler calls waitForRequests after it has stopped accepting requests, and before it cancels those in progress.
+func serveHandler(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger, waitForRequests func()) error {
 	ctx, cancel := context.WithCancel(ctx)
+	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
 	httpServer := &http.Server{
 		Handler:           handler,
 		Protocols:         new(http.Protocols),
@@ -162,7 +189,7 @@ func ServeHandler(ctx context.Context, listener net.Listener, handler http.Handl
 		ReadTimeout:       readTimeout,
 		IdleTimeout:       2 * rpc.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ErrorLog:          log.New(errorLogWriter{logger}, "", 0),
 	}
 	httpServer.Protocols.SetHTTP1(true)
@@ -172,8 +199,13 @@ func ServeHandler(ctx context.Context, listener net.Listener, handler http.Handl
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
-		shutdownContext, cancelShutdown := context.WithTimeout(context.Background(), shutdownTimeout)
+		shutdownContext, cancelShutdown := context.WithCancel(context.Background())
 		defer cancelShutdown()
+		go func() {
+			waitForRequests()
+			cancelRequests()
+			time.AfterFunc(shutdownTimeout, cancelShutdown)
+		}()
 		if httpServer.Shutdown(shutdownContext) != nil {
 			httpServer.Close()
 		}

@@ -144,7 +144,7 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 }
 
 func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
-	return s.topology, nil
+	return s.forwardingRouter.GetTopology(), nil
 }
 
 func (s *service) Deploy(ctx context.Context, request *reprisev1.DeployRequest) (*reprisev1.Deployment, error) {

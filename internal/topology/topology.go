@@ -2,6 +2,7 @@
 package topology
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -18,13 +19,15 @@ type Topology struct {
 
 // Group lists platform.GroupSize nodes by slot.
 type Group struct {
-	Nodes []Node `toml:"nodes"`
+	Nodes []Node `toml:"nodes,inline,multiline"`
 }
 
 // Node holds the host:port addresses of one node.
 type Node struct {
 	Peer   string `toml:"peer"`
 	Client string `toml:"client"`
+	// Generation is zero for the addresses of a file, and the revision of the entry for those of the cluster registry.
+	Generation int64 `toml:"-"`
 }
 
 // Endpoint is an external HTTP service that programs can fetch from.
@@ -90,6 +93,21 @@ func (t *Topology) ListNodeIDs() (ids []platform.NodeID) {
 		}
 	}
 	return ids
+}
+
+// Clone returns a copy whose nodes may be modified. It shares the endpoints with t.
+func (t *Topology) Clone() *Topology {
+	cloned := *t
+	cloned.Groups = make([]Group, len(t.Groups))
+	for index, group := range t.Groups {
+		cloned.Groups[index].Nodes = slices.Clone(group.Nodes)
+	}
+	return &cloned
+}
+
+// HasSameAddresses ignores the generation.
+func (n Node) HasSameAddresses(other Node) bool {
+	return n.Client == other.Client && n.Peer == other.Peer
 }
 
 // GetNode returns the addresses of the node with the given id.

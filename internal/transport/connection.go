@@ -20,6 +20,8 @@ type connection struct {
 	socket net.Conn
 	// raw is nil with TLS, whose writes cannot be made non-blocking.
 	raw syscall.RawConn
+	// generation is the one in the peer's hello.
+	generation int64
 	// ctx ends when the connection or the transport is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -40,7 +42,7 @@ func (c *connection) writeWithoutBlocking(buffer []byte) (writtenBytes int) {
 
 // openConnection configures socket, starts TLS on it if configured, and calls exchangeHellos.
 // It closes socket if that fails.
-func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(net.Conn) error) (*connection, error) {
+func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(net.Conn) (hello, error)) (*connection, error) {
 	c := &connection{stream: socket, socket: socket}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	context.AfterFunc(c.ctx, c.close)
@@ -51,7 +53,10 @@ func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, e
 		c.stream = startTLS()
 	}
 	if err == nil {
-		err = exchangeHellos(c.stream)
+		var remote hello
+		if remote, err = exchangeHellos(c.stream); err == nil {
+			c.generation, err = remote.generation, t.admitGeneration(remote.from, remote.generation)
+		}
 	}
 	if err == nil {
 		err = socket.SetDeadline(time.Time{})
@@ -81,7 +86,7 @@ func configureSocket(socket net.Conn) (syscall.RawConn, error) {
 func (t *Transport) newHello(peer platform.NodeID, isBulk bool) hello {
 	return hello{
 		clusterID: t.config.Topology.ClusterID, groupCount: len(t.config.Topology.Groups),
-		from: t.config.Self, to: peer, isBulk: isBulk,
+		from: t.config.Self, to: peer, isBulk: isBulk, generation: t.getNode(t.config.Self).Generation,
 	}
 }
 
@@ -94,7 +99,7 @@ func (t *Transport) verifyPeer(stream net.Conn, peer platform.NodeID) error {
 }
 
 func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error) {
-	address := t.config.Topology.GetNode(peer).Peer
+	address := t.getNode(peer).Peer
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -106,16 +111,16 @@ func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error)
 		}
 		return tls.Client(socket, config)
 	}
-	return t.openConnection(socket, startTLS, func(stream net.Conn) error {
+	return t.openConnection(socket, startTLS, func(stream net.Conn) (hello, error) {
 		local := t.newHello(peer, isBulk)
 		if err := writeHello(stream, local); err != nil {
-			return err
+			return hello{}, err
 		}
 		remote, err := readHello(stream)
 		if err != nil {
-			return err
+			return remote, err
 		}
-		return errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, peer))
+		return remote, errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, peer))
 	})
 }
 
@@ -142,15 +147,15 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) accept(socket net.Conn) error {
 	var remote hello
 	startTLS := func() *tls.Conn { return tls.Server(socket, t.config.TLS) }
-	accepted, err := t.openConnection(socket, startTLS, func(stream net.Conn) (err error) {
+	accepted, err := t.openConnection(socket, startTLS, func(stream net.Conn) (_ hello, err error) {
 		remote, err = readHello(stream)
 		// The answer precedes the checks, so that the peer can name the cause of a refusal too.
 		local := t.newHello(remote.from, remote.isBulk)
 		writeErr := writeHello(stream, local)
 		if err != nil {
-			return err
+			return remote, err
 		}
-		return errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, remote.from), writeErr)
+		return remote, errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, remote.from), writeErr)
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,8 @@ type link struct {
 	isWriting   bool
 	isDialing   bool
 	isClosed    bool
+	// minGeneration is the lowest generation that an open connection may have.
+	minGeneration int64
 }
 
 func getAccountedBytes(messages ...message) (byteCount int) {
@@ -161,6 +163,10 @@ func (l *link) attachAccepted(accepted *connection) {
 // attachLocked stores added in field, which is l.dialed or l.accepted. A node dials only when it has no
 // connection, so it has abandoned the one that added replaces.
 func (l *link) attachLocked(field **connection, added *connection) {
+	if added.generation < l.minGeneration {
+		added.close()
+		return
+	}
 	if *field != nil {
 		(*field).close()
 	}
@@ -193,7 +199,8 @@ func (l *link) readFrames(source *connection) error {
 		if err != nil {
 			return err
 		}
-		if !l.transport.isBlocked(l.peer) {
+		// The buffer of a closed connection may hold frames of a replaced machine.
+		if source.ctx.Err() == nil && !l.transport.isBlocked(l.peer) {
 			release := l.window.acquire(getAccountedBytes(received))
 			l.transport.config.Deliver(l.peer, received.channel, received.payload, release)
 		}

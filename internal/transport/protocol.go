@@ -13,11 +13,13 @@ import (
 // The protocol. Integers are big-endian. The dialing node sends a hello, the accepting node answers
 // with its own, and then both send frames.
 //
-//	hello: magic "RPRS" (4) | version (2) | fields of helloFields (10) | cluster ID
+//	hello: magic "RPRS" (4) | version (2) | fields of helloFields (10) | cluster ID | in version 2, generation (8)
 //	frame: payload length (4) | channel (1) | CRC32C of length, channel and payload (4) | payload
 const (
 	protocolMagic   = "RPRS"
 	protocolVersion = 1
+	// generationVersion is sent only by a node with a generation, so other nodes can still talk to earlier releases.
+	generationVersion = 2
 
 	checksumOffset   = 5
 	frameHeaderBytes = 9
@@ -38,6 +40,8 @@ type hello struct {
 	groupCount int
 	from, to   platform.NodeID
 	isBulk     bool
+	// generation is that of the sender's addresses.
+	generation int64
 }
 
 // helloPrefix is the part of a hello that is the same in every version.
@@ -54,18 +58,22 @@ type helloFields struct {
 }
 
 func writeHello(writer io.Writer, h hello) error {
+	version, suffix := uint16(protocolVersion), []byte(h.clusterID)
+	if h.generation != 0 {
+		version, suffix = generationVersion, binary.BigEndian.AppendUint64(suffix, uint64(h.generation))
+	}
 	buffer, err := binary.Append(nil, binary.BigEndian, struct {
 		Prefix helloPrefix
 		Fields helloFields
 	}{
-		helloPrefix{Magic: [4]byte([]byte(protocolMagic)), Version: protocolVersion},
+		helloPrefix{Magic: [4]byte([]byte(protocolMagic)), Version: version},
 		helloFields{
 			GroupCount: uint16(h.groupCount), FromGroup: uint16(h.from.Group), ToGroup: uint16(h.to.Group),
 			FromSlot: uint8(h.from.Slot), ToSlot: uint8(h.to.Slot), IsBulk: h.isBulk, ClusterIDBytes: uint8(len(h.clusterID)),
 		},
 	})
 	if err == nil {
-		_, err = writer.Write(append(buffer, h.clusterID...))
+		_, err = writer.Write(append(buffer, suffix...))
 	}
 	return err
 }
@@ -78,8 +86,8 @@ func readHello(reader io.Reader) (hello, error) {
 	if string(prefix.Magic[:]) != protocolMagic {
 		return hello{}, newProtocolError("connection starts with %q, expected %q", prefix.Magic[:], protocolMagic)
 	}
-	if prefix.Version != protocolVersion {
-		return hello{}, newProtocolError("peer uses protocol version %d, expected %d", prefix.Version, protocolVersion)
+	if prefix.Version != protocolVersion && prefix.Version != generationVersion {
+		return hello{}, newProtocolError("peer uses protocol version %d, expected %d or %d", prefix.Version, protocolVersion, generationVersion)
 	}
 	var fields helloFields
 	if err := binary.Read(reader, binary.BigEndian, &fields); err != nil {
@@ -87,7 +95,12 @@ func readHello(reader io.Reader) (hello, error) {
 	}
 	clusterID := make([]byte, fields.ClusterIDBytes)
 	_, err := io.ReadFull(reader, clusterID)
+	var generation int64
+	if err == nil && prefix.Version == generationVersion {
+		err = binary.Read(reader, binary.BigEndian, &generation)
+	}
 	return hello{
+		generation: generation,
 		clusterID:  string(clusterID),
 		groupCount: int(fields.GroupCount),
 		from:       platform.NodeID{Group: int(fields.FromGroup), Slot: int(fields.FromSlot)},

@@ -69,6 +69,8 @@ type Transport struct {
 	config Config
 	// links is indexed as in getLink.
 	links []link
+	// addresses starts as config.Topology.
+	addresses atomic.Pointer[topology.Topology]
 	// blockedSlotMask has bit N set if slot N of the own group is blocked.
 	blockedSlotMask atomic.Uint32
 
@@ -93,6 +95,7 @@ func New(config Config) *Transport {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	t := &Transport{config: config, links: make([]link, 2*platform.GroupSize*len(config.Topology.Groups))}
+	t.addresses.Store(config.Topology)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	for group := range config.Topology.Groups {
 		for slot := range platform.GroupSize {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,6 +104,7 @@ type contractLoad struct {
 
 	mutex        sync.Mutex
 	acknowledged acknowledgedWrites
+	latencies    []time.Duration
 }
 
 // acknowledgedWrites holds the contracts whose start was acknowledged, and the commits that were reported.
@@ -130,7 +132,7 @@ func startContractLoad(h *harness) *contractLoad {
 }
 
 func (l *contractLoad) runContract(index int) error {
-	contract := newLoadContract(index)
+	contract, startTime := newLoadContract(index), time.Now()
 	if _, err := l.client.Start(l.workerContext, contract); err != nil {
 		return err
 	}
@@ -150,7 +152,17 @@ func (l *contractLoad) runContract(index int) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.acknowledged.commits[contract.ID] = outcome
+	l.latencies = append(l.latencies, time.Since(startTime))
 	return nil
+}
+
+// takeLatencies summarizes the times from start to commit since the previous call. It requires at least one commit.
+func (l *contractLoad) takeLatencies() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	sorted := slices.Sorted(slices.Values(l.latencies))
+	l.latencies = nil
+	return fmt.Sprintf("%d contracts, p50 %v, p99 %v, maximum %v", len(sorted), sorted[len(sorted)/2], sorted[len(sorted)*99/100], sorted[len(sorted)-1])
 }
 
 func (l *contractLoad) getAcknowledged() acknowledgedWrites {

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	defaultPeerPort      = 7500
+	instructionsFileName = "instructions.txt"
+	sharedHostsFlag      = "allow-shared-hosts"
+)
+
+type clusterInitOptions struct {
+	clusterID, machinesPath, topologyPath string
+	groupCount, clientPort, peerPort      int
+	allowsSharedHosts                     bool
+	nodes                                 credentials.NodeOptions
+}
+
+func newClusterInitCommand() *cobra.Command {
+	options := &clusterInitOptions{}
+	command := &cobra.Command{
+		Use:   "init DIRECTORY (--cluster-id ID (HOST... | --machines FILE) | --topology FILE)",
+		Short: "Create the topology file, the credentials and the instructions for a new cluster",
+		Long: `Create the topology file, the credentials and a first administrator token in DIRECTORY, and say what to
+copy to each machine and to run there. It contacts no machine, and overwrites nothing.
+
+The nodes are placed on the machines in turn, so five consecutive machines form a group.`,
+		Args: cobra.MinimumNArgs(1), RunE: options.run,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.clusterID, "cluster-id", "", "the new cluster's `ID`")
+	flags.StringVar(&options.machinesPath, "machines", "", "a `FILE` with one host name or IP address per line; # starts a comment")
+	flags.StringVar(&options.topologyPath, "topology", "", "an existing topology `FILE` to use instead of a list of machines")
+	flags.IntVar(&options.groupCount, "groups", 0, "the number of groups, which cannot be changed later (default: one per five machines)")
+	flags.IntVar(&options.clientPort, "client-port", defaultPort, "the client `PORT` of the first node on each machine")
+	flags.IntVar(&options.peerPort, "peer-port", defaultPeerPort, "the peer `PORT` of the first node on each machine")
+	flags.BoolVar(&options.allowsSharedHosts, sharedHostsFlag, false, "allow two nodes of one group on one machine")
+	flags.StringSliceVar(&options.nodes.Hosts, "host", nil, "a further `NAME` under which curl and browsers reach the nodes; repeatable")
+	for _, name := range []string{"cluster-id", "machines", "groups", "client-port", "peer-port"} {
+		command.MarkFlagsMutuallyExclusive("topology", name)
+	}
+	command.MarkFlagsOneRequired("topology", "cluster-id")
+	return command
+}
+
+func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) error {
+	directory := arguments[0]
+	cluster, err := o.createTopology(arguments[1:])
+	if err != nil {
+		return err
+	}
+	for group := range cluster.Groups {
+		if err := cluster.CheckHosts(group); err != nil && !o.allowsSharedHosts {
+			return fmt.Errorf("%w; a group needs five machines, or --%s", err, sharedHostsFlag)
+		}
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // Create reports any other obstacle.
+		return fmt.Errorf("%s is not empty, expected a new directory", directory)
+	}
+	topologyPath, credentialsDirectory := filepath.Join(directory, "topology.toml"), filepath.Join(directory, defaultCredentialsDirectory)
+	if err := credentials.Create(credentialsDirectory, cluster, o.nodes); err != nil {
+		return err
+	}
+	var instructions strings.Builder
+	ids := cluster.ListNodeIDs()
+	for _, id := range ids {
+		printNodeInstructions(&instructions, cluster, id, topologyPath, credentialsDirectory, true)
+	}
+	instructionsPath := filepath.Join(directory, instructionsFileName)
+	if err := errors.Join(o.writeTopology(cluster, topologyPath), os.WriteFile(instructionsPath, []byte(instructions.String()), 0o600)); err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "Created cluster %s with %d nodes in %s. Keep ca.key and token.key off the nodes.\n\n", cluster.ClusterID, len(ids), directory)
+	printNodeInstructions(output, cluster, ids[0], topologyPath, credentialsDirectory, true)
+	var addresses []string
+	for _, node := range cluster.Groups[0].Nodes {
+		addresses = append(addresses, node.Client)
+	}
+	fmt.Fprintf(output, "%s has these steps for every node. Once all nodes run:\n  export %s=%s\n  export %s=%s %s=%s\n  reprise cluster status --wait\n",
+		instructionsPath, credentials.AddressVariable, strings.Join(addresses, ","),
+		credentials.CAVariable, quoteShellWord(filepath.Join(credentialsDirectory, credentials.CAFileName)),
+		credentials.TokenFileVariable, quoteShellWord(filepath.Join(credentialsDirectory, credentials.AdministratorTokenFileName)))
+	return nil
+}
+
+func quoteShellWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
+func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.Topology, err error) {
+	if o.topologyPath != "" {
+		if len(hosts) > 0 {
+			return nil, fmt.Errorf("the host %q is given with --topology, expected only one of them", hosts[0])
+		}
+		return topology.Load(o.topologyPath)
+	}
+	if o.machinesPath != "" {
+		content, err := os.ReadFile(o.machinesPath)
+		if err != nil {
+			return nil, fmt.Errorf("read --machines: %w", err)
+		}
+		for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+			line, _, _ = strings.Cut(line, "#")
+			hosts = append(hosts, strings.Fields(line)...)
+		}
+	}
+	groupCount := cmp.Or(o.groupCount, max(1, len(hosts)/platform.GroupSize))
+	if nodeCount := groupCount * platform.GroupSize; groupCount > 0 && len(hosts) > nodeCount {
+		return nil, fmt.Errorf("there are %d machines for %d nodes; remove %d, or raise --groups", len(hosts), nodeCount, len(hosts)-nodeCount)
+	}
+	cluster = &topology.Topology{ClusterID: o.clusterID}
+	if cluster.Groups, err = topology.AssignNodes(hosts, groupCount, o.clientPort, o.peerPort); err != nil {
+		return nil, err
+	}
+	return cluster, cluster.Validate()
+}
+
+// writeTopology keeps the comments of an existing file.
+func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path string) error {
+	if o.topologyPath == "" {
+		return cluster.Save(path)
+	}
+	content, err := os.ReadFile(o.topologyPath)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}
+
+// printNodeInstructions uses the paths of the systemd unit, with a suffix on a machine that has several nodes.
+func printNodeInstructions(output io.Writer, cluster *topology.Topology, id platform.NodeID, topologyPath, credentialsDirectory string, isNewCluster bool) {
+	host, suffix := cluster.GetNode(id).GetHost(), ""
+	for _, other := range cluster.ListNodeIDs() {
+		if other != id && cluster.GetNode(other).GetHost() == host {
+			suffix = fmt.Sprintf("-%d-%d", id.Group, id.Slot)
+		}
+	}
+	flags := fmt.Sprintf("--topology /etc/reprise/topology.toml --group %d --slot %d --data-dir /var/lib/reprise%s", id.Group, id.Slot, suffix)
+	fmt.Fprintf(output, "Node %v on %s:\n  Copy %s to /etc/reprise/topology.toml\n  Copy the files in %s to /etc/reprise/credentials%s/\n",
+		id, host, topologyPath, credentials.GetNodeDirectory(credentialsDirectory, id), suffix)
+	if isNewCluster {
+		fmt.Fprintf(output, "  Run once: reprise node init %s\n", flags)
+	} else {
+		fmt.Fprintln(output, "  Leave the data directory empty, and do not run 'reprise node init'")
+	}
+	fmt.Fprintf(output, "  Run, or let systemd run: reprise node %s --credentials /etc/reprise/credentials%s\n\n", flags, suffix)
+}

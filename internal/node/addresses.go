@@ -1,0 +1,161 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/registry"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// A process owns its slot if it listens on the addresses that the cluster has for that slot. Only then does it run a
+// replica. journal/machine-replacement.md has the argument.
+
+const (
+	// generationFileName holds the generation under which the data directory was last used.
+	generationFileName    = "generation"
+	generationFileVersion = 1
+	// addressCheckTimeout is how long a starting node waits for a peer's view of its address.
+	addressCheckTimeout = 300 * time.Millisecond
+)
+
+func (n *node) getClusterAddresses() *topology.Topology {
+	return registry.ApplyAddresses(n.config.Topology, n.registryStore.ListEntries(registry.AddressPrefix))
+}
+
+// selectOwnAddresses returns those of the topology file, unless the data directory has served under the registry's.
+func (n *node) selectOwnAddresses() (topology.Node, error) {
+	registered := n.getClusterAddresses().GetNode(n.config.Self)
+	data, err := disk.ReadFile(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName))
+	if err == nil {
+		data, _, err = disk.DecodeChecksummed(data, generationFileVersion)
+	}
+	switch {
+	case err == nil && string(data) == strconv.FormatInt(registered.Generation, 10):
+		return registered, nil
+	case errors.Is(err, platform.ErrUnsupportedFormat):
+		return topology.Node{}, fmt.Errorf("read %s: %w", generationFileName, err)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		n.config.Logger.Warn("ignoring a damaged file", "name", generationFileName, "error", err)
+	}
+	return n.config.Topology.GetNode(n.config.Self), nil
+}
+
+func (n *node) describeForeignAddress(clientAddress string) string {
+	return fmt.Sprintf("this process listens on %s, but the cluster has node %v at %s; if its machine was replaced, stop it; "+
+		"if it is the replacement, run 'reprise cluster replace'", n.addresses.Client, n.config.Self, clientAddress)
+}
+
+// applyAddresses passes the registry's addresses on. It returns a channel that is closed when they may have changed.
+func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
+	changed, self := n.registryStore.GetChangeSignal(), n.config.Self
+	addresses := n.getClusterAddresses()
+	api.SetAddresses(addresses)
+	if registered := addresses.GetNode(self); !registered.HasSameAddresses(n.addresses) {
+		api.SetRefusal(n.describeForeignAddress(registered.Client))
+		addresses.Groups[self.Group].Nodes[self.Slot] = n.addresses
+	} else {
+		api.SetRefusal("")
+		if registered.Generation != 0 {
+			data := disk.EncodeChecksummed(generationFileVersion, strconv.AppendInt(nil, registered.Generation, 10))
+			if err := disk.WriteFileAtomically(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName), data); err != nil {
+				n.config.Logger.Warn("storing the generation failed", "error", err)
+			}
+		}
+	}
+	n.transport.SetAddresses(addresses)
+	return changed
+}
+
+// followAddresses calls applyAddresses after each change, until ctx ends.
+func (n *node) followAddresses(ctx context.Context, api *server.Server, changed <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = n.applyAddresses(api)
+		}
+	}
+}
+
+// checkSlotOwnership returns an error if another process may own the slot. Without an entry in the registry it asks the
+// peers, so that a machine with an edited topology file does not join beside the one that it is meant to replace.
+func (n *node) checkSlotOwnership(ctx context.Context) error {
+	self := n.config.Self
+	if registered := n.getClusterAddresses().GetNode(self); !registered.HasSameAddresses(n.addresses) {
+		return errors.New(n.describeForeignAddress(registered.Client))
+	} else if registered.Generation != 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	answers := make(chan *reprisev1.Topology, platform.GroupSize)
+	for offset := 1; offset < platform.GroupSize; offset++ {
+		go func() {
+			peer := platform.NodeID{Group: self.Group, Slot: (self.Slot + offset) % platform.GroupSize}
+			// A peer that does not answer has no objection.
+			answer, _ := routing.GetNodeClient(n.router, peer, reprisev1connect.NewRepriseServiceClient).GetTopology(ctx, &reprisev1.GetTopologyRequest{})
+			answers <- answer
+		}()
+	}
+	var err error
+	for range platform.GroupSize - 1 {
+		if groups := (<-answers).GetGroups(); self.Group < len(groups) && self.Slot < len(groups[self.Group].Addresses) {
+			address := groups[self.Group].Addresses[self.Slot]
+			if address == n.addresses.Client {
+				return nil
+			}
+			err = errors.New(n.describeForeignAddress(address))
+		}
+	}
+	return err
+}
+
+// waitUntilSlotIsOwned returns false if ctx ends first.
+func (n *node) waitUntilSlotIsOwned(ctx context.Context) bool {
+	for lastReason := ""; ; {
+		changed := n.registryStore.GetChangeSignal()
+		err := n.checkSlotOwnership(ctx)
+		if err == nil {
+			return ctx.Err() == nil
+		}
+		if err.Error() != lastReason {
+			lastReason = err.Error()
+			n.lastFailure.Store(new(lastReason))
+			n.config.Logger.Error("not running a replica", "cause", err)
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		case <-time.After(restartDelay):
+		}
+	}
+}
+
+// waitUntilReplaced returns true once the registry has other addresses for this node, or false when ctx ends.
+func (n *node) waitUntilReplaced(ctx context.Context) bool {
+	for {
+		changed := n.registryStore.GetChangeSignal()
+		if !n.getClusterAddresses().GetNode(n.config.Self).HasSameAddresses(n.addresses) {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-changed:
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// configuration is the immutable result of the latest attempt to load the topology file.
+type configuration struct {
+	endpoints map[string]topology.Endpoint
+	hash      string
+	// alarm, unless empty, says why the node does not run as the file describes.
+	alarm string
+	// replaced is closed when the next configuration is published.
+	replaced chan struct{}
+}
+
+// newConfiguration checks that the secrets of endpoints can be read.
+func newConfiguration(endpoints map[string]topology.Endpoint) (*configuration, error) {
+	hash := sha256.New()
+	for name, endpoint := range endpoints {
+		if _, err := endpoint.ResolveHeaders(name); err != nil {
+			return nil, err
+		}
+	}
+	if len(endpoints) > 0 {
+		if err := json.NewEncoder(hash).Encode(endpoints); err != nil {
+			return nil, err
+		}
+	}
+	return &configuration{endpoints: endpoints, hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{})}, nil
+}
+
+// reloadOnSignal reloads the topology file at each Config.ReloadSignal until ctx ends. The file is not watched,
+// because one that is partly written can be valid and lack endpoints.
+func (n *node) reloadOnSignal(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.config.ReloadSignal:
+		}
+		previous := n.configuration.Load()
+		next, err := n.loadConfiguration()
+		if err != nil {
+			next = &configuration{previous.endpoints, previous.hash, "keeping the previous endpoints: " + err.Error(), make(chan struct{})}
+		} else {
+			n.config.Logger.Info("reloaded the endpoints", "endpoint_count", len(next.endpoints), "hash", next.hash)
+		}
+		if next.alarm != "" {
+			n.config.Logger.Error("the topology file is not in effect", "cause", next.alarm)
+		}
+		n.configuration.Store(next)
+		close(previous.replaced)
+	}
+}
+
+func (n *node) loadConfiguration() (*configuration, error) {
+	loaded, err := topology.Load(n.config.TopologyPath)
+	if err != nil {
+		return nil, err
+	}
+	running := n.config.Topology
+	if loaded.ClusterID != running.ClusterID || len(loaded.Groups) != len(running.Groups) {
+		return nil, fmt.Errorf("%s has cluster_id %q and %d groups, expected %q and %d",
+			n.config.TopologyPath, loaded.ClusterID, len(loaded.Groups), running.ClusterID, len(running.Groups))
+	}
+	next, err := newConfiguration(loaded.Endpoints)
+	if err == nil && loaded.Settings != running.Settings {
+		next.alarm = "the [settings] of " + n.config.TopologyPath + " have changed, which takes effect at a restart"
+	}
+	return next, err
+}
+
+// followEndpoints gives fetcher each configuration after current, until ctx ends.
+func (n *node) followEndpoints(ctx context.Context, current *configuration, fetcher *fetch.Client, post func(func())) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-current.replaced:
+		}
+		current = n.configuration.Load()
+		if activate, err := fetcher.PrepareEndpoints(current.endpoints); err != nil {
+			n.config.Logger.Error("keeping the previous endpoints", "error", err)
+		} else {
+			post(activate)
+		}
+	}
+}

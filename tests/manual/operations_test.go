@@ -1,0 +1,17 @@
+package manual
+
+import "testing"
+
+func TestOperationsRunbook(t *testing.T) {
+	skipWithoutCommands(t, "git", "curl", "npm")
+	s := startShell(t, createRepository(t))
+	s.runScript("go install ./cmd/...")
+	s.runSections("operations.md", "Bring-up", "Deploying", "Changing endpoints", "A stuck contract", "Restarting and upgrading", "Replacing a machine")
+
+	// The examples for other languages work with the cluster's TLS and a token.
+	const environment = `REPRISE_URL=https://${REPRISE_ADDRESS%%,*} REPRISE_TOKEN=$(cat "$REPRISE_TOKEN_FILE") `
+	requireSettlement(t, s.runScript(environment+"examples/clients/settle.sh curl-with-tls"), curlOutputPattern, 500_000)
+	s.runScript("npm ci\nnpm run build:client")
+	requireSettlement(t, s.runScript(environment+"node bin/clients/settle.js typescript-with-tls"), typeScriptOutputPattern, 1<<53+1)
+	s.runSections("operations.md", "Backup and restore", "Stopping")
+}
