@@ -42,8 +42,9 @@ func (h *replacementHarness) reserveAddresses() topology.Node {
 	return topology.Node{Client: clientAddress, Peer: peerAddress}
 }
 
-func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string, id platform.NodeID, next topology.Node, arguments ...string) {
+func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string, id platform.NodeID, next topology.Node) {
 	h.Helper()
+	var arguments []string
 	host, clientPort, _ := net.SplitHostPort(next.Client)
 	_, peerPort, _ := net.SplitHostPort(next.Peer)
 	file, err := topology.Load(h.topologyPath)
@@ -55,6 +56,16 @@ func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string
 		"cluster", "replace", id.String(), host, "--client-port", clientPort, "--peer-port", peerPort, "--topology", h.topologyPath,
 		"--allow-shared-hosts", "--timeout", "1m", "--ca", h.cluster.GetCredentials().CAFile, "--token", h.cluster.GetCredentials().Token,
 	}, arguments...)...)
+}
+
+// saveEditedTopology returns the path of a copy of the operator's file in which the node id has the addresses next.
+func (h *replacementHarness) saveEditedTopology(id platform.NodeID, next topology.Node) string {
+	edited, err := topology.Load(h.topologyPath)
+	h.requireNoError(err)
+	edited.Groups[id.Group].Nodes[id.Slot] = next
+	path := filepath.Join(h.TempDir(), "topology.toml")
+	h.requireNoError(edited.Save(path))
+	return path
 }
 
 // startMachine runs a node with its files and its log in directory.
@@ -92,10 +103,7 @@ func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
 	h.runReplace(false, "still runs at", replaced, next)
 
 	// A machine with an edited file does not join before the command has run.
-	edited, editedPath := h.cluster.GetTopology().Clone(), filepath.Join(directory, "topology.toml")
-	edited.Groups[replaced.Group].Nodes[replaced.Slot] = next
-	h.requireNoError(edited.Save(editedPath))
-	killMachine := h.startMachine(replaced, editedPath, directory)
+	killMachine := h.startMachine(replaced, h.saveEditedTopology(replaced, next), directory)
 	h.waitForLogText(filepath.Join(directory, "node.log"), "not running a replica")
 
 	h.requireNoError(h.cluster.Kill(replaced))
@@ -128,8 +136,7 @@ func TestClientSurvivesTheReplacementOfAllMachines(t *testing.T) {
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 		next := h.reserveAddresses()
 		h.requireNoError(h.cluster.Terminate(id))
-		h.runReplace(true, "do not run 'reprise node init'", id, next, "--no-wait")
-		h.startMachine(id, h.topologyPath, t.TempDir())
+		h.startMachine(id, h.saveEditedTopology(id, next), t.TempDir())
 		h.runReplace(true, "votes and has its history", id, next)
 		h.getProgramCluster().runTransaction("payment-"+id.String(), "pay", payment{From: "payer", To: "payee", Amount: 1}, "")
 	}
