@@ -19,6 +19,7 @@ dist:
 test:
 	$(GO) test $$($(GO) list ./... | grep -v /tests/)
 	$(GO) test -p 1 -timeout 30m ./tests/...
+	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # Takes about five minutes. See docs/promise-check.md.
 promise-check:

@@ -1,0 +1,21 @@
+# Web console
+
+**Problem.** The console must be embedded, build with `go install` alone, keep 64-bit integers exact, and show IDs that any client can choose.
+The API writes integers as JSON numbers, and an ID may be any UTF-8.
+
+Only the chosen options were built, so there are no comparative measurements.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Build | Unbundled modules with JSDoc types | A bundle needs committed output and a check that it is current |
+| Rendering | `createElement`, and a function that copies differences into the page | Replacing the page each second loses the focus and the selection. A framework would have to be vendored. |
+| Markup in IDs | Strings become only text nodes, and Trusted Types refuse `innerHTML` | Escaping in templates fails with one omission |
+| Integers | The source text in the reviver of `JSON.parse`, and `bigint` | A parser in JavaScript works in older browsers, but would have to be vendored |
+| Plots | SVG paths that take their colors from the style sheet | uPlot's module has 145 kB, more than the whole console, for three line plots of at most 600 samples |
+| IDs in links | A query string in the fragment | In a path, the browser resolves `..` |
+| Token | A variable | Browsers write `sessionStorage` to disk to restore sessions. The cost is a sign-in after each reload. |
+| Browser tests | chromedp, in the Go harness that starts and kills nodes | Playwright would need a second harness |
+
+**What failed.** The screenshots showed four faults that the assertions had passed: a table of unmatched messages cut off the payload beside a
+long sender, single samples were almost invisible, the header wrapped at 900 pixels, and a narrow window put the status below the timeline.
+The first keyboard test typed `/` into the field that the key focuses, because chromedp sends a separate character event even after `preventDefault`.
