@@ -9,10 +9,13 @@ import (
 )
 
 const (
-	// The heap may grow by the larger of minGarbageBytes and minGarbagePercent between collections.
+	// Between collections the heap may grow by what the node allocates in collectionInterval, within minGarbageBytes
+	// and maxGarbageBytes, and at least by minGarbagePercent.
+	collectionInterval = 2 * time.Second
 	minGarbageBytes   = 96 << 20
+	maxGarbageBytes   = 384 << 20
 	minGarbagePercent = 10
-	maxGarbagePercent = 800
+	maxGarbagePercent = 1600
 	tuneInterval      = 500 * time.Millisecond
 )
 
@@ -23,13 +26,17 @@ func tuneGarbageCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker := time.NewTicker(tuneInterval)
 	defer ticker.Stop()
+	metrics.Read(samples)
 	for current := 100; ; {
+		previousBytes := samples[1].Value.Uint64()
 		metrics.Read(samples)
 		liveBytes := max(1, samples[0].Value.Uint64())
-		percent := int(min(maxGarbagePercent, max(minGarbagePercent, 100*minGarbageBytes/liveBytes)))
+		garbageBytes := (samples[1].Value.Uint64() - previousBytes) * uint64(collectionInterval/tuneInterval)
+		garbageBytes = min(max(garbageBytes, minGarbageBytes), maxGarbageBytes)
+		percent := int(min(maxGarbagePercent, max(minGarbagePercent, 100*garbageBytes/liveBytes)))
 		// Each change stops the world briefly.
 		if percent*8 < current*7 || percent*7 > current*8 {
 			current = percent
