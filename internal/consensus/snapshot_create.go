@@ -51,7 +51,7 @@ type snapshotState struct {
 // getSnapshotIntervalBytes weighs writing against catching up: replaying a byte of log takes several times as
 // long as loading a byte of snapshot.
 func (n *Node) getSnapshotIntervalBytes() int64 {
-	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes/2)
+	return max(n.config.SnapshotLogBytes, n.snapshots.latestBytes/3)
 }
 
 func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {

@@ -16,6 +16,7 @@ const (
 	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
 	commandOverheadBytes = 64
 	maxUnappliedEntries  = 8
+	largeEntryBytes      = 32 << 10
 	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
 	entryBurstCount = 16
 	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
@@ -28,7 +29,9 @@ const (
 	minBackgroundBudget  = 32
 	maxBackgroundBudget  = 1024
 	backgroundBudgetStep = 2
-	commitDelayTarget    = 4 * time.Millisecond
+	commitDelayTarget    = 2 * time.Millisecond
+	// A client waits for the transactions of a wake-up, so it may cause more delay.
+	wakeCommitDelayTarget = 4 * time.Millisecond
 	// wakeWindow also stops a wake-up from outrunning workers that are slower than the log.
 	wakeWindow = 2048
 )
@@ -54,6 +57,8 @@ type proposer struct {
 	backgroundBudget  int
 	// baseCommitDelay follows the lowest recent time from proposal to application.
 	baseCommitDelay time.Duration
+	// lastByteCount is the byteCount of the last proposal.
+	lastByteCount int
 	// queuedBytes covers all three.
 	queuedBytes                                       int
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
@@ -139,12 +144,15 @@ func (p *proposer) propose(next *proposal) bool {
 	if entry.FullAudit {
 		p.lastFullAuditTime = now
 	}
-	p.lastProposeTime, next.proposeTime = now, now
+	p.lastProposeTime, next.proposeTime, p.lastByteCount = now, now, next.byteCount
 	return true
 }
 
-// HasUnproposedCommands reports whether an entry will be proposed within the batch interval.
-func (l *Leader) HasUnproposedCommands() bool { return l.proposer.open != nil }
+// CanDeferCommitIndex reports whether the followers can learn the commit index from the next entry. That spares
+// messages, which pays only while entries are small: followers need milliseconds to apply and replay a large one.
+func (l *Leader) CanDeferCommitIndex() bool {
+	return l.proposer.open != nil && l.proposer.lastByteCount < largeEntryBytes
+}
 
 // getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
 func (l *Leader) getBusyTransactionCount() int {
@@ -175,7 +183,7 @@ func (p *proposer) adaptBackgroundBudget(commitDelay time.Duration) {
 	switch {
 	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()) && !p.State.HasDueMonotonicTimer(0) && !p.fetches.hasBacklog():
 		p.backgroundBudget = minBackgroundBudget
-	case commitDelay <= p.baseCommitDelay+commitDelayTarget:
+	case commitDelay <= p.baseCommitDelay+commitDelayTarget || (p.State.HasWakeUps() && commitDelay <= p.baseCommitDelay+wakeCommitDelayTarget):
 		p.backgroundBudget = min(maxBackgroundBudget, p.backgroundBudget+backgroundBudgetStep)
 	default:
 		p.backgroundBudget = max(minBackgroundBudget, p.backgroundBudget*7/8)

@@ -12,11 +12,11 @@ const (
 	// Between collections the heap may grow by what the node allocates in collectionInterval, within minGarbageBytes
 	// and maxGarbageBytes, and at least by minGarbagePercent.
 	collectionInterval = 2 * time.Second
-	minGarbageBytes   = 96 << 20
-	maxGarbageBytes   = 384 << 20
-	minGarbagePercent = 10
-	maxGarbagePercent = 1600
-	tuneInterval      = 500 * time.Millisecond
+	minGarbageBytes    = 96 << 20
+	maxGarbageBytes    = 384 << 20
+	minGarbagePercent  = 10
+	maxGarbagePercent  = 1600
+	tuneInterval       = 500 * time.Millisecond
 )
 
 // tuneGarbageCollector keeps the collector's headroom nearly constant, unless GOGC is set. Most of a large

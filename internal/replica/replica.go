@@ -129,7 +129,7 @@ func Open(config Config) (*Replica, error) {
 		FileSystem: config.FileSystem, Directory: config.Directory,
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
 		Transfer: r.transfer, Application: application{r}, Logger: config.Logger,
-		ExpectsProposal:  func() bool { return r.leader != nil && r.leader.HasUnproposedCommands() },
+		ExpectsProposal:  func() bool { return r.leader != nil && r.leader.CanDeferCommitIndex() },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 const (
 	// A leader with at least minStealPercent hands over to a peer with at most 1/stealFactor of its value.
 	// Replicas on one machine have the same value, so they never do.
-	minStealPercent = 15
+	minStealPercent = 10
 	stealFactor     = 3
 	// minOfferInterval counts from the election and from the last offer. A handover delays the group's
 	// transactions too.

@@ -16,6 +16,8 @@ const (
 	stallTimeout = 5 * time.Second
 	tickInterval = 20 * time.Millisecond
 	unknownSize  = -1
+	// maxBytesPerSecond bounds the load on the serving leader, and on the disk that also has the log.
+	maxBytesPerSecond = 320 << 20
 )
 
 // ErrStalled is matched by the error of a download whose peer has stopped answering.
@@ -41,6 +43,8 @@ type download struct {
 	progressTime time.Duration
 	// answeredTime is the latest request time of any chunk that arrived.
 	answeredTime time.Duration
+	// pacedTime is when the requests so far would have been sent at maxBytesPerSecond.
+	pacedTime time.Duration
 }
 
 // pendingChunk is a requested range that has not been passed to the output file.
@@ -97,15 +101,18 @@ func (d *download) isActive() bool { return d.service.downloads[d.id] == d }
 
 // requestChunks fills the window. The first chunk is requested alone, because it tells the file size.
 func (d *download) requestChunks() {
+	now := d.service.config.Loop.Now()
 	if len(d.chunks) == 0 {
-		d.progressTime = d.service.config.Loop.Now()
+		d.progressTime = now
 	}
 	if d.fileSize == unknownSize {
 		d.requestNextChunk(d.window.bytes / 2)
 		return
 	}
-	for d.requestedBytes < d.fileSize && d.requestedBytes-d.writtenBytes < d.window.bytes {
-		d.requestNextChunk(d.window.getChunkBytes())
+	for d.requestedBytes < d.fileSize && d.requestedBytes-d.writtenBytes < d.window.bytes && d.pacedTime < now+tickInterval {
+		length := d.window.getChunkBytes()
+		d.pacedTime = max(d.pacedTime, now) + time.Duration(length)*time.Second/maxBytesPerSecond
+		d.requestNextChunk(length)
 	}
 }
 
@@ -189,6 +196,9 @@ func (d *download) handleTick() {
 	}
 	if retransmittedBytes > 0 {
 		d.window.recordTimeout()
+	}
+	if d.fileSize != unknownSize {
+		d.requestChunks()
 	}
 	loop.After(tickInterval, d.handleTick)
 }

@@ -81,6 +81,8 @@ type Result struct {
 	// OutcomeNames maps an Outcome to its text.
 	OutcomeNames     []string
 	FeedRequestCount int
+	// AccountGroups holds the owner of each account that has a final balance.
+	AccountGroups []uint16
 }
 
 type checker struct {
@@ -99,6 +101,7 @@ type checker struct {
 func Check(ctx context.Context, index *trace.Index, directories []string, options Options) (*Result, error) {
 	c := &checker{Options: options, ctx: ctx, index: index}
 	c.Verdict = Verdict{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
+	c.AccountGroups = make([]uint16, index.AccountNames.Len())
 	if err := c.loadDirectories(directories); err != nil {
 		return nil, err
 	}

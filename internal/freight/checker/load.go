@@ -238,5 +238,6 @@ func (c *checker) addBalance(line *observation.BalanceLine) {
 		c.reportViolation(RuleUnfinished, "account %q has no final balance: %s", line.Account, line.Error)
 	default:
 		c.balances[account] = finalBalance{amount: *line.Balance, hasLine: true, hasAmount: true}
+		c.AccountGroups[account] = uint16(line.Group)
 	}
 }

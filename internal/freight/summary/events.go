@@ -30,6 +30,8 @@ type Burst struct {
 	Duration trace.Time `json:"duration_ms"`
 	// Others covers the other contracts that became ready meanwhile, or within a second of At.
 	Others Percentiles `json:"others_ms"`
+	// Unaffected covers those of the others that involve no group with a fault. It is empty without faults.
+	Unaffected Percentiles `json:"unaffected_ms,omitzero"`
 }
 
 type burstKey struct {
@@ -45,7 +47,24 @@ func getBurstKey(terms *trace.Contract, endAt trace.Time) (burstKey, bool) {
 	return burstKey{"deadline", terms.At + terms.Deadline}, terms.At+terms.Deadline <= endAt
 }
 
+// newUnaffectedFilter returns whether the trace has faults, and none in a contract's home group or in the groups of
+// its accounts.
+func newUnaffectedFilter(index *trace.Index, result *checker.Result) func(contractIndex int) bool {
+	hasFault := map[uint16]bool{}
+	for _, event := range index.Faults {
+		if event.Fault.Action != trace.ActionRecover {
+			hasFault[uint16(event.Fault.Group)] = true
+		}
+	}
+	return func(contractIndex int) bool {
+		terms := index.Contracts.Get(contractIndex)
+		return len(hasFault) > 0 && !hasFault[result.Contracts[contractIndex].Group] &&
+			!hasFault[result.AccountGroups[terms.Shipper]] && !hasFault[result.AccountGroups[terms.Carrier]]
+	}
+}
+
 func findBursts(index *trace.Index, result *checker.Result) (bursts []Burst) {
+	isUnaffected := newUnaffectedFilter(index, result)
 	candidates := map[burstKey]Burst{}
 	for contractIndex := range result.Contracts {
 		if key, ok := getBurstKey(index.Contracts.Get(contractIndex), index.EndAt); ok {
@@ -59,16 +78,19 @@ func findBursts(index *trace.Index, result *checker.Result) (bursts []Burst) {
 		if burst.ContractCount < minBurstSize {
 			continue
 		}
-		var latencies []trace.Time
+		var latencies, unaffected []trace.Time
 		for contractIndex := range result.Contracts {
 			terms, contract := index.Contracts.Get(contractIndex), &result.Contracts[contractIndex]
 			ownKey, hasKey := getBurstKey(terms, index.EndAt)
 			offset := terms.GetReadyAt() - key.at
 			if hasSettlementLatency(terms, contract) && !(hasKey && ownKey == key) && offset >= 0 && offset <= max(burst.Duration, trace.Second) {
 				latencies = append(latencies, getLatency(terms.GetReadyAt(), contract.FinishedAt))
+				if isUnaffected(contractIndex) {
+					unaffected = append(unaffected, latencies[len(latencies)-1])
+				}
 			}
 		}
-		burst.Kind, burst.At, burst.Others = key.kind, key.at, NewPercentiles(latencies)
+		burst.Kind, burst.At, burst.Others, burst.Unaffected = key.kind, key.at, NewPercentiles(latencies), NewPercentiles(unaffected)
 		bursts = append(bursts, burst)
 	}
 	slices.SortFunc(bursts, func(a, b Burst) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Kind, b.Kind)) })

@@ -59,6 +59,8 @@ type Latencies struct {
 	Settlement Percentiles `json:"settlement"`
 	Proof      Percentiles `json:"proof"`
 	Arrival    Percentiles `json:"arrival"`
+	// Unaffected is Proof for the contracts that involve no group with a fault. It is empty without faults.
+	Unaffected Percentiles `json:"unaffected,omitzero"`
 	// LoadStart covers the contracts before the first one is ready, and Start the others.
 	LoadStart Percentiles `json:"load_start"`
 	Start     Percentiles `json:"start"`
@@ -167,7 +169,8 @@ func (s *Summary) addCounts(index *trace.Index, result *checker.Result) {
 }
 
 func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, firstReadyAt trace.Time) {
-	var proofs, arrivals, loadStarts, starts, reads []trace.Time
+	isUnaffected := newUnaffectedFilter(index, result)
+	var unaffected, proofs, arrivals, loadStarts, starts, reads []trace.Time
 	var latenciesBySecond [][]trace.Time
 	getSecond := func(at trace.Time) int {
 		second := int(min(max(at/trace.Second, 0), maxSeriesLength))
@@ -191,6 +194,9 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 			arrivals = append(arrivals, latency)
 		} else {
 			proofs = append(proofs, latency)
+			if isUnaffected(contractIndex) {
+				unaffected = append(unaffected, latency)
+			}
 		}
 		second := getSecond(terms.GetReadyAt())
 		latenciesBySecond[second] = append(latenciesBySecond[second], latency)
@@ -209,7 +215,7 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 	}
 	s.Latency = Latencies{
 		Proof: NewPercentiles(proofs), Arrival: NewPercentiles(arrivals), Settlement: NewPercentiles(append(proofs, arrivals...)),
-		LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
+		Unaffected: NewPercentiles(unaffected), LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
 	}
 }
 

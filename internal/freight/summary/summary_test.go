@@ -73,10 +73,24 @@ func TestBurstsAreSeparatedFromOtherContracts(t *testing.T) {
 	}
 	const latency = 20 * millisecond
 	expected := []Burst{
-		{"wake", 3 * second, minBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}},
-		{"deadline", 8 * second, minBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}},
+		{"wake", 3 * second, minBurstSize, 2 * second, Percentiles{201, 0, latency, latency, latency, latency, latency}, Percentiles{}},
+		{"deadline", 8 * second, minBurstSize, 100 * millisecond, Percentiles{101, 0, latency, latency, latency, latency, latency}, Percentiles{}},
 	}
 	if bursts := findBursts(index, result); !slices.Equal(bursts, expected) {
 		t.Errorf("the bursts are %+v; expected %+v", bursts, expected)
+	}
+}
+
+func TestUnaffectedContractsInvolveNoGroupWithFault(t *testing.T) {
+	index, result := newRun()
+	index.Faults = []trace.Event{{Fault: &trace.Fault{Action: trace.ActionKill, Group: 1}}, {Fault: &trace.Fault{Action: trace.ActionRecover}}}
+	result.AccountGroups = []uint16{0, 1}
+	result.Contracts[1500].Group, index.Contracts.Get(1501).Shipper, index.Contracts.Get(1502).Carrier = 1, 1, 1
+	for _, contractIndex := range []int{1500, 1501, 1502} {
+		result.Contracts[contractIndex].FinishedAt += second
+	}
+	latencies := NewSummary(index, result, nil).Latency
+	if latencies.Unaffected.Count != 997 || latencies.Unaffected.Max != 20*millisecond || latencies.Proof.Max != 1020*millisecond {
+		t.Errorf("the latencies are %+v", latencies)
 	}
 }

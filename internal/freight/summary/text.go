@@ -33,13 +33,19 @@ func (s *Summary) FormatText() string {
 	for _, row := range []struct {
 		name string
 		Percentiles
-	}{{"proof to commit", s.Latency.Proof}, {"arrival to commit", s.Latency.Arrival}, {"start acknowledgment", s.Latency.Start}, {"read", s.Latency.Read}} {
+	}{
+		{"proof to commit", s.Latency.Proof}, {"  in groups without a fault", s.Latency.Unaffected},
+		{"arrival to commit", s.Latency.Arrival}, {"start acknowledgment", s.Latency.Start}, {"read", s.Latency.Read},
+	} {
 		if row.Count > 0 {
 			fmt.Fprintf(table, "%s\tp50 %s, p99 %s, max %s\n", row.name, FormatLatency(row.P50), FormatLatency(row.P99), FormatLatency(row.Max))
 		}
 	}
 	for _, burst := range s.Bursts {
 		fmt.Fprintf(table, "%s burst of %d\tfinished in %s; p99 of the others %s\n", burst.Kind, burst.ContractCount, FormatLatency(burst.Duration), FormatLatency(burst.Others.P99))
+		if burst.Unaffected.Count > 0 {
+			fmt.Fprintf(table, "  in groups without a fault\tp99 of the others %s\n", FormatLatency(burst.Unaffected.P99))
+		}
 	}
 	for _, restart := range s.Restarts {
 		fmt.Fprintf(table, "restart of node %s\tcaught up in %s, with history in %s\n", restart.Node, FormatLatency(restart.CatchUp), FormatLatency(restart.HistoryCatchUp))
