@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/console"
 	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -95,6 +96,7 @@ func (o *devOptions) run(command *cobra.Command, arguments []string) (err error)
 	}
 	fmt.Fprintf(command.OutOrStdout(), `Nodes:      %[1]d
 Address:    %[2]s
+Console:    %[6]s%[9]s
 %[7]s
 Start a transaction with your program's input, then wait for its outcome:
   curl %[6]s%[3]s%[8]s -H 'Content-Type: application/json' \
@@ -103,7 +105,7 @@ Start a transaction with your program's input, then wait for its outcome:
 
 Deploy again with 'reprise deploy DIRECTORY --address %[2]s'. Press Ctrl-C to stop.
 `, len(addresses), addresses[0], reprisev1connect.RepriseServiceStartProcedure, reprisev1connect.RepriseServiceWaitProcedure, program,
-		cluster.GetBaseURL(platform.NodeID{}), exports, curlFlags)
+		cluster.GetBaseURL(platform.NodeID{}), exports, curlFlags, console.Path)
 	return reportExits(command, cluster)
 }
 
