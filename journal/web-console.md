@@ -19,3 +19,6 @@ Only the chosen options were built, so there are no comparative measurements.
 **What failed.** The screenshots showed four faults that the assertions had passed: a table of unmatched messages cut off the payload beside a
 long sender, single samples were almost invisible, the header wrapped at 900 pixels, and a narrow window put the status below the timeline.
 The first keyboard test typed `/` into the field that the key focuses, because chromedp sends a separate character event even after `preventDefault`.
+
+The first screenshot under load had no p99 for two of four groups at 500 commits/s each. The node's latency sample was selected by the same low
+bits of the ID's hash as the home group. With a sampling period of four, one group reported 16,000 observations for 4,000 transactions, and the others none.
