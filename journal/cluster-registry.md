@@ -39,9 +39,22 @@ Status, topology and metrics are served without a lease. With the lease, `cluste
 ## Cost
 
 Per node and second, four requests within the group and one to a random other node, each with a 32-byte digest. Entries travel only when digests differ,
-and then all of them, which the limit of 4 MiB bounds. A write costs one request per node. It was not measured at 240 nodes.
+and then all of them, which the limit of 4 MiB bounds. A write costs one request per node, which was not measured at 240 nodes.
 
 ## What failed
 
 The client first tried node after node, as reads do. Reading the failure detector showed that it ends any attempt that takes a follower more than 200 ms,
 which a write that waits for a lease always does. The call now looks for a leader, of any group.
+
+## Idle cost with 240 nodes
+
+`reprise dev --groups 48 --secure` on 16 cores shared with other tests, without a deployment or requests. The comparison is a build whose
+round interval is one hour. Each ran once; the figures are the CPU time of all nodes in three consecutive periods of about five seconds.
+
+| Rounds | CPU seconds per period | Per node |
+|---|---|---|
+| Every second | 44.9, 43.5, 44.5 | 3.7% of a core |
+| Off | 29.4, 31.3, 33.1 | 2.6% of a core |
+
+The registry therefore costs about 1% of a core per node. Resident memory was 90 MiB per node against 78 MiB, and still rising in both.
+The exchange with a random node of another group usually needs a new TLS connection at this size. Its share was not measured.
