@@ -42,7 +42,60 @@ The write-back cache made the full state hash expensive, because hashing must wr
 another reason, and each status request also hashed, the flush took 14% of a follower and grew with the backlog, which turned mild overload into collapse.
 Attestations, statuses and most audits now use a hash that leaves out the three cached tables.
 
+## Views instead of generated structs
+
+After those steps the profile was flat, and a contract still made 49 allocations per replica. I recorded the log of a real run (one group at
+15,000/s, and one group of three) and replayed it with the real data store, reading 16 MiB between entries to empty the caches. The chain
+of state hashes had to stay the same, which made the rewrite safe: it matched on the first run.
+
+- Steps, operations, effects, group messages and participations are views of their encoding, read by `wire.Reader`. Effects and select cases pass
+  through encoded. `TestViewsMatchGeneratedCode` fills every field of the schema at random, so a new field without a view fails it.
+- A transaction and a participation hold their usual lists inside the record.
+- Tentative amounts have a direct-mapped write-back cache with an exact hash correction, and the data store has an index that can be prefetched.
+
+Three runs of each, side by side on a loaded machine. I did not separate the three parts.
+
+| Log | Before: µs, allocations, bytes | After |
+|---|---|---|
+| One group | 24.1-25.2, 48.6, 4,490 | 15.1-18.5, 5.8, 1,830 |
+| One group of three | 27.4-29.2, 50.2, 4,950 | 19.5-22.8, 5.1, 1,920 |
+
+I had expected half, and a quarter of the cluster's CPU. **The cluster gained only about 7%.** Three alternating runs against 200e6a8, which also
+include block allocation on the leader and the preparation of requests off its loop:
+
+| Load | Before: p50, p99, CPU | After |
+|---|---|---|
+| One group, 18,000/s | 75-83 ms, 115-125 ms, 282-303 µs | 62-71 ms, 94-110 ms, 265-282 µs |
+| Four groups, 38,000/s | 57-82 ms, 97-231 ms, 421-516 µs | 52-71 ms, 84-140 ms, 396-475 µs |
+
+In a cluster the same `Apply` takes 21-23 µs instead of 15, and the host's other tenants move every figure by more than the gain.
+
+The simulator caught one mistake. I stopped flushing the counter cache for the full hash, which left the reported usage stale, and its leak check failed.
+The correction now covers the byte count too.
+
+Tried afterwards and dropped, because three side-by-side replays showed no difference (16.3-19.9 against 16.2-19.2 µs): reusing evicted records in the
+next entry, prefetching the slots of the record cache, and B-tree nodes of half the size. `GOMAXPROCS` of 4 or 6 made no clear difference either.
+
+## Where the time goes at 15,000/s
+
+Means on the leader of one group, in ms: a write waits up to 5 in the client, 13 for its entry and commit, 10.8 for the quote, 2.6 for the step,
+8.5 for that entry, 6.7 for the attestations, and 8.5 for the verdict's entry. The loop is 70% busy.
+
+The attestations were late because followers learned the commit index only with the next append. For entries above 32 KiB they now learn it at once.
+The collector also gets two seconds of allocation as headroom, up to 384 MiB. Three runs each, in rotation:
+
+| Variant | Four groups, 38,000/s: p50, CPU | One group, 18,000/s: p50, p99 |
+|---|---|---|
+| Neither | 52, 54, 71 ms; 396-475 µs | 62-71 ms, 94-110 ms |
+| Commit index at once | 50, 75, 96 ms; 416-475 µs | |
+| Headroom | 51, 56, 69 ms; 392-429 µs | |
+| Both | 49, 54, 86 ms; 414-444 µs | 51-56 ms, 78-91 ms |
+
+Only the last cell is outside the noise; one of the three rounds lost 100 CPU-seconds to the host. Small entries keep the deferral, which gained on 48
+groups (`scale-out.md`).
+
 ## What remains
 
-The profile is flat: allocation 13% of the loop, table look-ups 7%, nothing else above 5%. By my count from the structs, a contract still touches about 150 cache lines of decoded protobuf
-structs per replica. The next real gain needs records that are read and changed in their encoded form, which is a rewrite of the engine's record access.
+No function has more than 6% of the loops' time. The leader's loop needs about 50 µs per contract, half for `Apply` and half for some twenty small duties, so one
+group ends near 20,000/s. Reaching 30,000/s needs `Apply` and the leader's logic on two threads. The leader reads the state at every step, so that is a
+redesign, and it was not attempted.

@@ -10,6 +10,17 @@ One group at 15,000 contracts/s, one run each. The target is 30 s, with the p99 
 
 I changed both at once and kept them, because the empty replica met its target. That may have been a bad trade. The time depends on how old the latest snapshot happens to be,
 so single runs say little. And the p99 got worse, here and in the ten-minute run of one group (183 ms, against 74 ms in a 70 s run before the change), where five replicas
-share one disk and each writes 1.1 GB about every 40 s. I have not shown that snapshots are the cause; that comparison is the next thing to run.
+share one disk and each writes 1.1 GB about every 40 s.
 
 With the large history the empty replica also backfills at up to 64 MiB/s while it replays. Holding the backfill until the log has caught up is untried.
+
+## Snapshots were the cause
+
+A run of 100 s with the disk's counters beside the p99 of each five seconds showed it. The p99 was 81-94 ms without snapshots, 135-140 ms while one was written at
+760-1,380 MB/s, and 217-226 ms while one was deleted: the file system discarded 1.2 GB in one commit, and the time in flushes rose from 75 to 240 ms per second.
+
+- A dump is now written at 160 MiB/s, and a download at 320 MiB/s.
+- A large file is unlinked and then shortened in steps of 8 MiB. A write lease proves that nothing else has it open.
+
+With the first and the last of those, and a faster `Apply`, 130 s with both restarts had a p99 of 97 ms, and the replicas caught up in 15.8 and 26.5 s (one run). Because
+the second figure depends on the age of the snapshot, the interval is now a third of a snapshot's size.
