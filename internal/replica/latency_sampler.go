@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/keyspace"
 )
 
 const (
@@ -30,6 +32,9 @@ type latencySampler struct {
 	windowResumptionCount uint64
 }
 
+// computeSampleHash drops the bits that select the home group, because they are not uniform among one group's IDs.
+func computeSampleHash(id string) uint64 { return xxh3.HashString(id) / keyspace.ShardCount }
+
 // getPeriod returns the number of transactions that each sampled one stands for.
 func (s *latencySampler) getPeriod() uint64 { return s.mask + 1 }
 
@@ -49,7 +54,7 @@ func (s *latencySampler) adaptPeriod(now time.Duration, resumptionCount int) {
 }
 
 func (s *latencySampler) recordResumption(id string, resumptionTime time.Duration) {
-	hash := xxh3.HashString(id)
+	hash := computeSampleHash(id)
 	if hash&s.mask != 0 {
 		return
 	}
@@ -65,7 +70,7 @@ func (s *latencySampler) recordResumption(id string, resumptionTime time.Duratio
 
 // takeResumptionTime is called once for a transaction, at its outcome.
 func (s *latencySampler) takeResumptionTime(id string) (resumptionTime time.Duration, isSampled bool) {
-	hash := xxh3.HashString(id)
+	hash := computeSampleHash(id)
 	if hash&s.mask != 0 {
 		return 0, false
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 )
@@ -56,6 +57,24 @@ func TestOutcomeLatencyLeavesOutSuspensions(t *testing.T) {
 	new(countedEntry).addOutcome("resumed elsewhere", "").record(s, 2*time.Hour)
 	if count, sumMicros := getOutcomeLatency(s); count != 1 || sumMicros != 10_000 {
 		t.Errorf("%d latencies have the sum %d µs, expected one of 10000 µs", count, sumMicros)
+	}
+}
+
+func TestSampleIsIndependentOfTheHomeGroup(t *testing.T) {
+	const groupCount, transactionCount = 4, 4000
+	for group := range groupCount {
+		s, starts, outcomes := NewStatistics(), new(countedEntry), new(countedEntry)
+		for number := 0; len(starts.entry.Starts) < transactionCount; number++ {
+			if id := fmt.Sprint(number); keyspace.GetHome(id, groupCount) == group {
+				starts.addStart(id)
+				outcomes.addOutcome(id, "")
+			}
+		}
+		starts.record(s, 0)
+		outcomes.record(s, time.Millisecond)
+		if count, _ := getOutcomeLatency(s); math.Abs(float64(count)/transactionCount-1) > 0.15 {
+			t.Errorf("group %d has %d observations, expected about %d", group, count, transactionCount)
+		}
 	}
 }
 
