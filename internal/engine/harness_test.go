@@ -16,6 +16,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
+const initialTime = 1_800_000_000_000_000
+
 type mapData map[string][]byte
 
 func (d mapData) Get(address []byte) []byte { return d[string(address)] }
@@ -40,13 +42,16 @@ type cluster struct {
 	// isCutOff holds groups whose chunks are not delivered. withholdVerdicts stops certification.
 	isCutOff         map[int]bool
 	withholdVerdicts bool
+	// executeStep returns the next encoded step of a transaction.
+	executeStep func(*Transaction) []byte
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
 	c := &cluster{
-		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: 1_800_000_000_000_000,
+		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime,
 		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
+	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
@@ -137,7 +142,7 @@ func (c *cluster) applyNext(group int) {
 	result := applyEncoded(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
 		next.Steps = append(next.Steps, &enginepb.Step{
-			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.runtime.Execute(t.NewTask(t.Record)).Step,
+			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.executeStep(t),
 		})
 	}
 	for _, fetch := range result.Fetches {

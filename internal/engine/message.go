@@ -40,6 +40,10 @@ func (m *storedMessage) decode(encoded []byte) { decode(encoded, m) }
 
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
+func (s *State) hasExpired(m *storedMessage) bool {
+	return s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number)
+}
+
 // matchesCase reports whether content has the address, sender and attributes that c asks for.
 func matchesCase(content *enginepb.MessageContent, c *selectCase) bool {
 	if !bytes.Equal(content.Address, c.address) || (len(c.sender) > 0 && string(c.sender) != content.Sender) {
@@ -110,7 +114,7 @@ func (s *State) settleMessage(m *storedMessage) {
 	if m.Waking {
 		return
 	}
-	isAvailable := s.getExpiryTime() < m.ExpiryTime && (m.RemainingCount > 0 || isTopic(m.Content.Address))
+	isAvailable := !s.hasExpired(m) && (m.RemainingCount > 0 || isTopic(m.Content.Address))
 	s.setListed(m, isAvailable)
 	if m.deleted = !isAvailable && m.HeldCount == 0; m.deleted {
 		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
@@ -145,7 +149,7 @@ func (s *State) findMessage(p *participation, h *hold, c *selectCase) (found *st
 
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
 	precededMessage := h.position != 0 && h.position < m.Number
-	return (precededMessage || s.getExpiryTime() < m.ExpiryTime) && matchesCase(m.Content, c) &&
+	return (precededMessage || !s.hasExpired(m)) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
 		!slices.ContainsFunc(p.holds, func(other *hold) bool { return other.message == m.Number })
 }
@@ -197,7 +201,7 @@ func (s *State) releaseMessage(sequence uint64, consumed bool) {
 	m.HeldCount--
 	if !consumed {
 		m.RemainingCount++
-		if !m.Waking && s.getExpiryTime() < m.ExpiryTime {
+		if !m.Waking && !s.hasExpired(m) {
 			s.setListed(m, false)
 			s.startWakeUp(m)
 			return

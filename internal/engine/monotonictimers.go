@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
@@ -31,6 +32,10 @@ func (s *State) advanceMonotonicTime(entry *enginepb.Entry) {
 
 // addMargin returns the duration of a new ordinary timer. If that includes a margin, it sets the monotonic timer.
 func (s *State) addMargin(duration int64, kind timerKind, operationID uint32, subject uint64) int64 {
+	// The SDK refuses a longer duration. From any other worker, it could reach the keys of the monotonic timers.
+	if duration > limits.MaxDuration.Microseconds() && s.GetFormatVersion() >= formatversion.TimerMargins {
+		duration = limits.MaxDuration.Microseconds()
+	}
 	if s.timerMargin > 0 {
 		s.insertMonotonicTimer(newTimer(0, kind, operationID, subject), duration)
 	}
@@ -43,8 +48,10 @@ func newMonotonicItems(timer memory.Item, dueTime uint64) (byDueTime, bySubject 
 		memory.Item{Key: subjectKeyBase + timer.Value, Rank: rank, Value: dueTime}
 }
 
-// insertMonotonicTimer sets the monotonic timer for the Rank and Value of an ordinary timer.
+// insertMonotonicTimer sets the monotonic timer for the Rank and Value of an ordinary timer. One exists already
+// only if a worker has repeated an operation ID.
 func (s *State) insertMonotonicTimer(timer memory.Item, duration int64) {
+	s.deleteMonotonicTimer(timer)
 	byDueTime, bySubject := newMonotonicItems(timer, uint64(s.root.MonotonicTime+duration))
 	s.timers.Insert(byDueTime)
 	s.timers.Insert(bySubject)
@@ -84,14 +91,28 @@ func (s *State) HasDueMonotonicTimer(elapsedTime int64) bool {
 	return int64(first.Key-monotonicKeyBase) <= s.root.MonotonicTime+elapsedTime
 }
 
+// isMonotonicTimerDue lets a command judge a deadline or TTL whose timer has not yet fired.
+func (s *State) isMonotonicTimerDue(kind timerKind, subject uint64) bool {
+	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
+		return false
+	}
+	dueTime, exists := s.findMonotonicTimer(newTimer(0, kind, 0, subject))
+	return exists && int64(dueTime) <= s.root.MonotonicTime
+}
+
+// removeDeadlineMargin deletes both timers of t, and moves its deadline to the present time.
+func (s *State) removeDeadlineMargin(t *Transaction) {
+	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	t.Duration = min(t.Duration, s.root.Time-t.StartTime)
+}
+
 // fireMonotonicTimer removes the rest of the margin from the subject of the first monotonic timer, which then expires.
 func (s *State) fireMonotonicTimer() {
 	timer, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
 	timer.Rank &^= monotonicRankFlag
 	switch timerKind(timer.Rank >> 32) {
 	case timerDeadline:
-		t := s.transactions.modify(timer.Value)
-		timer.Key, t.Duration = uint64(t.getDeadline()), min(t.Duration, s.root.Time-t.StartTime)
+		s.removeDeadlineMargin(s.transactions.modify(timer.Value))
 	case timerOperation:
 		timer.Key = uint64(s.transactions.modify(timer.Value).FindPending(uint32(timer.Rank)).TimeoutTime)
 	case timerMessage:

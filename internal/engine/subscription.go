@@ -67,7 +67,7 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	list.Subscribers = append(list.Subscribers, subscriber)
 	s.storeRecord(&s.subscribers, address, &list)
 	s.scanMessages(&s.messageIndex, address, 0, func(m *storedMessage) bool {
-		if s.getExpiryTime() < m.ExpiryTime {
+		if !s.hasExpired(m) {
 			s.sendPublication(subscriber, m)
 		}
 		return true

@@ -153,6 +153,9 @@ func (s *State) modifyUndecided(number uint64) *Transaction {
 	if t == nil || t.Phase == phaseAborting {
 		return nil
 	}
+	if s.isMonotonicTimerDue(timerDeadline, number) {
+		s.removeDeadlineMargin(t)
+	}
 	if s.getExpiryTime() >= t.getDeadline() {
 		s.abort(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
 		return nil
