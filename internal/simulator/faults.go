@@ -50,7 +50,7 @@ var recoveryFaultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).corruptDisk, 1}, {(*faultInjector).transferLeadership, 1}, {(*faultInjector).degradeNetwork, 1},
 }
 
-func startFaults(c *Cluster, duration time.Duration, kinds []weighted[func(*faultInjector, *Node)]) {
+func startFaults(c *Cluster, duration time.Duration, kinds []weighted[func(*faultInjector, *Node)]) *faultInjector {
 	f := &faultInjector{
 		Cluster: c, endTime: c.World.Now() + duration, images: map[*Node]*simulation.Image{},
 		kinds: drawSubset(c.random, drawElement(c.random, 0.15, 0.4, 1), kinds),
@@ -80,6 +80,7 @@ func startFaults(c *Cluster, duration time.Duration, kinds []weighted[func(*faul
 		f.degradeNetwork(nil)
 	}
 	f.scheduleFault()
+	return f
 }
 
 // scheduleFault injects the next fault at a random time, or at the first step of some transaction after it.

@@ -155,7 +155,7 @@ func (o observer) ObserveProposal(data []byte) {
 		o.Crash()
 		return
 	}
-	o.cluster.Checker.ObserveProposal(o.ID.Group, data, o.getTimeAllowance())
+	o.cluster.Checker.ObserveProposal(o.ID.Group, o.GetStatus().Term, data, o.getTimeAllowance())
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }
 

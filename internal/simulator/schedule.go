@@ -34,7 +34,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
 	kinds := faultKinds
-	if random.IntN(longScheduleRate) == 0 {
+	if isOutageSeed(seed) {
+		duration, actionCount, kinds = 6*time.Second+2*duration, 2*actionCount, outageFaultKinds
+	} else if random.IntN(longScheduleRate) == 0 {
 		duration, actionCount = longRunDuration+10*duration, 10*actionCount
 	} else if random.IntN(recoveryScheduleRate) == 0 {
 		duration, options.GroupCount, kinds = 4*duration, 1, recoveryFaultKinds
@@ -43,7 +45,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 	return Run(options, func(c *Cluster) {
 		c.logDetail("schedule", "groups", options.GroupCount, "settings", options.Settings, "duration", duration, "actions", actionCount)
 		startWorkload(c, duration, actionCount)
-		if hasFaults {
+		if isOutageSeed(seed) {
+			startFaults(c, duration, kinds).scheduleOutages()
+		} else if hasFaults {
 			startFaults(c, duration, kinds)
 		}
 		c.World.RunFor(duration)

@@ -32,7 +32,7 @@ var requiredEvents = []string{
 
 // regressionSeeds have each failed once. A change to the code changes what a seed does, so command plant also
 // has bugs that undo fixes.
-var regressionSeeds = []uint64{1449, 1787, 2436, 2750, 2895, 4148, 7330, 8969, 101215, 128649, 182022, 200565, 203375, 241564, 268481, 322082}
+var regressionSeeds = []uint64{1449, 1623, 1787, 2436, 2673, 2750, 2895, 4148, 7330, 8969, 101215, 128649, 182022, 200565, 203375, 241564, 268481, 322082}
 
 func checkResult(t *testing.T, seed uint64, result simulator.Result) {
 	t.Helper()
@@ -56,6 +56,23 @@ func TestFixedSchedules(t *testing.T) {
 	})
 	for _, name := range requiredEvents {
 		if isComplete && coverage[name] == 0 {
+			t.Errorf("none of %d schedules reaches %q", seedCount, name)
+		}
+	}
+}
+
+func TestOutageSchedules(t *testing.T) {
+	const firstSeed, seedCount, seedStride = 603, 20, 10
+	coverage := checker.Coverage{}
+	for seed := uint64(firstSeed); seed < firstSeed+seedCount*seedStride; seed += seedStride {
+		result := simulator.RunSchedule(seed, nil)
+		checkResult(t, seed, result)
+		for name, count := range result.Coverage {
+			coverage[name] += count
+		}
+	}
+	for _, name := range []string{"timer margin", "deadline by monotonic time"} {
+		if coverage[name] == 0 {
 			t.Errorf("none of %d schedules reaches %q", seedCount, name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -19,6 +20,9 @@ const (
 	// maxTimeGain bounds how much more log time than true time passes between two entries, and therefore how
 	// early a deadline, timeout or TTL ends.
 	maxTimeGain = 700 * time.Millisecond
+	// Within a term, an entry's elapsed time may omit 1/maxDriftDivisor of the true interval, and roundingMicroseconds.
+	maxDriftDivisor      = 10_000
+	roundingMicroseconds = 2
 )
 
 // groupLog is the committed log of one group, and the state that results from it.
@@ -40,6 +44,9 @@ type groupLog struct {
 	syncedTails [platform.GroupSize][]byte
 	// minimumLead is the lowest lead of an entry over the true time, by the time from which its timers count.
 	minimumLead time.Duration
+	// lastProposal belongs to the last entry, and time is that entry's.
+	lastProposal proposal
+	time         logTime
 
 	openTransactions []*transaction
 	// outcomes is in order of the history, and blockEnds[n] is their number after the block with sequence n.
@@ -53,6 +60,7 @@ type committedEntry struct{ dataHash, stateHash, attestedHash uint64 }
 
 type proposal struct {
 	trueTime int64
+	term     uint64
 	TimeAllowance
 }
 
@@ -107,9 +115,9 @@ func (c *Checker) ObserveLogSync(node platform.NodeID, data []byte) {
 	*tail = append(*tail, data...)
 }
 
-// ObserveProposal records that a leader proposes an entry.
-func (c *Checker) ObserveProposal(group int, data []byte, allowance TimeAllowance) {
-	c.groups[group].proposals[xxh3.Hash(data)] = proposal{c.getTrueTime(), allowance}
+// ObserveProposal records that the leader of term proposes an entry.
+func (c *Checker) ObserveProposal(group int, term uint64, data []byte, allowance TimeAllowance) {
+	c.groups[group].proposals[xxh3.Hash(data)] = proposal{c.getTrueTime(), term, allowance}
 }
 
 // ObserveEntry checks that a replica applies the committed entry, and reports whether it is the first to do so.
@@ -127,6 +135,7 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 		decodeMessage(bytes.Clone(data), entry)
 		g.checkMajoritySync(node, entry)
 		g.checkEntryTime(entry, g.proposals[dataHash])
+		g.checkElapsedTime(entry, g.proposals[dataHash])
 		c.proposalTime = g.proposals[dataHash].trueTime
 		c.applyEntry(g, entry)
 		g.stateHash = g.state.GetHash()
@@ -197,18 +206,32 @@ func (g *groupLog) checkEntryTime(entry *enginepb.Entry, proposed proposal) {
 	g.minimumLead = min(g.minimumLead, timerLead)
 }
 
+// checkElapsedTime requires that the monotonic time never gains on the true time, and loses only between leaders.
+func (g *groupLog) checkElapsedTime(entry *enginepb.Entry, proposed proposal) {
+	interval := proposed.trueTime - g.lastProposal.trueTime
+	var minimum int64
+	if proposed.term == g.lastProposal.term {
+		minimum = interval - interval/maxDriftDivisor - roundingMicroseconds
+	}
+	if entry.FormatVersion >= formatversion.TimerMargins && (entry.ElapsedTime < minimum || entry.ElapsedTime > interval) {
+		Fail(CheckTime, "index %d of group %d has an elapsed time of %d µs, expected %d to %d", g.lastIndex, g.group, entry.ElapsedTime, minimum, interval)
+	}
+	g.lastProposal = proposed
+}
+
 // applyEntry passes a committed entry to the state machine and to the models.
 func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	if g.state.BeginsBackupEpoch(entry) {
 		g.recordCut(entry.BackupCut.Epoch)
 	}
 	now := max(entry.Time, g.state.GetTime())
-	timerStart := c.newTimerStart(entry, now)
+	g.time = logTime{now, g.time.monotonic + entry.ElapsedTime}
+	timerStart := c.newTimerStart(entry, g.time)
 	for _, start := range entry.Starts {
 		c.applyStart(g, start, timerStart)
 	}
 	for _, accepted := range entry.Messages {
-		c.applyClientMessage(accepted, now, timerStart.logTime)
+		c.applyClientMessage(accepted, now, timerStart)
 	}
 	for _, step := range entry.Steps {
 		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
@@ -255,7 +278,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.transactions[stored.Id].isFinished = true
 	}
 	for _, t := range g.outcomes[outcomeCount:] {
-		c.checkOutcome(t, now)
+		c.checkOutcome(t, g.time)
 	}
-	c.checkDeadlines(g, now)
+	c.checkDeadlines(g)
 }

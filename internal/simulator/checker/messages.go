@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
@@ -23,8 +24,9 @@ type messageModel struct {
 
 type message struct {
 	content *enginepb.MessageContent
-	// expiryTime is zero for a message of a program, whose TTL starts later, in the group of its key.
-	expiryTime int64
+	// ttl is zero for a message of a program, whose TTL starts later, in the group of its key.
+	ttl        int64
+	timerStart timerStart
 	hasTTL     bool
 	// remainingCount is the number of further transactions that may commit with a channel's message.
 	remainingCount int
@@ -46,17 +48,15 @@ func (m *messageModel) addMessage(content *enginepb.MessageContent, ttl int64, c
 	return added
 }
 
-func (c *Checker) applyClientMessage(accepted *enginepb.Message, now, timerStart int64) {
+func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, timerStart timerStart) {
 	content := accepted.Content
 	key := newMessageKey(content.Address, content.Sender, content.Id)
 	c.getWrite(key).apply()
-	if earlier := c.messages.byKey[key]; earlier != nil && now < earlier.expiryTime {
-		Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its TTL ends", content.Id, earlier.expiryTime-now)
+	if earlier := c.messages.byKey[key]; earlier != nil && now < earlier.timerStart.logTime+earlier.ttl {
+		Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its TTL ends", content.Id, earlier.timerStart.logTime+earlier.ttl-now)
 	}
 	added := c.messages.addMessage(content, accepted.Ttl, accepted.Consumers)
-	if added.expiryTime = timerStart + accepted.Ttl; !added.hasTTL {
-		added.expiryTime = timerStart + limits.DefaultMessageTTL.Microseconds()
-	}
+	added.timerStart, added.ttl = timerStart, cmp.Or(accepted.Ttl, limits.DefaultMessageTTL.Microseconds())
 }
 
 // addEmittedMessages makes the messages of a committed transaction available.
@@ -94,8 +94,8 @@ func (c *Checker) checkMessageChoice(t *transaction, operation *programpb.Operat
 	}
 	// A publication also expires by the clock of the waiter's group.
 	ownerTime := t.groupTimes[keyspace.GetOwner(selectCase.Address, len(c.groups))]
-	if m.expiryTime != 0 && ownerTime >= m.expiryTime && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
-		Fail(CheckMessage, "transaction %q receives message %q, which expired %d µs before its start", t.id, choice.MessageId, ownerTime-m.expiryTime)
+	if overdueTime := m.timerStart.getOverdueTime(m.ttl, ownerTime); m.ttl != 0 && overdueTime >= 0 && keyspace.GetKind(selectCase.Address) == keyspace.Channel {
+		Fail(CheckMessage, "transaction %q receives message %q, which expired %d µs before its start", t.id, choice.MessageId, overdueTime)
 	}
 }
 

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 	"strings"
@@ -27,12 +28,12 @@ type transaction struct {
 	id string
 	// start is nil until it is committed.
 	start      *enginepb.Start
-	deadline   int64
+	duration   int64
 	timerStart timerStart
 	// deployments holds the digest of the present deployment and, during an entry, those of its migrations' targets.
 	deployments []string
 	// groupTimes and commitCount are the time of each group and the number of commits at the start.
-	groupTimes  []int64
+	groupTimes  []logTime
 	commitCount int
 
 	operations map[operationKey]issuedOperation
@@ -124,12 +125,9 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 		}
 	}
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
-	t.start, t.deadline, t.commitCount = start, timerStart.logTime+start.Duration, c.ledger.commitCount
-	if start.Duration == 0 {
-		t.deadline = timerStart.logTime + limits.DefaultDeadline.Microseconds()
-	}
+	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
 	for _, other := range c.groups {
-		t.groupTimes = append(t.groupTimes, other.state.GetTime())
+		t.groupTimes = append(t.groupTimes, other.time)
 	}
 	t.timerStart = timerStart
 	t.addOperations(start.Step, timerStart)
@@ -218,10 +216,11 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 	}
 }
 
-func (c *Checker) checkDeadlines(g *groupLog, now int64) {
+func (c *Checker) checkDeadlines(g *groupLog) {
 	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
 	for _, t := range g.openTransactions {
-		if now < t.deadline {
+		overdueTime := t.timerStart.getOverdueTime(t.duration, g.time)
+		if overdueTime < 0 {
 			continue
 		}
 		number, _ := g.state.FindTransactionNumber(t.id)
@@ -229,7 +228,7 @@ func (c *Checker) checkDeadlines(g *groupLog, now int64) {
 			continue
 		}
 		if t.overdueEntryCount++; t.overdueEntryCount > maxOverdueEntries {
-			Fail(CheckTime, "transaction %q is undecided %d entries and %d µs after its deadline", t.id, t.overdueEntryCount, now-t.deadline)
+			Fail(CheckTime, "transaction %q is undecided %d entries and %d µs after its deadline", t.id, t.overdueEntryCount, overdueTime)
 		}
 	}
 }
@@ -258,22 +257,22 @@ func (t *transaction) decodeCompletion() *programpb.Completion {
 	return completion
 }
 
-func (c *Checker) checkOutcome(t *transaction, now int64) {
-	c.extendRecord(t, t.audit.Record, now)
+func (c *Checker) checkOutcome(t *transaction, now logTime) {
+	c.extendRecord(t, t.audit.Record, now.wall)
 	if !slices.Contains(t.deployments, string(t.audit.Deployment)) || !bytes.Equal(t.audit.Input, t.start.Input) {
 		Fail(CheckOutcome, "transaction %q ends with another input, or on another deployment than that of its start or last migration", t.id)
 	}
 	if t.outcome.ErrorCode == "" {
 		c.checkCommit(t, now)
 	} else {
-		c.checkAbort(t, now)
+		c.checkAbort(t, now.wall)
 	}
 }
 
-func (c *Checker) checkCommit(t *transaction, now int64) {
+func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.countEvent("commit of " + t.start.Program)
-	if now >= t.deadline || t.isCancelled {
-		Fail(CheckOutcome, "transaction %q commits %d µs before its deadline, with cancelled = %t", t.id, t.deadline-now, t.isCancelled)
+	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 || t.isCancelled {
+		Fail(CheckOutcome, "transaction %q commits %d µs before its deadline, with cancelled = %t", t.id, -overdueTime, t.isCancelled)
 	}
 	completion := c.checkCompletion(t)
 	if !bytes.Equal(t.outcome.Result, completion.Result) {
@@ -332,8 +331,11 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	isJustified := true
 	switch code {
 	case abortcode.Deadline:
-		if !c.hasElapsed(t.timerStart, t.deadline-t.timerStart.logTime, now) {
-			Fail(CheckTime, "transaction %q aborts %d µs before its deadline", t.id, t.deadline-now)
+		if !c.hasElapsed(t.timerStart, t.duration, now) {
+			Fail(CheckTime, "transaction %q aborts %d µs before its deadline", t.id, t.timerStart.logTime+t.duration-now)
+		}
+		if now < t.timerStart.logTime+t.duration {
+			c.countEvent("deadline by monotonic time")
 		}
 	case abortcode.Cancelled:
 		isJustified = t.isCancelled && !t.disablesCancellation()
