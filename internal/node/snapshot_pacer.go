@@ -33,8 +33,12 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 		select {
 		case <-time.After(delay):
 		case <-w.stopped:
-			return 0, errReplicaStopped
 		}
+	}
+	select {
+	case <-w.stopped:
+		return 0, errReplicaStopped
+	default:
 	}
 	w.nextTime = w.nextTime.Add(time.Duration(len(data)) * time.Second / snapshotBytesPerSecond)
 	return w.destination.Write(data)
