@@ -87,6 +87,10 @@ func (n *Node) applyEntries(entries []*raftpb.Entry, budget *applyBudget) {
 			n.applyMembershipChange(entry)
 		} else if len(entry.GetData()) > 0 {
 			data = entry.GetData()
+		} else if !isFirstOfTerm {
+			// Raft has replaced a membership change by this empty entry. It does so after it has refused one
+			// for MaxUnappliedBytes, because it still counts that one as pending.
+			n.changeTerm = 0
 		}
 		n.config.Application.Apply(entry.GetIndex(), entry.GetTerm(), data)
 		if isFirstOfTerm {

@@ -94,6 +94,9 @@ func readIdentity(fileSystem platform.FileSystem, directory, clusterID string, s
 		return nil, fmt.Errorf("%w: it belongs to node %s of cluster %q, expected node %s of cluster %q",
 			platform.ErrUnsupportedFormat, owner, identity.ClusterId, self, clusterID)
 	}
+	if raftID := identity.RaftId; raftID != raft.None && getSlot(raftID) != self.Slot {
+		return nil, fmt.Errorf("%w: %s has Raft ID %x of slot %d, expected slot %d", platform.ErrCorrupt, identityPath, raftID, getSlot(raftID), self.Slot)
+	}
 	return identity, nil
 }
 

@@ -76,6 +76,9 @@ func readMarker(config *Config) (*marker, error) {
 		return nil, fmt.Errorf("read marker: %w", err)
 	case len(payload) == len(m.scope)+binary.Size(m.stored) && [sha256.Size]byte(payload) == m.scope:
 		_, err = binary.Decode(payload[len(m.scope):], binary.LittleEndian, &m.stored)
+		if m.stored.Kind > markerStale {
+			m.stored, m.isUncertain = markerRecord{}, true
+		}
 		return m, err
 	}
 	return m, nil

@@ -141,5 +141,9 @@ func decodeMembership(encoded *consensuspb.Membership) (m membership, err error)
 	if slices.Contains(m.voterIDs[:], raft.None) {
 		return m, fmt.Errorf("%w: voters %x do not cover all slots", platform.ErrCorrupt, encoded.GetVoterIds())
 	}
+	// Raft panics on a configuration in which an ID has two roles.
+	if slices.ContainsFunc(m.learnerIDs[:], m.isVoter) || slices.Contains(m.voterIDs[:], m.outgoingID) {
+		return m, fmt.Errorf("%w: voters %x, learners %x and outgoing voter %x are not distinct", platform.ErrCorrupt, m.voterIDs, m.learnerIDs, m.outgoingID)
+	}
 	return m, nil
 }
