@@ -37,9 +37,6 @@ func (d *database) Get(key []byte) ([]byte, error) {
 }
 
 func (d *database) Write(mutations []kv.Mutation) error {
-	if err := d.monitor.checkWritable(); err != nil {
-		return err
-	}
 	batch := d.db.NewBatch()
 	defer batch.Close()
 	for _, mutation := range mutations {
@@ -52,6 +49,9 @@ func (d *database) Write(mutations []kv.Mutation) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := d.monitor.admitWrite(batch); err != nil {
+		return err
 	}
 	return d.monitor.checkResult(batch.Commit(pebble.NoSync))
 }

@@ -37,8 +37,8 @@ func (g *guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) 
 
 func (g *guardedFileSystem) OpenDir(path string) (vfs.File, error) {
 	file, err := g.FS.OpenDir(path)
-	if err != nil || path != g.directory {
-		return file, err
+	if err != nil {
+		return nil, err
 	}
 	return &guardedDirectory{File: file, monitor: g.monitor}, nil
 }
@@ -87,7 +87,8 @@ func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// guardedDirectory reports a failed Sync to the monitor instead of Pebble, which would panic.
+// guardedDirectory reports a failed Sync to the monitor instead of Pebble, which would panic, in a
+// checkpoint's directory too.
 type guardedDirectory struct {
 	vfs.File
 	monitor *monitor

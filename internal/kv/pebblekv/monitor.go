@@ -18,6 +18,12 @@ const (
 	// Pebble holds its mutex meanwhile.
 	backgroundErrorDelay = 10 * time.Millisecond
 	errorLogInterval     = 10 * time.Second
+
+	// maxBytesDuringFlush bounds the memtables that fill while one flush runs.
+	maxBytesDuringFlush = 2 * memtableBytes
+	// mutationOverheadBytes approximates the memory of a memtable's node without its key and value.
+	mutationOverheadBytes = 40
+	stallPollInterval     = time.Millisecond
 )
 
 // monitor is Pebble's logger and event listener. It turns the conditions on which Pebble would exit the
@@ -32,7 +38,10 @@ type monitor struct {
 	// flushError is set while memtables cannot be flushed, and flushFailures signals each failed attempt.
 	flushError    atomic.Pointer[error]
 	flushFailures chan error
-	lastLogTime   atomic.Int64
+	// bytesDuringFlush counts the writes since the last flush began. It matters only while isFlushing is set.
+	bytesDuringFlush atomic.Int64
+	isFlushing       atomic.Bool
+	lastLogTime      atomic.Int64
 }
 
 func newMonitor(logger *slog.Logger) *monitor {
@@ -48,12 +57,17 @@ func (m *monitor) newEventListener() *pebble.EventListener {
 			m.Errorf("%v", m.checkResult(err))
 			time.Sleep(backgroundErrorDelay)
 		},
+		FlushBegin: func(pebble.FlushInfo) {
+			m.bytesDuringFlush.Store(0)
+			m.isFlushing.Store(true)
+		},
 		FlushEnd: func(info pebble.FlushInfo) {
 			// A flush of an empty memtable succeeds but reports an unexported error.
 			if info.Err != nil && info.Err.Error() == "pebble: empty table" {
 				info.Err = nil
 			}
 			m.setFlushError(info.Err)
+			m.isFlushing.Store(false)
 		},
 	}
 }
@@ -98,6 +112,19 @@ func (m *monitor) setFlushError(err error) {
 
 // checkWritable returns an error while further writes would accumulate in memory and then stall.
 func (m *monitor) checkWritable() error { return m.checkResult(loadError(&m.flushError)) }
+
+// admitWrite is checkWritable, but first waits for a flush during which maxBytesDuringFlush were written.
+// Pebble's own stall would not end if that flush fails, and would block Close too.
+func (m *monitor) admitWrite(batch *pebble.Batch) error {
+	for m.isFlushing.Load() && m.bytesDuringFlush.Load() >= maxBytesDuringFlush && m.checkWritable() == nil {
+		time.Sleep(stallPollInterval)
+	}
+	if err := m.checkWritable(); err != nil {
+		return err
+	}
+	m.bytesDuringFlush.Add(int64(batch.Len()) + int64(batch.Count())*mutationOverheadBytes)
+	return nil
+}
 
 // checkResult returns the fatal error if there is one, and otherwise err.
 func (m *monitor) checkResult(err error) error {

@@ -7,6 +7,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/kv"
 )
 
+const (
+	memtableBytes = 8 << 20
+	// unreachableThreshold disables one of Pebble's write stalls, from which a write cannot return an error.
+	unreachableThreshold = 1000
+)
+
 // newOptions returns the tuning of a profile; journal/history-layout.md has the measurements. Memtables
 // start at 256 KiB and the cache fills on demand, so an idle database is small. Pebble subtracts the
 // memtables from CacheSize.
@@ -14,13 +20,13 @@ func newOptions(profile kv.Profile) *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true,
 		// The version is fixed so that an upgrade of the library does not change the stored format.
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		MemTableSize:                8 << 20,
-		MemTableStopWritesThreshold: 3,
-		// Failing compactions must not stall writes, because a stalled write cannot return an error.
-		L0StopWritesThreshold: 1000,
-		MaxManifestFileSize:   4 << 20,
-		MaxOpenFiles:          512,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		MemTableSize:       memtableBytes,
+		// monitor.admitWrite bounds the memtables instead.
+		MemTableStopWritesThreshold: unreachableThreshold,
+		L0StopWritesThreshold:       unreachableThreshold,
+		MaxManifestFileSize:         4 << 20,
+		MaxOpenFiles:                512,
 		// Starting writeback early is left to the Sync that ends each table.
 		BytesPerSync: 16 << 20,
 	}
