@@ -12,7 +12,7 @@ import (
 
 const (
 	// entryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
-	entryTargetBytes = 512 << 10
+	entryTargetBytes = 192 << 10
 	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
 	commandOverheadBytes = 64
 	maxUnappliedEntries  = 8
@@ -23,17 +23,6 @@ const (
 	idleEntryInterval = time.Second
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
-
-	// Mass wake-ups, bursts of timers and backlogs of fetches get a budget per entry. It grows while entries commit within
-	// commitDelayTarget of the fastest recent one, and shrinks otherwise, so they use the spare capacity only.
-	minBackgroundBudget  = 32
-	maxBackgroundBudget  = 1024
-	backgroundBudgetStep = 2
-	commitDelayTarget    = 2 * time.Millisecond
-	// A client waits for the transactions of a wake-up, so it may cause more delay.
-	wakeCommitDelayTarget = 4 * time.Millisecond
-	// wakeWindow also stops a wake-up from outrunning workers that are slower than the log.
-	wakeWindow = 2048
 )
 
 // proposal is an entry and whoever waits for it.
@@ -54,9 +43,7 @@ type proposer struct {
 	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
 	open              *proposal
 	sealed, unapplied fifo.Queue[*proposal]
-	backgroundBudget  int
-	// baseCommitDelay follows the lowest recent time from proposal to application.
-	baseCommitDelay time.Duration
+	background        backgroundBudget
 	// lastByteCount is the byteCount of the last proposal.
 	lastByteCount int
 	// queuedBytes covers all three.
@@ -65,7 +52,7 @@ type proposer struct {
 }
 
 func (p *proposer) initialize(l *Leader) {
-	p.Leader, p.backgroundBudget, p.baseCommitDelay = l, minBackgroundBudget, time.Second
+	p.Leader, p.background = l, newBackgroundBudget(l.Loop.Now())
 	p.pacer = pacer.New(l.Loop, l.Settings.BatchInterval, entryBurstCount)
 	p.lastProposeTime, p.lastAuditTime = l.Loop.Now(), l.Loop.Now()
 	p.reserve(0)
@@ -124,9 +111,8 @@ func (p *proposer) propose(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
 	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
 	p.setTimerFields(entry, now)
-	// A transaction takes several commands, and may leave a timer. So timers keep up with a sustained load.
-	entry.TimerBudget = uint32(p.backgroundBudget + next.commandCount/8)
-	entry.WakeBudget = uint32(max(minBackgroundBudget, min(p.backgroundBudget, wakeWindow-p.getBusyTransactionCount())))
+	entry.TimerBudget = uint32(p.background.getTimerBudget(next.commandCount))
+	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount()))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
 	p.backups.addCut(entry)
@@ -170,24 +156,13 @@ func (p *proposer) getCommitDelay() time.Duration {
 func (p *proposer) handleApplied() *proposal {
 	applied := p.unapplied.Pop()
 	p.queuedBytes -= applied.byteCount
-	p.adaptBackgroundBudget(p.Loop.Now() - applied.proposeTime)
+	hasBacklog := p.State.HasDueTimer(p.State.GetTime()) || p.State.HasDueMonotonicTimer(0) || p.fetches.hasBacklog()
+	p.background.adapt(p.Loop.Now(), p.Loop.Now()-applied.proposeTime, p.State.HasWakeUps(), hasBacklog)
 	for _, callback := range applied.callbacks {
 		callback(true)
 	}
 	p.requestBackgroundEntry()
 	return applied
-}
-
-func (p *proposer) adaptBackgroundBudget(commitDelay time.Duration) {
-	p.baseCommitDelay = min(commitDelay, p.baseCommitDelay+(commitDelay-p.baseCommitDelay)/1024)
-	switch {
-	case !p.State.HasWakeUps() && !p.State.HasDueTimer(p.State.GetTime()) && !p.State.HasDueMonotonicTimer(0) && !p.fetches.hasBacklog():
-		p.backgroundBudget = minBackgroundBudget
-	case commitDelay <= p.baseCommitDelay+commitDelayTarget || (p.State.HasWakeUps() && commitDelay <= p.baseCommitDelay+wakeCommitDelayTarget):
-		p.backgroundBudget = min(maxBackgroundBudget, p.backgroundBudget+backgroundBudgetStep)
-	default:
-		p.backgroundBudget = max(minBackgroundBudget, p.backgroundBudget*7/8)
-	}
 }
 
 func (p *proposer) close() {

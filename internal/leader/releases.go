@@ -57,7 +57,7 @@ func (m *releaseManager) tick(now time.Duration) {
 
 // resumeTransactions is paced like a mass wake-up.
 func (m *releaseManager) resumeTransactions() {
-	limit := min(resumptionsPerTick, max(minBackgroundBudget, wakeWindow-m.getBusyTransactionCount()))
+	limit := min(resumptionsPerTick, max(minWakeItems, wakeWindow-m.getBusyTransactionCount()))
 	numbers := m.State.ListTransactionWork(m.nextResumed, limit)
 	for _, number := range numbers {
 		m.steps.schedule(m.State.FindTransaction(number))

@@ -1,0 +1,69 @@
+package leader
+
+import "time"
+
+// journal/background-budget.md explains these values.
+const (
+	minBackgroundItems = 16
+	maxBackgroundItems = 1024
+	backgroundItemStep = 2
+	// A backlog that lasts beyond backlogGracePeriod is part of the sustained load. The minimum then grows by
+	// minBackgroundItems per second up to maxSustainedItems, so that the backlog cannot grow without bound.
+	backlogGracePeriod = 4 * time.Second
+	maxSustainedItems  = 160
+	commitDelayTarget  = 2 * time.Millisecond
+	// A client waits for the transactions of a wake-up, so it may cause more delay, and has a higher minimum.
+	wakeCommitDelayTarget = 4 * time.Millisecond
+	minWakeItems          = 32
+	// wakeWindow stops a wake-up from outrunning workers that are slower than the log.
+	wakeWindow = 2048
+	// Beyond overloadCommitDelay, only one in overloadWakePeriod entries continues the wake-ups.
+	overloadCommitDelay = 15 * time.Millisecond
+	overloadWakePeriod  = 4
+	// commandsPerTimer scales the timer budget with the size of an entry.
+	commandsPerTimer = 16
+)
+
+// backgroundBudget paces mass wake-ups, bursts of timers and backlogs of fetches, so that they use the spare capacity
+// only. It grows while entries commit almost as fast as the fastest recent one, and shrinks otherwise.
+type backgroundBudget struct {
+	// itemCount is the budget of each kind for one entry.
+	itemCount int
+	// baseCommitDelay follows the lowest recent time from proposal to application, and excessDelay is how much
+	// longer the last entry took.
+	baseCommitDelay, excessDelay time.Duration
+	entryCount                   int
+	// clearTime is when there last was no backlog.
+	clearTime time.Duration
+}
+
+func newBackgroundBudget(now time.Duration) backgroundBudget {
+	return backgroundBudget{itemCount: minBackgroundItems, baseCommitDelay: time.Second, clearTime: now}
+}
+
+// adapt is called for each applied entry. hasBacklog covers timers and fetches.
+func (b *backgroundBudget) adapt(now, commitDelay time.Duration, hasWakeUps, hasBacklog bool) {
+	b.baseCommitDelay = min(commitDelay, b.baseCommitDelay+(commitDelay-b.baseCommitDelay)/1024)
+	switch b.excessDelay = commitDelay - b.baseCommitDelay; {
+	case !hasWakeUps && !hasBacklog:
+		b.itemCount, b.clearTime = minBackgroundItems, now
+	case b.excessDelay <= commitDelayTarget || (hasWakeUps && b.excessDelay <= wakeCommitDelayTarget):
+		b.itemCount = min(maxBackgroundItems, b.itemCount+backgroundItemStep)
+	default:
+		b.itemCount = b.itemCount * 7 / 8
+	}
+	overdueSeconds := int(max(0, now-b.clearTime-backlogGracePeriod) / time.Second)
+	b.itemCount = max(b.itemCount, min(maxSustainedItems, (1+overdueSeconds)*minBackgroundItems))
+}
+
+func (b *backgroundBudget) getTimerBudget(commandCount int) int {
+	return b.itemCount + commandCount/commandsPerTimer
+}
+
+// takeWakeBudget is called once for each entry.
+func (b *backgroundBudget) takeWakeBudget(busyTransactionCount int) int {
+	if b.entryCount++; b.excessDelay > overloadCommitDelay && b.entryCount%overloadWakePeriod != 0 {
+		return 0
+	}
+	return max(minWakeItems, min(b.itemCount, wakeWindow-busyTransactionCount))
+}
