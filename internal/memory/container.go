@@ -2,7 +2,9 @@ package memory
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
+	"fmt"
 )
 
 // ErrMalformed is matched by errors for a dump that cannot be parsed.
@@ -23,4 +25,16 @@ type View interface {
 	Dump(writer *bufio.Writer) error
 	// Release must be called on the container's goroutine after Dump has returned.
 	Release()
+}
+
+// readUvarint is binary.ReadUvarint, except that an overflow matches ErrMalformed.
+func readUvarint(reader *bufio.Reader) (uint64, error) {
+	encoded, err := reader.Peek(binary.MaxVarintLen64)
+	value, length := binary.Uvarint(encoded)
+	if length > 0 {
+		_, err = reader.Discard(length)
+	} else if err == nil {
+		err = fmt.Errorf("%w: the varint %x overflows 64 bits", ErrMalformed, encoded)
+	}
+	return value, err
 }

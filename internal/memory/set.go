@@ -3,6 +3,7 @@ package memory
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
 
 	"github.com/tidwall/btree"
@@ -102,15 +103,18 @@ func (s *Set) Freeze() View { return setView{s.getTree().Copy()} }
 
 // Load implements Container.
 func (s *Set) Load(reader *bufio.Reader) error {
-	count, err := binary.ReadUvarint(reader)
+	count, err := readUvarint(reader)
 	var buffer [itemBytes]byte
 	for ; err == nil && count > 0; count-- {
 		if _, err = io.ReadFull(reader, buffer[:]); err == nil {
-			s.getTree().Load(Item{
+			item := Item{
 				Key:   binary.LittleEndian.Uint64(buffer[0:]),
 				Rank:  binary.LittleEndian.Uint64(buffer[8:]),
 				Value: binary.LittleEndian.Uint64(buffer[16:]),
-			})
+			}
+			if _, existed := s.getTree().Load(item); existed {
+				return fmt.Errorf("%w: the item %v occurs twice", ErrMalformed, item)
+			}
 			s.hash += xxh3.Hash(buffer[:])
 		}
 	}

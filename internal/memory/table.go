@@ -18,10 +18,11 @@ const (
 	segmentCount = 256
 	// maxReclaimCount bounds the work of one Reclaim after a long freeze.
 	maxReclaimCount = 1 << 15
-	// These bound the allocations that a damaged length or count can cause in Load.
-	maxRecordBytes   = 16 << 20
-	maxPresizedCount = 16 << 20
-	loadBatchSize    = 32
+	// maxRecordBytes bounds the allocation that a damaged length can cause in Load.
+	maxRecordBytes = 16 << 20
+	// Load sizes the index once it has read 1/presizeDivisor of the records, because their count may be damaged.
+	presizeDivisor = 64
+	loadBatchSize  = 32
 )
 
 // indexSeed differs between processes, so that clients cannot choose colliding keys. The order of the
@@ -231,21 +232,20 @@ func (t *Table) Freeze() View {
 
 // Load implements Container.
 func (t *Table) Load(reader *bufio.Reader) error {
-	count, err := binary.ReadUvarint(reader)
-	if size := int(min(count, maxPresizedCount)) / segmentCount * 3 / 2; size > 8 {
-		for i := range t.segments {
-			t.segments[i].resize(size)
-		}
-	}
+	count, err := readUvarint(reader)
+	totalCount := count
 	// Records are read in batches, so that their positions in the index can be prefetched.
 	var buffer []byte
 	var lengths [][2]int
 	for ; err == nil && count > 0; count-- {
+		if totalCount-count == totalCount/presizeDivisor {
+			t.growIndex(int(totalCount))
+		}
 		var keyLength, valueLength uint64
-		if keyLength, err = binary.ReadUvarint(reader); err != nil {
+		if keyLength, err = readUvarint(reader); err != nil {
 			break
 		}
-		if valueLength, err = binary.ReadUvarint(reader); err != nil {
+		if valueLength, err = readUvarint(reader); err != nil {
 			break
 		}
 		if keyLength > maxRecordBytes || valueLength > maxRecordBytes {
@@ -266,6 +266,16 @@ func (t *Table) Load(reader *bufio.Reader) error {
 		}
 	}
 	return err
+}
+
+// growIndex sizes the segments for keyCount keys.
+func (t *Table) growIndex(keyCount int) {
+	size := keyCount / segmentCount * 3 / 2
+	for i := range t.segments {
+		if s := &t.segments[i]; size > max(8, len(s.entries)) {
+			s.resize(size)
+		}
+	}
 }
 
 type tableView struct {

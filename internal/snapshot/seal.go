@@ -143,7 +143,7 @@ func (s Store) verifyFile(directory string, expected *consensuspb.SnapshotFile) 
 	}
 	checksum, err := computeChecksum(file, size)
 	if err != nil {
-		return err
+		return classifyMissingFile(err)
 	}
 	if size != expected.Size || checksum != expected.Checksum {
 		return fmt.Errorf("%w: file %s has size %d and checksum %016x, expected %d and %016x",

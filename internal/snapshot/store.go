@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
@@ -127,7 +128,7 @@ func validatePaths(manifest *Manifest) error {
 
 // classifyMissingFile makes the absence of a file that a snapshot must have match platform.ErrCorrupt.
 func classifyMissingFile(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
 		return fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
 	}
 	return err

@@ -189,7 +189,6 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 	f.addHashes(entriesPerBucket+10, f.random.Uint64)
 	f.checkError(f.commitRuns())
 	checkDetection := func(path string, offset int64) {
-		f.openIndex()
 		_, findError := f.index.Find(f.hashes, nil)
 		_, scrubError := f.index.Scrub(1 << 20)
 		if !errors.Is(findError, platform.ErrCorrupt) || !errors.Is(scrubError, platform.ErrCorrupt) {
@@ -200,14 +199,19 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 	for _, file := range files {
 		for offset := range file.Size {
 			f.checkError(f.disk.FlipByte(file.Path, offset))
+			f.openIndex()
 			checkDetection(file.Path, offset)
 			f.checkError(f.disk.FlipByte(file.Path, offset))
 		}
 	}
 	truncated, err := f.disk.Mount().Open(files[1].Path)
 	f.checkError(err)
+	f.openIndex()
 	f.checkError(truncated.Truncate(files[1].Size - 1))
 	checkDetection(files[1].Path, files[1].Size)
+	if _, err := Open(f.disk.Mount(), testDirectory, f.committedRuns); !errors.Is(err, platform.ErrCorrupt) {
+		t.Fatalf("Open with a truncated file returned %v", err)
+	}
 	f.checkError(f.disk.Mount().RemoveAll(files[0].Path))
 	if _, err := Open(f.disk.Mount(), testDirectory, f.committedRuns); !errors.Is(err, platform.ErrCorrupt) {
 		t.Fatalf("Open with a missing file returned %v", err)

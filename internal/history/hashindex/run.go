@@ -58,7 +58,27 @@ func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*r
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
 	}
-	return opened, err
+	if err != nil {
+		return nil, err
+	}
+	if err := opened.validateSizes(); err != nil {
+		return nil, errors.Join(err, opened.closeFiles())
+	}
+	return opened, nil
+}
+
+// validateSizes compares the counts, which bound every later read and merge, with the files.
+func (r *run) validateSizes() error {
+	bucketFileBytes, bucketError := r.bucketFile.Size()
+	entryFileBytes, entryError := r.entryFile.Size()
+	if err := errors.Join(bucketError, entryError); err != nil {
+		return err
+	}
+	if r.BucketCount == 0 || uint64(bucketFileBytes/bucketBytes) != r.BucketCount || uint64(entryFileBytes/entryBytes) != r.EntryCount {
+		return fmt.Errorf("%w: run %s has files of %d and %d bytes, expected %d buckets and %d entries",
+			platform.ErrCorrupt, r.pathPrefix, bucketFileBytes, entryFileBytes, r.BucketCount, r.EntryCount)
+	}
+	return nil
 }
 
 func (r *run) closeFiles() error { return errors.Join(r.bucketFile.Close(), r.entryFile.Close()) }
@@ -163,7 +183,15 @@ func (r *run) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, e
 // readEntries returns the verified entries of consecutive buckets.
 func (r *run) readEntries(buckets, buffer []byte) ([]byte, error) {
 	firstOffset, _ := (*bucket)(buckets).getEntryOffsets()
-	_, endOffset := (*bucket)(buckets[len(buckets)-bucketBytes:]).getEntryOffsets()
+	endOffset := firstOffset
+	for remaining := buckets; len(remaining) > 0; remaining = remaining[bucketBytes:] {
+		start, end := (*bucket)(remaining).getEntryOffsets()
+		if fileBytes := int64(r.EntryCount) * entryBytes; start != endOffset || start < 0 || end < start || end > fileBytes {
+			return nil, fmt.Errorf("%w: a bucket of run %s has entries at offsets %d to %d, expected them from %d within %d bytes",
+				platform.ErrCorrupt, r.pathPrefix, start, end, endOffset, fileBytes)
+		}
+		endOffset = end
+	}
 	buffer, err := r.readRange(r.entryFile, firstOffset, endOffset, buffer)
 	if err != nil {
 		return nil, err

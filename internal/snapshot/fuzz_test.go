@@ -1,0 +1,35 @@
+package snapshot
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+// FuzzManifest opens and verifies a snapshot whose manifest is arbitrary but has a valid checksum.
+func FuzzManifest(f *testing.F) {
+	device := simulation.NewDisk(1)
+	sample, err := writeSnapshot(newStore(device.Mount()), nil, map[string][]byte{"data/000001.sst": []byte("table")})
+	requireNoError(f, err)
+	image := device.SaveImage()
+	for _, filePath := range []string{"data/000001.sst", "../manifest", "missing", "data", "data/000001.sst/child"} {
+		sample.Files[0].Path = filePath
+		f.Add(wire.Encode(sample))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		device.RestoreImage(image)
+		store := newStore(device.Mount())
+		requireNoError(t, disk.WriteChecksummedFile(store.FileSystem, store.getPath(sample.Name, manifestFileName), manifestVersion, payload))
+		manifest, _, err := store.Open()
+		if err == nil {
+			err = store.Verify(manifest)
+		}
+		if !errors.Is(err, platform.ErrCorrupt) {
+			requireNoError(t, err)
+		}
+	})
+}
