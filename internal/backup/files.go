@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,8 +24,9 @@ const (
 	compressedSuffix = ".zst"
 	historyName      = "history"
 	readBufferBytes  = 256 << 10
-	// maxBlockBytes bounds the allocation that a damaged length can cause.
-	maxBlockBytes = 1 << 30
+	maxBlockBytes    = 1 << 30
+	// maxWindowBytes bounds the decoder's memory. writeFile uses a window of 4 MiB.
+	maxWindowBytes = 32 << 20
 )
 
 // File is a file of a backup. It is stored under Name and compressedSuffix, compressed with Zstandard.
@@ -86,8 +88,8 @@ func writeFile(directory, name string, produce func(io.Writer) error) (File, err
 	return File{Name: name, Bytes: int64(contentBytes), StoredBytes: int64(storedBytes), SHA256: hex.EncodeToString(hasher.Sum(nil))}, output.Commit()
 }
 
-// Read verifies the file's size and checksum, and only then passes its content to consume. progress receives the
-// stored bytes as consume advances, and its error ends the read.
+// Read verifies the file's size and checksum, and only then passes its content to consume, which reads all of it.
+// progress receives the stored bytes as consume advances, and its error ends the read.
 func (f File) Read(directory string, progress io.Writer, consume func(io.Reader) error) error {
 	path := filepath.Join(directory, f.Name+compressedSuffix)
 	stored, err := os.Open(path)
@@ -105,13 +107,17 @@ func (f File) Read(directory string, progress io.Writer, consume func(io.Reader)
 	case checksum != f.SHA256:
 		return fmt.Errorf("%s is damaged: its SHA-256 is %s, expected %s", path, checksum, f.SHA256)
 	}
-	decoder, err := zstd.NewReader(io.TeeReader(io.NewSectionReader(stored, 0, storedBytes), progress))
+	decoder, err := zstd.NewReader(io.TeeReader(io.NewSectionReader(stored, 0, storedBytes), progress), zstd.WithDecoderMaxWindow(maxWindowBytes))
 	if err != nil {
 		return err
 	}
 	defer decoder.Close()
-	if err := consume(decoder); err != nil {
+	content := &io.LimitedReader{R: decoder, N: f.Bytes + 1}
+	if err := consume(content); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if readBytes := f.Bytes + 1 - content.N; readBytes != f.Bytes {
+		return fmt.Errorf("%s is damaged: %d bytes of content were read, expected %d", path, readBytes, f.Bytes)
 	}
 	return nil
 }
@@ -153,9 +159,12 @@ func readBlock(reader *bufio.Reader) ([]byte, *historypb.Block, error) {
 	if err != nil || length > maxBlockBytes {
 		return nil, nil, cmp.Or(err, fmt.Errorf("it has %d bytes; the limit is %d", length, maxBlockBytes))
 	}
-	encoded, block := make([]byte, length), &historypb.Block{}
-	if _, err := io.ReadFull(reader, encoded); err != nil {
+	// The buffer grows with the data, because length may be damaged.
+	encoded, block := bytes.NewBuffer(make([]byte, 0, min(length, readBufferBytes)+bytes.MinRead)), &historypb.Block{}
+	if _, err := io.CopyN(encoded, reader, int64(length)); errors.Is(err, io.EOF) {
+		return nil, nil, io.ErrUnexpectedEOF
+	} else if err != nil {
 		return nil, nil, err
 	}
-	return encoded, block, block.UnmarshalVTUnsafe(encoded)
+	return encoded.Bytes(), block, block.UnmarshalVTUnsafe(encoded.Bytes())
 }
