@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -80,7 +81,7 @@ func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) err
 		printNodeInstructions(&instructions, cluster, id, topologyPath, credentialsDirectory, true)
 	}
 	instructionsPath := filepath.Join(directory, instructionsFileName)
-	if err := errors.Join(o.writeTopology(cluster, topologyPath), os.WriteFile(instructionsPath, []byte(instructions.String()), 0o600)); err != nil {
+	if err := errors.Join(o.writeTopology(cluster, topologyPath), disk.WriteFileAtomically(disk.OS{}, instructionsPath, []byte(instructions.String()))); err != nil {
 		return err
 	}
 	output := command.OutOrStdout()
@@ -136,7 +137,7 @@ func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path stri
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o600)
+	return disk.WriteFileAtomically(disk.OS{}, path, content)
 }
 
 // printNodeInstructions uses the paths of the systemd unit, with a suffix on a machine that has several nodes.
