@@ -26,7 +26,7 @@ var (
 )
 
 // newSettledFile returns the file of a contract with a signed price of 10.
-func newSettledFile(t *testing.T) *File {
+func newSettledFile(t testing.TB) *File {
 	x := executiontest.Start(t, programRuntime, "c-1", settlement.SettleProgram, contract)
 	x.Answer(0, &programpb.Choice{})
 	x.Answer(1, &programpb.Choice{Sender: "c", MessageId: "p-1"})
@@ -130,4 +130,42 @@ func TestReadFileNamesTheCause(t *testing.T) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
+}
+
+func FuzzReadFile(f *testing.F) {
+	f.Add(newSettledFile(f).Encode())
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if file, err := ReadFile(bytes.NewReader(text)); err == nil {
+			_, err = ReadFile(bytes.NewReader(file.Encode()))
+			testkit.RequireNoError(t, err)
+		}
+	})
+}
+
+// FuzzVerify requires that each check is one line, and that no other payout passes all checks under the trusted key.
+func FuzzVerify(f *testing.F) {
+	original := newSettledFile(f)
+	verifier, err := signing.NewVerifier([]string{base64.StdEncoding.EncodeToString(privateKey.Public().(ed25519.PublicKey))})
+	testkit.RequireNoError(f, err)
+	f.Add(original.Record, original.Completion)
+	f.Fuzz(func(t *testing.T, encodedRecord, encodedCompletion []byte) {
+		file := *original
+		file.Record, file.Completion = encodedRecord, encodedCompletion
+		record, completion, err := file.decodeFields()
+		if err == nil {
+			file.Hash, file.Summary = file.computeHash(), buildSummary(file.Input, record, completion)
+		}
+		checks, err := Verify(&file, func(task *programpb.Task) (*programpb.TaskResult, error) { return programRuntime.Execute(task), nil },
+			Trust{Verifiers: map[string]*signing.Verifier{settlement.FuelPriceEndpoint: verifier}})
+		testkit.RequireNoError(t, err)
+		hasPassed := true
+		for _, check := range checks {
+			if hasPassed = hasPassed && !check.Failed; strings.ContainsAny(check.String(), "\r\n\x1b") {
+				t.Fatalf("check %q has a control character", check)
+			}
+		}
+		if hasPassed && !bytes.Equal(file.Completion, original.Completion) {
+			t.Fatalf("another completion passed: %v", checks)
+		}
+	})
 }

@@ -352,3 +352,27 @@ func FuzzExecuteRecord(f *testing.F) {
 		}
 	})
 }
+
+// FuzzExecuteTask gives the runtime what a worker decodes from an element of a batch.
+func FuzzExecuteTask(f *testing.F) {
+	program := func(tx *reprise.Tx) (any, error) {
+		tx.Select(commands.Key("a"), reprise.After(time.Second))
+		return nil, notes.Set(tx, "a", "b")
+	}
+	x := startProgram(f, program)
+	x.Answer(0, &programpb.Choice{Value: executiontest.Encode(f, command{"a"})})
+	for _, task := range x.Tasks {
+		encoded, _ := task.MarshalVT()
+		f.Add(encoded)
+	}
+	programRuntime := newRuntime(program)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		task := new(programpb.Task)
+		if task.UnmarshalVTUnsafe(encoded) != nil {
+			return
+		}
+		if err := new(programpb.Step).UnmarshalVT(programRuntime.Execute(task).Step); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"reflect"
 	"syscall"
 	"time"
 
@@ -83,7 +84,7 @@ func (c *connection) open(ctx context.Context, deadline time.Time) error {
 // isReusable reports whether nothing has arrived since the last reply. The end of the stream, a reset,
 // a TLS alert and an unsolicited reply such as 408 all mean that a request would be lost.
 func (c *connection) isReusable() (isReusable bool) {
-	if c.reader.Buffered() > 0 {
+	if c.reader.Buffered() > 0 || c.target.tlsConfig != nil && c.hasBufferedRecord() {
 		return false
 	}
 	_ = c.raw.Control(func(descriptor uintptr) {
@@ -92,6 +93,16 @@ func (c *connection) isReusable() (isReusable bool) {
 		isReusable = err == syscall.EAGAIN
 	})
 	return isReusable
+}
+
+// hasBufferedRecord reports whether the TLS session holds data or an alert that it has read ahead. It leaves the read
+// deadline in the past, which keeps the session from reading the socket.
+func (c *connection) hasBufferedRecord() bool {
+	err := c.socket.SetReadDeadline(time.Unix(1, 0))
+	if err == nil {
+		_, err = c.reader.Peek(1)
+	}
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 func (c *connection) close() {
@@ -128,14 +139,22 @@ func (c *connection) readReply() platform.FetchResult {
 	}
 	response := &c.response
 	err := response.ReadLimitBody(c.reader, limits.MaxPayloadBytes)
+	if err == nil {
+		err = checkStatusLine(&response.Header)
+	}
 	if err != nil || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
 		c.close()
 	}
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		return platform.FetchResult{
+		result := platform.FetchResult{
 			Status: platform.FetchReplyTooLarge, HTTPStatus: response.StatusCode(),
 			Detail: fmt.Sprintf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes),
 		}
+		// The status of an error decides whether the request is repeated, whatever the size of its page.
+		if result.HTTPStatus/100 != 2 {
+			result.Status = platform.FetchReplied
+		}
+		return result
 	}
 	if err != nil {
 		return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
@@ -144,6 +163,20 @@ func (c *connection) readReply() platform.FetchResult {
 		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
 		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
 	})
+}
+
+var statusCodeField, _ = reflect.TypeFor[fasthttp.ResponseHeader]().FieldByName("statusCode")
+
+// checkStatusLine refuses what fasthttp misreads. It reads every version but 1.1 as 1.0, so chunk headers would become
+// part of the body. All its methods report the status 000 as 200, so only the parsed field shows it.
+func checkStatusLine(header *fasthttp.ResponseHeader) error {
+	if !header.IsHTTP11() && string(header.Protocol()) != "HTTP/1.0" {
+		return errors.New("the version is neither HTTP/1.1 nor HTTP/1.0")
+	}
+	if reflect.ValueOf(header).Elem().FieldByIndex(statusCodeField.Index).Int() == 0 {
+		return errors.New("the status is 000")
+	}
+	return nil
 }
 
 // decodeSignature returns nil unless header is a signature in standard base64.

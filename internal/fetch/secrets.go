@@ -3,6 +3,7 @@ package fetch
 import (
 	"bytes"
 	"encoding/base64"
+	"net/textproto"
 	"net/url"
 	"regexp"
 	"slices"
@@ -37,8 +38,9 @@ func newSecrets(settings topology.Endpoint, headers map[string]string, rawQuery 
 	for name, value := range headers {
 		_, isInline := settings.Headers[name]
 		isCredential := !isInline || credentialNamePattern.MatchString(name)
+		value = textproto.TrimString(value) // As http.Header.Write sends it.
 		// Services also quote the part after a scheme such as "Bearer", and the password of "Basic".
-		lastWord := value[strings.LastIndexByte(value, ' ')+1:]
+		lastWord := value[strings.LastIndexAny(value, " \t")+1:]
 		s.addValues(isCredential, value, lastWord)
 		if decoded, err := base64.StdEncoding.DecodeString(lastWord); err == nil && strings.HasPrefix(strings.ToLower(value), "basic ") {
 			_, password, _ := strings.Cut(string(decoded), ":")

@@ -28,7 +28,7 @@ func (r *Router) CallAllGroups(invoke func(group int) error) []error {
 }
 
 // runChange is runCall for an idempotent request with side effects. Its error is OUTCOME_UNKNOWN if an attempt
-// may have applied.
+// may have applied, except for NOT_FOUND: a group without the deployment keeps no effect of a request about it.
 func runChange[Response any](ctx context.Context, r *Router, group int, timeout time.Duration, invoke func(context.Context, Node) (*Response, error)) (response *Response, err error) {
 	mayHaveApplied := false
 	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
@@ -36,7 +36,7 @@ func runChange[Response any](ctx context.Context, r *Router, group int, timeout 
 		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
 		return err
 	}})
-	if mayHaveApplied && rpc.IsRetryable(rpc.DecodeError(err)) {
+	if err != nil && mayHaveApplied && rpc.DecodeError(err).Code != rpc.NotFound {
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "the request may have taken effect in group %d: %v", group, err)
 	}
 	return response, err

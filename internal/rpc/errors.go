@@ -68,6 +68,10 @@ func DecodeError(err error) *reprisev1.Error {
 	if err == nil {
 		return nil
 	}
+	// net/http returns the cause of a cancellation, which can be an error of any kind about another call.
+	if connect.CodeOf(err) == connect.CodeCanceled {
+		return newNoAnswerError(err)
+	}
 	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
 		return decoded
 	}
@@ -78,6 +82,10 @@ func DecodeError(err error) *reprisev1.Error {
 	if networkErr, isNetwork := errors.AsType[*net.OpError](err); isNetwork && networkErr.Op == "dial" {
 		return reprisev1.NewError(Unavailable, "%v", networkErr)
 	}
+	return newNoAnswerError(err)
+}
+
+func newNoAnswerError(err error) *reprisev1.Error {
 	return reprisev1.NewError(OutcomeUnknown, "no answer: %v", err)
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -52,7 +53,8 @@ func getCaller(ctx context.Context) *caller {
 	return &caller{}
 }
 
-// authenticator identifies the caller of each request before its body is read or charged to a pool.
+// authenticator identifies the caller of each request before its body is read or charged to a pool, and
+// checks the token again at the end of the body.
 //
 // A node forwards a request under its own certificate, after it has checked every item against the
 // caller's scopes. It does so only while its registry is current.
@@ -70,7 +72,7 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 		refuseRequest(response, request, err, maxSmallRequestBytes)
 		return
 	}
-	ctx, required, origin := request.Context(), a.routes.accessByPattern[pattern], trustedCaller
+	ctx, body, required, origin := request.Context(), request.Body, a.routes.accessByPattern[pattern], trustedCaller
 	switch {
 	case a.credentials == nil || request.TLS != nil && len(request.TLS.VerifiedChains) > 0:
 	case required == accessPublic:
@@ -79,12 +81,10 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 		var claims *token.Claims
 		var err *reprisev1.Error
 		if origin, claims, err = a.authenticate(request, required); err != nil {
-			if err.Code == rpc.Unauthenticated {
-				response.Header().Set("WWW-Authenticate", "Bearer")
-			}
-			refuseRequest(response, request, rpc.EncodeError(err), maxDeployRequestBytes)
+			refuseRequest(response, request, encodeAuthenticationError(response, err), maxDeployRequestBytes)
 			return
 		}
+		body = &authenticatedBody{ReadCloser: body, authenticator: a, request: request, required: required, response: response}
 		if required == accessLongPoll || required == accessAdminister {
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
@@ -92,7 +92,44 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 			go a.watchToken(ctx, claims, cancel)
 		}
 	}
-	a.next.ServeHTTP(response, request.WithContext(context.WithValue(ctx, callerKey{}, origin)))
+	authenticated := request.WithContext(context.WithValue(ctx, callerKey{}, origin))
+	authenticated.Body = body
+	a.next.ServeHTTP(response, authenticated)
+}
+
+// encodeAuthenticationError also adds the challenge that HTTP requires of the status 401.
+func encodeAuthenticationError(response http.ResponseWriter, err *reprisev1.Error) error {
+	if err.Code == rpc.Unauthenticated {
+		response.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	return rpc.EncodeError(err)
+}
+
+// authenticatedBody ends with an error in place of io.EOF if the token is no longer accepted. A body can follow its
+// headers by up to readTimeout, and Connect reads it to the end before it calls a handler.
+type authenticatedBody struct {
+	io.ReadCloser
+	authenticator *authenticator
+	request       *http.Request
+	response      http.ResponseWriter
+	required      access
+	// finalErr is nil until the end of the body.
+	finalErr error
+}
+
+func (b *authenticatedBody) Read(buffer []byte) (int, error) {
+	if b.finalErr != nil {
+		return 0, b.finalErr
+	}
+	count, err := b.ReadCloser.Read(buffer)
+	if err != io.EOF {
+		return count, err
+	}
+	if _, _, refusal := b.authenticator.authenticate(b.request, b.required); refusal != nil {
+		count, err = 0, encodeAuthenticationError(b.response, refusal)
+	}
+	b.finalErr = err
+	return count, err
 }
 
 func (a *authenticator) authenticate(request *http.Request, required access) (*caller, *token.Claims, *reprisev1.Error) {

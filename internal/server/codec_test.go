@@ -2,11 +2,21 @@ package server
 
 import (
 	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 func FuzzJSONCodec(f *testing.F) {
@@ -45,6 +55,80 @@ func FuzzProtoCodec(f *testing.F) {
 			if group, err := write.Route(3); err == nil && (group < 0 || group >= 3) {
 				t.Fatalf("got group %d", group)
 			}
+		}
+	})
+}
+
+// listRequestTypes returns the request types of all methods, ordered by name.
+func listRequestTypes() (types []protoreflect.MessageType) {
+	for _, path := range slices.Sorted(maps.Keys(getMethodsByService())) {
+		service, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.Trim(path, "/")))
+		methods := service.(protoreflect.ServiceDescriptor).Methods()
+		for index := range methods.Len() {
+			requestType, _ := protoregistry.GlobalTypes.FindMessageByName(methods.Get(index).Input().FullName())
+			types = append(types, requestType)
+		}
+	}
+	return types
+}
+
+// buildSampleJSON returns a message in which every field is set.
+func buildSampleJSON(message protoreflect.MessageDescriptor) string {
+	if message.Name() == "Payload" {
+		return `{"a":[1]}`
+	}
+	var members []string
+	for index := range message.Fields().Len() {
+		field, value := message.Fields().Get(index), "1"
+		switch {
+		case field.IsMap():
+			value = `{"a":"b"}`
+		case field.Message() != nil:
+			value = buildSampleJSON(field.Message())
+		case field.Enum() != nil:
+			value = strconv.Quote(formatEnum(field.Enum(), field.Enum().Values().Get(1).Number()))
+		case field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind:
+			value = `"AAAA"`
+		case field.Kind() == protoreflect.BoolKind:
+			value = "true"
+		}
+		if field.IsList() {
+			value = "[" + value + "]"
+		}
+		members = append(members, fmt.Sprintf("%q:%s", field.Name(), value))
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+func TestEveryRequestFieldHasAJSONDecoding(t *testing.T) {
+	for _, requestType := range listRequestTypes() {
+		if err := (jsonCodec{}).Unmarshal([]byte(buildSampleJSON(requestType.Descriptor())), requestType.New().Interface()); err != nil {
+			t.Errorf("%s: %v", requestType.Descriptor().Name(), err)
+		}
+	}
+}
+
+// FuzzEveryJSONRequest requires that a decoded request is forwarded unchanged, and shares no memory with the
+// buffers that Connect reuses.
+func FuzzEveryJSONRequest(f *testing.F) {
+	types := listRequestTypes()
+	for index, requestType := range types {
+		f.Add(uint8(index), []byte(buildSampleJSON(requestType.Descriptor())))
+	}
+	f.Fuzz(func(t *testing.T, typeIndex uint8, text []byte) {
+		requestType, buffer := types[int(typeIndex)%len(types)], slices.Clone(text)
+		request, forwarded := requestType.New().Interface(), requestType.New().Interface()
+		if (jsonCodec{}).Unmarshal(buffer, request) != nil {
+			return
+		}
+		encoded, err := protoCodec{}.Marshal(request)
+		if err == nil {
+			err = rpc.ProtoCodec{}.Unmarshal(encoded, forwarded)
+		}
+		clear(buffer)
+		clear(encoded)
+		if err != nil || !proto.Equal(request, forwarded) {
+			t.Fatalf("request {%v} was forwarded as {%v}, %v", request, forwarded, err)
 		}
 	})
 }

@@ -139,7 +139,7 @@ func readScalar(decoder *jsontext.Decoder, field protoreflect.FieldDescriptor) (
 		return protoreflect.ValueOfBytes(data), err
 	case protoreflect.EnumKind:
 		return readEnum(decoder, field.Enum())
-	case protoreflect.Int64Kind:
+	case protoreflect.Int64Kind, protoreflect.Sint64Kind:
 		value, err := readInteger(decoder, strconv.ParseInt, math.MinInt64, math.MaxInt64)
 		return protoreflect.ValueOfInt64(value), err
 	case protoreflect.Uint32Kind:

@@ -189,3 +189,23 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 }
+
+func FuzzBatchEqualsSingleVerification(f *testing.F) {
+	const secret = 7
+	publicKey := newPoint(secret, 1)
+	verifier := newVerifier(f, publicKey)
+	valid := signWithNonce(secret, publicKey, 1, newPoint(1, 0))
+	for torsionIndex := range curve.EIGHT_TORSION {
+		f.Add(newPoint(0, torsionIndex), uint64(0), []byte{})
+	}
+	f.Add(newPoint(5, 3), uint64(5), []byte{1})
+	f.Fuzz(func(t *testing.T, encodedR []byte, nonce uint64, addend []byte) {
+		item := signWithNonce(secret, publicKey, nonce, encodedR)
+		if len(item.Signature) == ed25519.SignatureSize && len(addend) <= scalar.ScalarSize {
+			item = addToS(item, addend)
+		}
+		if isBatchValid, isValid := verifier.keys[0].verifyAll([]SignedMessage{valid, item}), verifier.Verify(item.Message, item.Signature); isBatchValid != isValid {
+			t.Fatalf("signature %x: batch = %t, single = %t", item.Signature, isBatchValid, isValid)
+		}
+	})
+}

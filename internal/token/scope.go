@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Action is the kind of call that a Scope allows.
@@ -90,6 +92,8 @@ func (s Scope) validate() error {
 			return fmt.Errorf("%s has no field %q; its fields are %q", s.Action, field, fields)
 		case pattern == "" || strings.Contains(strings.TrimSuffix(pattern, "*"), "*"):
 			return fmt.Errorf("%s is %q, expected a value, or a prefix followed by *", field, pattern)
+		case !utf8.ValidString(pattern) || strings.ContainsFunc(pattern, unicode.IsControl) || strings.TrimRightFunc(pattern, unicode.IsSpace) != pattern:
+			return fmt.Errorf("%s is %q, expected UTF-8 without a control character or a trailing space", field, pattern)
 		}
 	}
 	if s.Action == Send && s.Limits[fieldSender] == "" {
