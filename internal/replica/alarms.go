@@ -15,6 +15,7 @@ const (
 	alarmDiverged alarmKind = iota
 	alarmDissent
 	alarmExecutor
+	alarmLostState
 	// These three are derived from the state instead of being raised.
 	alarmExclusion
 	alarmStorage
@@ -23,7 +24,7 @@ const (
 )
 
 // AlarmKinds holds the name of each kind of alarm.
-var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "exclusion", "storage", "restore"}
+var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "lost_state", "exclusion", "storage", "restore"}
 
 const (
 	permanent = time.Duration(math.MaxInt64 / 2)

@@ -55,7 +55,7 @@ func (r *Replica) updateLeadership() {
 	if status.Serving {
 		r.history.VerifyNotAhead(math.MaxInt64)
 	}
-	if status.Serving && isClockReady && r.history.IsComplete() && !r.monitor.isDiverged {
+	if status.Serving && isClockReady && r.history.IsComplete() && !r.monitor.isDiverged && r.getAlarm(alarmLostState) == "" {
 		r.startLeading(status.Term)
 	}
 }
@@ -144,6 +144,9 @@ func (r *Replica) IsServing() bool {
 func (r *Replica) CheckServing() *reprisev1.Error {
 	if r.IsServing() {
 		return nil
+	}
+	if alarm := r.getAlarm(alarmLostState); alarm != "" {
+		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "%s", alarm)
 	}
 	status := r.consensus.GetStatus()
 	err := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "node %v does not lead its group", r.config.Self)

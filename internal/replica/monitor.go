@@ -74,6 +74,7 @@ func (g *groupMonitor) tick() {
 	g.backups.tick()
 	g.updateLeadership()
 	g.checkStealTime()
+	g.lostState.tick()
 	for slot := range platform.GroupSize {
 		if slot != g.config.Self.Slot {
 			g.sendStatus(slot)

@@ -101,12 +101,13 @@ type Replica struct {
 	leaderTerm uint64
 	leadership leadershipState
 
-	monitor  groupMonitor
-	replayer replayer
-	reads    readCoordinator
-	backups  checkpointer
-	watchers watcherSet
-	alarms   alarmSet
+	monitor   groupMonitor
+	replayer  replayer
+	lostState lostStateDetector
+	reads     readCoordinator
+	backups   checkpointer
+	watchers  watcherSet
+	alarms    alarmSet
 }
 
 // Open starts a replica from its directory. It is called on the loop.
@@ -122,6 +123,7 @@ func Open(config Config) (*Replica, error) {
 	})
 	r.replayer.initialize(r)
 	r.reads.initialize(r)
+	r.lostState.initialize(r)
 
 	var err error
 	r.consensus, err = consensus.Open(consensus.Config{
@@ -203,10 +205,10 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 	for _, reply := range frame.ReadReplies {
 		r.reads.receive(from.Group, reply)
 	}
-	// An empty frame tells the sender who leads this group.
 	if frame.Probe || (r.leader == nil && len(frame.Chunks) > 0) {
-		r.peers.Send(from, &peerpb.Frame{})
+		r.peers.Send(from, r.lostState.newProbeReply(from.Group))
 	}
+	r.lostState.receive(from.Group, frame)
 	if r.leader != nil {
 		r.leader.Receive(from, frame, leaderChanged)
 		return

@@ -32,6 +32,9 @@ type Frame struct {
 	LeaderSlot *uint32 `protobuf:"varint,2,opt,name=leader_slot,json=leaderSlot,proto3,oneof" json:"leader_slot,omitempty"`
 	// Asks for a frame in return, to learn the leader.
 	Probe bool `protobuf:"varint,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	// In the answer to a probe: the last chunk from the receiver's group that the sender has applied. It is evidence
+	// of lost state only, and no acknowledgment.
+	ReceivedSequence *uint64 `protobuf:"varint,11,opt,name=received_sequence,json=receivedSequence,proto3,oneof" json:"received_sequence,omitempty"`
 	// Within a group.
 	Status       *Status        `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
@@ -97,6 +100,13 @@ func (x *Frame) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Frame) GetReceivedSequence() uint64 {
+	if x != nil && x.ReceivedSequence != nil {
+		return *x.ReceivedSequence
+	}
+	return 0
 }
 
 func (x *Frame) GetStatus() *Status {
@@ -607,12 +617,13 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xe6\x03\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xae\x04\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
 	"leaderSlot\x88\x01\x01\x12\x14\n" +
-	"\x05probe\x18\x03 \x01(\bR\x05probe\x12/\n" +
+	"\x05probe\x18\x03 \x01(\bR\x05probe\x120\n" +
+	"\x11received_sequence\x18\v \x01(\x04H\x01R\x10receivedSequence\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
@@ -621,7 +632,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\x04R\vbackupEpoch\x12A\n" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
-	"\f_leader_slot\"\x83\x04\n" +
+	"\f_leader_slotB\x14\n" +
+	"\x12_received_sequence\"\x83\x04\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +

@@ -1,0 +1,56 @@
+package endtoend
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+func TestReinitializedGroupDoesNotServe(t *testing.T) {
+	h := startCluster(t, localcluster.Config{GroupCount: 2})
+	var accounts [2]string
+	for index := range 16 {
+		account := fmt.Sprint("account-", index)
+		h.deposit(account, 100)
+		accounts[keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), 2)] = account
+	}
+	h.requireBalances(accounts[:], 100, 100)
+	for slot := range platform.GroupSize {
+		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
+	}
+	for slot := range platform.GroupSize {
+		node := platform.NodeID{Group: 1, Slot: slot}
+		h.requireNoError(h.cluster.Erase(node))
+		paths := h.cluster.GetPaths(node)
+		h.requireNoError(os.RemoveAll(paths.RuntimeDirectory))
+		output, err := exec.Command(filepath.Join(binaryDirectory, "reprise"), "node", "init", "--topology", h.cluster.GetTopologyPath(),
+			"--group", "1", "--slot", strconv.Itoa(slot), "--data-dir", paths.DataDirectory).CombinedOutput()
+		if err != nil {
+			t.Fatalf("node init: %v\n%s", err, output)
+		}
+	}
+	h.requireNoError(h.cluster.Recover())
+
+	h.waitForClusterStatus(h.cluster.GetClientAddresses()[0], "the lost state is reported", func(status *reprisev1.ClusterStatus) bool {
+		return !isClusterHealthy(status) && strings.Contains(status.String(), "lost_state")
+	})
+	ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)
+	defer cancel()
+	if snapshot, err := h.client.Read(ctx, client.ReadKey{Counter: settlement.AccountsCounter, Key: accounts[1]}); err == nil {
+		t.Errorf("the group answered a read with %+v", snapshot)
+	}
+	h.requireBalances(accounts[:1], 100)
+}
