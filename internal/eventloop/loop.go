@@ -65,7 +65,7 @@ func (l *Loop) IsStopped() bool { return l.isStopped.Load() }
 func (l *Loop) Now() time.Duration { return time.Since(l.origin) }
 
 // WallTime implements platform.Loop. The result has no monotonic reading.
-func (l *Loop) WallTime() time.Time { return time.Now().Round(0) }
+func (l *Loop) WallTime() time.Time { return time.Now().Round(0).Add(wallClockOffset) }
 
 // Random implements platform.Loop.
 func (l *Loop) Random() *rand.Rand { return l.random }
