@@ -8,8 +8,11 @@
 package groupclock
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -36,6 +39,9 @@ const (
 type Clock struct {
 	loop  platform.Loop
 	peers [platform.GroupSize]peer
+	// origin is added to the monotonic times that peers echo. It differs between processes, so an echo that was
+	// meant for an earlier process proves nothing to this one.
+	origin time.Duration
 	// floor is a time that the log has reached.
 	floor sample
 	// offset is how far this node's clock was ahead of the log when it began to lead.
@@ -53,27 +59,35 @@ type sample struct {
 
 type peer struct {
 	sample
+	// maxDelay is the most by which the sample was old when it arrived.
+	maxDelay          time.Duration
 	lastMonotonicTime int64
 }
 
 // New returns a clock without samples.
-func New(loop platform.Loop) *Clock { return &Clock{loop: loop} }
+func New(loop platform.Loop) *Clock {
+	startTimeHash := xxh3.Hash(binary.LittleEndian.AppendUint64(nil, uint64(loop.WallTime().UnixNano())))
+	return &Clock{loop: loop, origin: time.Duration(startTimeHash >> 2)}
+}
 
 // FillStatus writes this node's clocks into a status for the peer in slot.
 func (c *Clock) FillStatus(slot int, status *peerpb.Status) {
 	status.WallTime = c.loop.WallTime().UnixMicro()
-	status.MonotonicTime = int64(c.loop.Now())
+	status.MonotonicTime = int64(c.origin + c.loop.Now())
 	status.EchoedMonotonicTime = c.peers[slot].lastMonotonicTime
 	status.ConfirmedTime = c.getConfirmedTime(c.loop.Now())
 }
 
 // ReceiveStatus takes a sample from a peer's status. The echo proves that the sample is recent.
+// It converts status.EchoedMonotonicTime to a time of this process's loop, or to zero if another process sent it.
 func (c *Clock) ReceiveStatus(slot int, status *peerpb.Status) {
 	now := c.loop.Now()
 	c.peers[slot].lastMonotonicTime = status.MonotonicTime
-	if delay := now - time.Duration(status.EchoedMonotonicTime); status.EchoedMonotonicTime != 0 && delay >= 0 && delay <= maxSampleDelay {
-		c.peers[slot].sample = sample{status.WallTime, now}
-		c.updateConfirmedTime(now, status.ConfirmedTime)
+	if status.EchoedMonotonicTime -= int64(c.origin); status.EchoedMonotonicTime < 0 || status.EchoedMonotonicTime > int64(now) {
+		status.EchoedMonotonicTime = 0
+	} else if delay := now - time.Duration(status.EchoedMonotonicTime); delay <= maxSampleDelay {
+		c.peers[slot].sample, c.peers[slot].maxDelay = sample{status.WallTime, now}, delay
+		c.updateConfirmedTime(now, status.ConfirmedTime, delay)
 	}
 }
 
@@ -106,12 +120,13 @@ func (c *Clock) getFloor(now time.Duration) int64 {
 	return c.floor.time + elapsed - elapsed/slewDivisor
 }
 
-// readClocks returns the present readings of this node's clock and the sampled ones, in ascending order.
-func (c *Clock) readClocks(now time.Duration, ownTime int64, readings []int64) []int64 {
+// readClocks returns the present readings of this node's clock and the sampled ones, in ascending order. Each sample
+// is taken to have been delayed by as much as its echo allows, but at most by assumedDelay.
+func (c *Clock) readClocks(now time.Duration, ownTime int64, assumedDelay time.Duration, readings []int64) []int64 {
 	readings = append(readings, ownTime)
 	for _, p := range c.peers {
 		if age := now - p.localTime; p.time != 0 && age <= sampleLifetime {
-			readings = append(readings, p.time+age.Microseconds())
+			readings = append(readings, p.time+(age+min(p.maxDelay, assumedDelay)).Microseconds())
 		}
 	}
 	slices.Sort(readings)
@@ -122,7 +137,7 @@ func (c *Clock) readClocks(now time.Duration, ownTime int64, readings []int64) [
 func (c *Clock) GetTime() int64 {
 	now, ownTime := c.loop.Now(), c.loop.WallTime().UnixMicro()
 	var buffer [platform.GroupSize]int64
-	readings := c.readClocks(now, ownTime, buffer[:0])
+	readings := c.readClocks(now, ownTime, 0, buffer[:0])
 	if len(readings) < platform.Majority {
 		return c.getFloor(now)
 	}
@@ -142,7 +157,7 @@ func (c *Clock) GetTime() int64 {
 
 // GetQuality reports whether a majority of the clocks is sampled, and whether a majority agrees.
 func (c *Clock) GetQuality() (isSampled, agrees bool) {
-	readings := c.readClocks(c.loop.Now(), c.loop.WallTime().UnixMicro(), nil)
+	readings := c.readClocks(c.loop.Now(), c.loop.WallTime().UnixMicro(), 0, nil)
 	for i := platform.Majority - 1; i < len(readings); i++ {
 		agrees = agrees || readings[i]-readings[i-platform.Majority+1] <= tolerance.Microseconds()
 	}

@@ -26,7 +26,7 @@ func TestTimeAfterOutage(t *testing.T) {
 			clock := New(fixedLoop{wallTime: trueTime.Add(offsets[0])})
 			clock.ObserveEntry(trueTime.Add(-downtime).UnixMicro())
 			for slot, offset := range offsets[1:] {
-				clock.ReceiveStatus(slot, &peerpb.Status{WallTime: trueTime.Add(offset).UnixMicro(), EchoedMonotonicTime: 1})
+				clock.ReceiveStatus(slot, &peerpb.Status{WallTime: trueTime.Add(offset).UnixMicro(), EchoedMonotonicTime: int64(clock.origin + time.Second)})
 			}
 			if deviation := time.UnixMicro(clock.GetTime()).Sub(trueTime); deviation != 0 {
 				t.Errorf("with the clock offsets %v the group time is off by %v", offsets, deviation)

@@ -25,7 +25,7 @@ func (l *manualLoop) getTrueTime() int64  { return startTime.Add(l.now).UnixMicr
 func (l *manualLoop) receiveSamples(clock *Clock, confirmedTime int64, offsets ...time.Duration) {
 	for slot, offset := range offsets {
 		clock.ReceiveStatus(slot, &peerpb.Status{
-			WallTime: l.getTrueTime() + offset.Microseconds(), EchoedMonotonicTime: int64(l.now), ConfirmedTime: confirmedTime,
+			WallTime: l.getTrueTime() + offset.Microseconds(), EchoedMonotonicTime: int64(clock.origin + l.now), ConfirmedTime: confirmedTime,
 		})
 	}
 }
@@ -148,4 +148,47 @@ func TestOffsetEndsWithItsTermAndDecays(t *testing.T) {
 	clock.ObserveEntry(loop.WallTime().UnixMicro())
 	clock.BeginTerm()
 	requireLead(time.Second, offset)
+}
+
+func TestEchoForEarlierProcessIsNoSample(t *testing.T) {
+	const uptime = time.Second
+	loop := &manualLoop{}
+	earlier, sent := New(loop), &peerpb.Status{}
+	loop.now = uptime
+	earlier.FillStatus(0, sent)
+	// The next process gets the answers at the same uptime.
+	loop.now, loop.offset = 0, 2*uptime
+	clock := New(loop)
+	loop.now = uptime
+	for slot := range platform.Majority {
+		answer := &peerpb.Status{WallTime: sent.WallTime, EchoedMonotonicTime: sent.MonotonicTime}
+		if clock.ReceiveStatus(slot, answer); answer.EchoedMonotonicTime != 0 {
+			t.Errorf("EchoedMonotonicTime is converted to %d, expected 0", answer.EchoedMonotonicTime)
+		}
+	}
+	if isSampled, _ := clock.GetQuality(); isSampled {
+		t.Error("a majority of the clocks counts as sampled")
+	}
+	clock.FillStatus(0, sent)
+	answer := &peerpb.Status{WallTime: sent.WallTime, EchoedMonotonicTime: sent.MonotonicTime}
+	if clock.ReceiveStatus(0, answer); answer.EchoedMonotonicTime != int64(uptime) {
+		t.Errorf("EchoedMonotonicTime is converted to %d, expected %d", answer.EchoedMonotonicTime, uptime)
+	}
+}
+
+// The delayed sample of a correct clock looks like that of a slow one, and agrees with one.
+func TestDelayedSampleConfirmsNoSlowClock(t *testing.T) {
+	const slow, delay = -1200 * time.Millisecond, 800 * time.Millisecond
+	loop := &manualLoop{now: time.Minute}
+	clock := New(loop)
+	clock.ObserveEntry(loop.getTrueTime() + (2 * slow).Microseconds())
+	loop.receiveSamples(clock, 0, slow, slow)
+	clock.ReceiveStatus(2, &peerpb.Status{WallTime: loop.getTrueTime() - delay.Microseconds(), EchoedMonotonicTime: int64(clock.origin + loop.now - delay)})
+	if lead := loop.getTimerLead(clock); lead < -tolerance {
+		t.Errorf("with the delayed sample the timers' lead is %v, expected at least %v", lead, -tolerance)
+	}
+	loop.receiveSamples(clock, 0, slow, slow, 0)
+	if lead := loop.getTimerLead(clock); lead != 0 {
+		t.Errorf("with a recent sample the timers' lead is %v, expected 0", lead)
+	}
 }
