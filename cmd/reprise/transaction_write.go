@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -12,12 +11,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 // maxValueFileBytes allows for the indentation of a value of limits.MaxPayloadBytes.
@@ -68,7 +66,7 @@ func readValueFile(source io.Reader, path string) ([]byte, error) {
 	if len(content) > maxValueFileBytes {
 		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", maxValueFileBytes)
 	}
-	return io.ReadAll(transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop)))
+	return textfile.Decode(content)
 }
 
 // printWriteResult prints text, or duplicateText for a duplicate. Both are formats for the ID.

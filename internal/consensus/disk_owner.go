@@ -1,0 +1,18 @@
+package consensus
+
+import (
+	"errors"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// EmptyDiskReason begins the Status.Reason of a node that has no replica.
+const EmptyDiskReason = "the disk is empty"
+
+// CheckOwner returns an error if directory holds the replica of another node or cluster, or one of a newer release.
+func CheckOwner(fileSystem platform.FileSystem, directory, clusterID string, self platform.NodeID) error {
+	if _, err := readIdentity(fileSystem, directory, clusterID, self); errors.Is(err, platform.ErrUnsupportedFormat) {
+		return err
+	}
+	return nil
+}
