@@ -39,7 +39,7 @@ busier than its followers, which would move leadership in circles. The compariso
 
 A threshold of 10% caused 21 handovers in a minute and 18% caused 5, with a p99 from proof to commit of 92 and 96 ms (the second with a 4 ms interval).
 I took 15% without measuring it first. Six later runs with it gave 94, 96, 102, 104, 104 and 137 ms. They include other commits and were taken later,
-so I cannot say whether the threshold or the hosts' load made them worse. Trying 10% again is the next step.
+so I cannot say whether the threshold or the hosts' load made them worse. The second series, below, uses 10%.
 
 ## The handover exposed early deadlines
 
@@ -73,3 +73,57 @@ succession can exhaust the 100 ms. The three runs after the fix passed. Their st
 
 A shorter interval lowers the median, and the extra load gives the gain back in the tail. Before the handover, 1 ms gave a p99 of 144 ms against 127
 for 3 ms. The default of 6 ms is right here too.
+
+## Second series: a cheaper leader did not lower the p99
+
+Between commits 5646298 and 0631f2c, Apply and the leader's loop got cheaper, the steal threshold went from 15% to 10%, and the cluster registry and
+the metrics were added. I expected a p99 just below 100 ms. It rose. Each column covers three runs with failures, and docs/scale-out.md has the new ones singly.
+
+| | 5646298 | 0631f2c | 0631f2c, `batch_interval` 4 ms |
+|---|---|---|---|
+| p99 outside the election, ms | 103.5, 96.4, 104.0 | 106.3, 112.6, 112.7 | 114.4, 99.0, 108.5 |
+| p50, ms | 56-61 | 56-57 | 52-53 |
+| p99 before the kill | 93-105 | 101-108 | 91-118 |
+| p99 with three nodes | 95-111 | 107-121 | 103-116 |
+| p99 after the restart | 101-103 | 109-126 | 103-118 |
+| p99 in the election | 1,167-1,302 | 1,142-1,189 | 1,137-1,329 |
+| µs per contract | 3,404-3,523 | 3,613-3,690 | 4,287-4,387 |
+| Cores of a leader / a follower | 0.8 / 0.34 | 0.87 / 0.35 | 0.94 / 0.43 |
+| Mean steal time of a node's machine, cores | not kept | 0.05-0.08 | 0.10 |
+
+The two commits ran on different machines, hours apart, so this does not show that the code got slower, nor what 10% gains. The method differs too:
+
+- The 3 million were loaded once instead of for each run, which shortened a run from 110 s to 43 s. History and memory therefore grow from run to run.
+- The player generated its traces instead of parsing files, and held all their indexes. Its machine used 4.7 to 5.5 of its 8 cores, against 4.3.
+- The 4 ms runs followed the default ones, after a restart of all nodes and a warm-up of 6 s without faults (p50 55 ms, p99 168 ms). They did not
+  alternate with them, and steal time rose meanwhile, which the higher load may have caused.
+
+The savings per contract could hardly show: at 625 contracts/s per group the cost is per log entry. 60,000/s cost only 13% more CPU than 30,000/s.
+The default interval stays, since 4 ms costs 18% more CPU and the ranges of the p99 overlap.
+
+### The p99 alternates with a period of 2 s
+
+The p99 of consecutive seconds read 92, 112, 87, 102, 91, 132, 88, 114, in all groups alike. My first guess was garbage collection, which a node paces at 2 s,
+and my second the player's collector. But the phase stayed the same for 300 s and through the restart of all nodes. The feed's machine, before its first
+quote request, used 0.10 to 0.25 s of CPU time in those seconds and at most 0.03 s in the others. Among 12 machines it used at most 0.04 s in any second. So the load belongs to the
+test network and grows with its size; probably the tunnels probe all peers at once. The earlier series seems to have had a weaker form of it (90, 98, 90, 95, 86, 91, 84, 93).
+
+In the default runs 0.5 to 1.2% of the contracts exceeded 100 ms in the quiet seconds, and 2.6 to 3.8% in the others. That suggests a p99 near or
+below 100 ms without this load. It is no measurement of one, so the result stands as a miss.
+
+### A restarted node attracted leadership
+
+A node reported a steal time of 0 until its first measurement, 4 s after its start. Six offers in the six runs went to a node that had restarted
+0.7 to 2.4 s earlier. In three runs such a group was the slowest after the restart, with 15 to 30% of its contracts above 100 ms. The two seconds after
+the restart hold 6 to 25% of all slow contracts, so this is not the main cause. A node without a measurement should report 100%.
+
+### The registry and the metrics
+
+In CPU profiles of one group's five nodes, 4 s each, the registry had at most one sample per node, under 2% of a follower. By its code it makes five requests per node and
+second, one of them to a random node of another group, and an idle connection lasts a minute. That should be about 100 of a follower's 200 sockets; they were not counted by
+purpose. No scraper ran. All 240 nodes were healthy 1.6 s after their start, and the deployment had finished after 8 s.
+
+### Two groups do not carry 30,000/s on these machines
+
+One rehearsal ran 30,000/s on two groups, with 300,000 suspended. The p99 was 671 ms before the kill, and 11.9 s while one group had three nodes: the backlog
+took 18 s to drain. Every answer was right. The leaders' machines used 2.3 of their 4 cores.
