@@ -30,6 +30,8 @@ type groupMonitor struct {
 	divergenceTime time.Duration
 	confirmation   snapshotConfirmation
 	stealPercent   uint32
+	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
+	isStealMeasured bool
 	// lastOfferTime is when this replica last offered its leadership because of stealPercent.
 	lastOfferTime time.Duration
 }
@@ -89,7 +91,7 @@ func (g *groupMonitor) sendStatus(slot int) {
 		StateHashes:       ownHashes[max(0, len(ownHashes)-reportedHashCount):],
 		StoredDeployments: g.listStoredDeployments(),
 		HistoryComplete:   g.state != nil && g.history.IsComplete(),
-		StealPercent:      g.stealPercent,
+		StealPercent:      g.getReportedStealPercent(),
 		Diverged:          g.isDiverged,
 		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,

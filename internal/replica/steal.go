@@ -19,7 +19,18 @@ const (
 )
 
 // SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
-func (r *Replica) SetStealPercent(percent uint32) { r.monitor.stealPercent = percent }
+func (r *Replica) SetStealPercent(percent uint32) {
+	r.monitor.stealPercent, r.monitor.isStealMeasured = percent, true
+}
+
+// getReportedStealPercent returns 100 before the first measurement, so that a replica that has just restarted
+// is not offered leadership.
+func (g *groupMonitor) getReportedStealPercent() uint32 {
+	if !g.isStealMeasured {
+		return 100
+	}
+	return g.stealPercent
+}
 
 // checkStealTime offers leadership to the peer with the least steal time, if this leader has much more.
 func (g *groupMonitor) checkStealTime() {

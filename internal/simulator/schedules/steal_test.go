@@ -33,3 +33,14 @@ func TestLeaderWithStealTimeHandsOver(t *testing.T) {
 		s.commitTransactions(0, 3)
 	})
 }
+
+func TestLeaderIgnoresPeerWithoutStealMeasurement(t *testing.T) {
+	runSchedule(t, "unmeasured", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(100, leader)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer that has not measured its steal time")
+	})
+}
