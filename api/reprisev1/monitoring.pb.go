@@ -663,7 +663,7 @@ func (x *ReplicaState) GetEndpointsHash() string {
 
 type ReplicaAlarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "diverged", "dissent", "executor", "exclusion" or "storage".
+	// docs/monitoring.md lists the kinds.
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -3,15 +3,19 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/localcluster"
@@ -188,6 +192,22 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	defer cluster.Stop()
 
 	text, directories := generateTrace(t, "--read-percent=20"), []string{t.TempDir(), t.TempDir()}
+	// A contract that is not in the trace uses the feed throughout the run.
+	var foreignRequests sync.WaitGroup
+	ctx, stopForeignRequests := context.WithCancel(t.Context())
+	defer foreignRequests.Wait()
+	defer stopForeignRequests()
+	foreignRequests.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			request, _ := http.NewRequest(http.MethodPost, "http://"+address+"/quote", strings.NewReader(`{"contract":"~other/1","lane":"CNSHA-NLRTM"}`))
+			request.Header.Set("Idempotency-Key", "other")
+			response, err := http.DefaultClient.Do(request)
+			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				t.Errorf("the quote of the other contract has the response %v and the error %v, expected status 200", response, err)
+				return
+			}
+		}
+	})
 	outputs := make(chan string)
 	for index, directory := range directories {
 		go func() {

@@ -236,7 +236,8 @@ func Vouch(config Config) (err error) {
 	}
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && identity.RaftId == raft.None {
-		return errors.New("the directory holds no replica; an empty node rejoins by itself once its group has a leader")
+		return errors.New("the directory holds no replica; an empty node rejoins once its group has a leader, which needs three disks with data: " +
+			"vouch for those, or restore a backup if fewer are left; 'reprise node init' is only for a group that has never had a leader")
 	} else if err != nil {
 		return err
 	}

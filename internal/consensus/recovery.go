@@ -179,7 +179,7 @@ func (n *Node) setReason(activity string) {
 	var condition string
 	switch n.diskState {
 	case diskEmpty:
-		condition = "the disk is empty"
+		condition = EmptyDiskReason
 	case diskStale:
 		condition = "the disk is older than what this node has acknowledged"
 	case diskUnverified:

@@ -70,6 +70,11 @@ func (r *Replica) describeDeployment(deployment *enginepb.Deployment) *reprisev1
 		Group: uint32(r.config.Self.Group), OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	group.RoutedPrograms, group.RoutedChannels = r.state.ListRoutes(deployment)
+	for _, name := range deployment.Manifest.Endpoints {
+		if _, isConfigured := r.config.Fetcher.GetEndpoint(name); !isConfigured {
+			group.MissingEndpoints = append(group.MissingEndpoints, name)
+		}
+	}
 	group.State = release.GetState(deployment.Paused, len(group.RoutedPrograms) > 0, deployment.OpenTransactionCount, deployment.ActivationTime)
 	return &reprisev1.DeploymentStatus{
 		Id: hex.EncodeToString(deployment.Digest), Programs: deployment.Manifest.Programs,

@@ -92,6 +92,8 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 		backoff          Backoff
 		lastErr          *reprisev1.Error
 		firstFailureTime time.Time
+		// wasLeaderless is set once a node has answered that it knows no leader.
+		wasLeaderless bool
 	)
 	for slotOffset := 0; ctx.Err() == nil; {
 		startTime := time.Now()
@@ -103,7 +105,7 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 			return err
 		}
 		if request.isLongPoll && time.Since(startTime) > establishedDuration {
-			backoff, lastErr = Backoff{}, nil
+			backoff, lastErr, wasLeaderless = Backoff{}, nil, false
 		}
 		if ctx.Err() != nil {
 			break
@@ -111,7 +113,7 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 		if lastErr == nil {
 			firstFailureTime = time.Now()
 		}
-		lastErr = err
+		lastErr, wasLeaderless = err, wasLeaderless || (err.Code == rpc.NotLeader && err.LeaderSlot == nil)
 		if request.acceptsFollower {
 			slotOffset++
 		}
@@ -125,6 +127,9 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 	}
 	if request.acceptsFollower && lastErr.Code == rpc.Unavailable {
 		return lastErr // It may be about another group than the one that was asked.
+	}
+	if wasLeaderless && lastErr.Code != rpc.Overloaded {
+		lastErr = reprisev1.NewError(lastErr.Code, "it had no leader, see 'reprise cluster status' (last attempt: %s)", lastErr.Message)
 	}
 	return newUnavailableError(request.group, lastErr)
 }

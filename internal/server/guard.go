@@ -53,6 +53,13 @@ func (g *requestGuard) setAllowedHosts(topology *reprisev1.Topology) {
 func getHostName(address string) string { return strings.ToLower((&url.URL{Host: address}).Hostname()) }
 
 func (g *requestGuard) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	// Health endpoints and pages get one line of text. The API's procedures are under /reprise.v1.
+	if reason := *g.refusal.Load(); reason != "" && request.Method == http.MethodGet && !strings.HasPrefix(request.URL.Path, "/reprise.v1.") {
+		if err := g.checkHost(request); err == nil {
+			http.Error(response, reason, http.StatusServiceUnavailable)
+			return
+		}
+	}
 	if err := g.checkRequest(request); err != nil {
 		_ = errorWriter.Write(response, request, err)
 		return
@@ -60,12 +67,19 @@ func (g *requestGuard) ServeHTTP(response http.ResponseWriter, request *http.Req
 	g.next.ServeHTTP(response, request)
 }
 
-func (g *requestGuard) checkRequest(request *http.Request) error {
+func (g *requestGuard) checkHost(request *http.Request) error {
 	if host := getHostName(request.Host); request.TLS == nil && !(*g.allowedHosts.Load())[host] {
 		if address, err := netip.ParseAddr(host); err != nil || !address.IsLoopback() {
 			return connect.NewError(connect.CodePermissionDenied,
 				fmt.Errorf("header Host: %q is neither loopback nor in the topology", payload.Abbreviate(request.Host)))
 		}
+	}
+	return nil
+}
+
+func (g *requestGuard) checkRequest(request *http.Request) error {
+	if err := g.checkHost(request); err != nil {
+		return err
 	}
 	if err := g.crossOrigin.Check(request); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, err)

@@ -9,15 +9,16 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 // Load reads and validates a topology file. Errors have the form "PATH:LINE: FIELD: CAUSE".
 func Load(path string) (*Topology, error) {
-	document, err := os.ReadFile(path)
+	document, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("read topology: %w", err)
 	}
-	document = bytes.TrimPrefix(document, []byte("\ufeff"))
 	topology := &Topology{}
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(topology); err != nil {
 		return nil, describeDecodeError(path, err)

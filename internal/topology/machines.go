@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 // ParseNodeID returns the node that name denotes as GROUP/SLOT.
@@ -63,7 +64,7 @@ func (t *Topology) CheckHosts(group int) error {
 
 // ReplaceAddresses changes one node's addresses in the file at path atomically, and keeps its comments and its mode.
 func ReplaceAddresses(path string, previous, next Node) error {
-	document, err := os.ReadFile(path)
+	document, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

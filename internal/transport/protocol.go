@@ -83,6 +83,9 @@ func readHello(reader io.Reader) (hello, error) {
 	if err := binary.Read(reader, binary.BigEndian, &prefix); err != nil {
 		return hello{}, err
 	}
+	if string(prefix.Magic[:2]) == "\x16\x03" { // The record type and major version of a TLS handshake.
+		return hello{}, newProtocolError("the peer uses TLS, but this node has no credentials; pass --credentials")
+	}
 	if string(prefix.Magic[:]) != protocolMagic {
 		return hello{}, newProtocolError("connection starts with %q, expected %q", prefix.Magic[:], protocolMagic)
 	}

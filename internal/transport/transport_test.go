@@ -238,6 +238,7 @@ func TestInvalidStreamsAreRefusedWithTheirCause(t *testing.T) {
 		{expected: "peer is node 0/5", changeHello: func(h *hello) { h.from.Slot = 5 }},
 		{expected: "peer is node 1/1", changeHello: func(h *hello) { h.from.Group = 1 }},
 		{expected: "connection starts with", changeStream: func(stream []byte) { copy(stream, "GET ") }},
+		{expected: "the peer uses TLS", changeStream: func(stream []byte) { copy(stream, "\x16\x03\x01\x05") }},
 		{expected: "protocol version 3", changeStream: func(stream []byte) { stream[5] = 3 }},
 		{expected: "limit is 67108864", changeStream: func(stream []byte) { stream[frameOffset] = 0xff }},
 		{expected: "channel 9", changeStream: func(stream []byte) { stream[frameOffset+4] = 9 }},

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -132,6 +133,20 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 	return r, nil
 }
 
+// findCommonPrefix returns the longest prefix of all contract IDs.
+func findCommonPrefix(index *trace.Index) (prefix string) {
+	for position := range index.Contracts.Len() {
+		id := index.ContractIDs.Get(position)
+		if position == 0 {
+			prefix = id
+		}
+		for !strings.HasPrefix(id, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	return strings.ToValidUTF8(prefix, "") // The last character may be incomplete.
+}
+
 // startClock agrees on time 0 with the other players, through the feed's clock.
 func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	e := r.environment
@@ -143,6 +158,9 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	readyAt, err := e.waitForShards(ctx, "created their accounts")
 	r.clockUncertainty = uncertainty
 	r.logQuery = feed.LogQuery{Since: readyAt, Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix}
+	if r.Prefix == "" && e.FeedAddress != "" {
+		r.logQuery.Prefix = findCommonPrefix(r.Index)
+	}
 	e.Logf("playing %d contracts for %.1f s", r.Index.Contracts.Len(), r.Index.EndAt.ToDuration().Seconds())
 	return trace.Clock{Origin: epoch.Add(r.logQuery.Origin.ToDuration())}, err
 }

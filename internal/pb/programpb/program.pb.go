@@ -105,7 +105,7 @@ const (
 	// The request may have been sent, and its reply is lost.
 	ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN   ChoiceStatus = 3
 	ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE ChoiceStatus = 4
-	// The endpoint is not configured, or it sent a final reply with a status other than 2xx.
+	// The endpoint sent a final reply with a status other than 2xx, or an unusable one.
 	ChoiceStatus_CHOICE_STATUS_FETCH_FAILED ChoiceStatus = 5
 )
 
