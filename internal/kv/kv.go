@@ -35,7 +35,8 @@ const (
 
 // Engine creates databases. It is safe for concurrent use, and its methods block.
 type Engine interface {
-	// Open opens the database in directory, and creates it if necessary.
+	// Open opens the database in directory, and creates it if necessary. The caller makes the parent of directory
+	// durable, as for Database.Checkpoint.
 	Open(directory string, profile Profile) (Database, error)
 	// Restore creates a database with the contents of a checkpoint in directory, which must not exist.
 	// It shares immutable files by hard links and never modifies the checkpoint, which may be removed

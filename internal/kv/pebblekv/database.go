@@ -61,6 +61,8 @@ func (d *database) DropRange(start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
+	d.monitor.exciseCount.Add(1)
+	defer d.monitor.exciseCount.Add(-1)
 	return d.monitor.checkResult(d.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
 }
 

@@ -99,20 +99,28 @@ func (e *engine) openDatabase(directory string, options *pebble.Options) (kv.Dat
 		return nil, err
 	}
 	monitor := newMonitor(e.logger.With("directory", directory))
+	scheduler := newCompactionScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	options.Lock = lock
 	options.Logger = monitor
 	options.EventListener = monitor.newEventListener()
 	options.FS = &guardedFileSystem{FS: e.fileSystem, directory: directory, monitor: monitor}
+	monitor.isOpening.Store(true)
 	db, err := pebble.Open(directory, options)
-	if err != nil {
-		if fatalError := monitor.getFatalError(); fatalError != nil {
-			err = fatalError
-		} else {
-			err = classifyOpenError(err)
+	monitor.isOpening.Store(false)
+	if fatalError := monitor.getFatalError(); fatalError != nil {
+		if err == nil {
+			_ = db.Close() // It can only repeat fatalError.
 		}
+		err = fatalError
+	} else if err != nil {
+		err = classifyOpenError(err)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Close())
 	}
 	monitor.isOpen.Store(true)
+	scheduler.startCompactions()
 	return &database{db: db, lock: lock, monitor: monitor}, nil
 }
 

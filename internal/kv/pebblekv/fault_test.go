@@ -24,9 +24,13 @@ type faultyEngine struct {
 }
 
 func newFaultyEngine(errno syscall.Errno, isAffected func(errorfs.Op) bool) *faultyEngine {
+	return newFaultyEngineOn(vfs.Default, errno, isAffected)
+}
+
+func newFaultyEngineOn(fileSystem vfs.FS, errno syscall.Errno, isAffected func(errorfs.Op) bool) *faultyEngine {
 	e := &faultyEngine{}
 	e.logger = slog.New(slog.DiscardHandler)
-	e.fileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	e.fileSystem = errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if e.isFailing.Load() && isAffected(operation) {
 			return errno
 		}

@@ -14,7 +14,7 @@ const fullDiskRetryDelay = 100 * time.Millisecond
 
 // guardedFileSystem lets a database survive a full disk. Pebble recovers from a failed write of a table
 // or a checkpoint by deleting it, but treats a failed write of its manifest as fatal, so the latter
-// waits for space. After a fatal error, no file is created, written or removed.
+// waits for space. After a fatal error, no file is created, written, renamed or removed.
 type guardedFileSystem struct {
 	vfs.FS
 	directory string
@@ -29,10 +29,21 @@ func (g *guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) 
 		file, err = g.FS.Create(path, category)
 		return err
 	})
+	if err != nil && g.monitor.interceptOpenError(err) == nil {
+		return vfs.NewMem().Create("discarded", category)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &guardedFile{File: file, path: path, fileSystem: g}, nil
+}
+
+func (g *guardedFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := g.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedReader{File: file, monitor: g.monitor}, nil
 }
 
 func (g *guardedFileSystem) OpenDir(path string) (vfs.File, error) {
@@ -48,6 +59,13 @@ func (g *guardedFileSystem) Remove(path string) error {
 		return err
 	}
 	return g.FS.Remove(path)
+}
+
+func (g *guardedFileSystem) Rename(oldPath, newPath string) error {
+	if err := g.monitor.getFatalError(); err != nil {
+		return err
+	}
+	return g.FS.Rename(oldPath, newPath)
 }
 
 // runWrite runs an operation that needs disk space for the file at path.
@@ -84,7 +102,29 @@ func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
+	if err != nil && f.fileSystem.monitor.interceptOpenError(err) == nil {
+		return len(data), nil
+	}
 	return writtenCount, err
+}
+
+func (f *guardedFile) Sync() error { return f.fileSystem.monitor.interceptOpenError(f.File.Sync()) }
+
+func (f *guardedFile) Close() error { return f.fileSystem.monitor.interceptOpenError(f.File.Close()) }
+
+// guardedReader makes a failed read during Excise fatal, so that the result does not reach the manifest. Excise
+// takes the failure for the end of a table, and drops the keys on that side of the range too.
+type guardedReader struct {
+	vfs.File
+	monitor *monitor
+}
+
+func (r *guardedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := r.File.ReadAt(buffer, offset)
+	if byteCount < len(buffer) && r.monitor.exciseCount.Load() > 0 {
+		r.monitor.Fatalf("read %d bytes at offset %d while dropping a range: %v", len(buffer), offset, err)
+	}
+	return byteCount, err
 }
 
 // guardedDirectory reports a failed Sync to the monitor instead of Pebble, which would panic, in a

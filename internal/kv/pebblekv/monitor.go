@@ -19,11 +19,10 @@ const (
 	backgroundErrorDelay = 10 * time.Millisecond
 	errorLogInterval     = 10 * time.Second
 
-	// maxBytesDuringFlush bounds the memtables that fill while one flush runs.
-	maxBytesDuringFlush = 2 * memtableBytes
-	// mutationOverheadBytes approximates the memory of a memtable's node without its key and value.
-	mutationOverheadBytes = 40
-	stallPollInterval     = time.Millisecond
+	// maxBytesSinceFlush bounds the memtables. A batch is smaller than its nodes in a memtable, so this many
+	// bytes have always made a flush due.
+	maxBytesSinceFlush = 3 * memtableBytes
+	stallPollInterval  = time.Millisecond
 )
 
 // monitor is Pebble's logger and event listener. It turns the conditions on which Pebble would exit the
@@ -32,16 +31,19 @@ type monitor struct {
 	logger *slog.Logger
 	// isOpen is false while the database opens or closes. Nothing waits for disk space then.
 	isOpen atomic.Bool
+	// isOpening is set during pebble.Open.
+	isOpening atomic.Bool
+	// exciseCount is the number of running calls of Excise.
+	exciseCount atomic.Int32
 	// fatalError is set once. From then on guardedFileSystem refuses every change, so the files remain as
 	// a crash at that moment would have left them.
 	fatalError atomic.Pointer[error]
 	// flushError is set while memtables cannot be flushed, and flushFailures signals each failed attempt.
 	flushError    atomic.Pointer[error]
 	flushFailures chan error
-	// bytesDuringFlush counts the writes since the last flush began. It matters only while isFlushing is set.
-	bytesDuringFlush atomic.Int64
-	isFlushing       atomic.Bool
-	lastLogTime      atomic.Int64
+	// bytesSinceFlush is the size of the batches since the last successful flush ended.
+	bytesSinceFlush atomic.Int64
+	lastLogTime     atomic.Int64
 }
 
 func newMonitor(logger *slog.Logger) *monitor {
@@ -57,17 +59,14 @@ func (m *monitor) newEventListener() *pebble.EventListener {
 			m.Errorf("%v", m.checkResult(err))
 			time.Sleep(backgroundErrorDelay)
 		},
-		FlushBegin: func(pebble.FlushInfo) {
-			m.bytesDuringFlush.Store(0)
-			m.isFlushing.Store(true)
-		},
 		FlushEnd: func(info pebble.FlushInfo) {
 			// A flush of an empty memtable succeeds but reports an unexported error.
 			if info.Err != nil && info.Err.Error() == "pebble: empty table" {
 				info.Err = nil
 			}
-			m.setFlushError(info.Err)
-			m.isFlushing.Store(false)
+			if m.setFlushError(info.Err); info.Err == nil {
+				m.bytesSinceFlush.Store(0)
+			}
 		},
 	}
 }
@@ -97,6 +96,16 @@ func (m *monitor) setFatalError(err error) {
 	}
 }
 
+// interceptOpenError makes a failed write during pebble.Open the fatal error, and returns nil instead of it.
+// Open flushes, and would repeat a failed flush forever.
+func (m *monitor) interceptOpenError(err error) error {
+	if err == nil || !m.isOpening.Load() {
+		return err
+	}
+	m.setFatalError(fmt.Errorf("%w: %w", kv.ErrFailed, err))
+	return nil
+}
+
 func (m *monitor) getFatalError() error { return loadError(&m.fatalError) }
 
 // setFlushError records a failure that blocks flushes, or its end if err is nil.
@@ -113,16 +122,18 @@ func (m *monitor) setFlushError(err error) {
 // checkWritable returns an error while further writes would accumulate in memory and then stall.
 func (m *monitor) checkWritable() error { return m.checkResult(loadError(&m.flushError)) }
 
-// admitWrite is checkWritable, but first waits for a flush during which maxBytesDuringFlush were written.
+// admitWrite is checkWritable, but first waits for a flush once maxBytesSinceFlush is reached.
 // Pebble's own stall would not end if that flush fails, and would block Close too.
 func (m *monitor) admitWrite(batch *pebble.Batch) error {
-	for m.isFlushing.Load() && m.bytesDuringFlush.Load() >= maxBytesDuringFlush && m.checkWritable() == nil {
+	for m.bytesSinceFlush.Load() >= maxBytesSinceFlush && m.checkWritable() == nil {
 		time.Sleep(stallPollInterval)
 	}
 	if err := m.checkWritable(); err != nil {
 		return err
 	}
-	m.bytesDuringFlush.Add(int64(batch.Len()) + int64(batch.Count())*mutationOverheadBytes)
+	if !batch.Empty() {
+		m.bytesSinceFlush.Add(int64(batch.Len()))
+	}
 	return nil
 }
 

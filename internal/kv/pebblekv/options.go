@@ -31,8 +31,6 @@ func newOptions(profile kv.Profile) *pebble.Options {
 		BytesPerSync: 16 << 20,
 	}
 	options.Experimental.FileCacheShards = 1
-	// The default scheduler wakes up every 100 ms to sample the concurrency limit, which is constant here.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	switch profile {
 	case kv.ProfileRandom:

@@ -13,11 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/gendry-freight/reprise/internal/kv"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // A disk hangs during a flush until writes stall, and then reports an error.
 func TestStalledWriteReturnsErrorOfFlush(t *testing.T) {
-	const valueBytes, maxUnflushedBytes = 256 << 10, 32 << 20
+	const valueBytes, maxUnflushedBytes = 256 << 10, 25 << 20
 	for name, test := range map[string]struct {
 		errno    syscall.Errno
 		kind     errorfs.OpKind
@@ -78,4 +79,56 @@ func TestFailedSyncOfCheckpointDirectoryGivesError(t *testing.T) {
 	if err := database.Checkpoint(checkpointDirectory); !errors.Is(err, kv.ErrFailed) {
 		t.Fatalf("Checkpoint returned %v, expected ErrFailed", err)
 	}
+}
+
+// Pebble flushes while it opens an existing database, and would repeat a failed flush forever.
+func TestOpenOnFullDiskGivesError(t *testing.T) {
+	e := newFaultyEngine(syscall.ENOSPC, func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileWrite })
+	directory := t.TempDir()
+	database := openDatabase(t, e, directory)
+	checkError(t, errors.Join(writeKey(database, "key"), database.Flush(), database.Close()))
+
+	e.isFailing.Store(true)
+	openErrors := make(chan error, 1)
+	go func() {
+		_, err := e.Open(directory, kv.ProfileRandom)
+		openErrors <- err
+	}()
+	if err := testkit.Receive(t, openErrors); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Open returned %v, expected ENOSPC", err)
+	}
+	e.isFailing.Store(false)
+	database = openDatabase(t, e, directory)
+	checkKeys(t, database, "key")
+	checkError(t, database.Close())
+}
+
+// Pebble's Open renames its options file after the flush that makes a compaction due.
+func TestFailedOpenLeavesNoCompaction(t *testing.T) {
+	var hasCreatedTable atomic.Bool
+	e := newFaultyEngine(syscall.EIO, func(operation errorfs.Op) bool {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) {
+			hasCreatedTable.Store(true)
+		}
+		return operation.Kind == errorfs.OpRename
+	})
+	directory, options := t.TempDir(), newOptions(kv.ProfileRandom)
+	options.DisableAutomaticCompactions = true
+	opened, err := e.openDatabase(directory, options)
+	checkError(t, err)
+	for range 10 {
+		checkError(t, errors.Join(writeKey(opened, "key"), opened.Flush()))
+	}
+	checkError(t, opened.Close())
+
+	e.isFailing.Store(true)
+	_, err = e.Open(directory, kv.ProfileRandom)
+	time.Sleep(100 * time.Millisecond)
+	if !errors.Is(err, syscall.EIO) || hasCreatedTable.Load() {
+		t.Fatalf("Open returned %v and created a table: %t, expected EIO and no table", err, hasCreatedTable.Load())
+	}
+	e.isFailing.Store(false)
+	opened = openDatabase(t, e, directory)
+	defer opened.Close()
+	waitUntil(t, "level 0 is compacted", func() bool { return opened.(*database).db.Metrics().Levels[0].Sublevels < 4 })
 }
