@@ -1,0 +1,2 @@
+// Package conventions holds the tests that enforce the layers of docs/architecture.md on the source code.
+package conventions
