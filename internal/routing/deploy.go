@@ -29,13 +29,10 @@ func (r *Router) StageDeployment(ctx context.Context, group int, executable []by
 }
 
 // ActivateDeployment activates a staged deployment in one group.
-func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (deployment *reprisev1.Deployment, err error) {
-	mayHaveApplied := false
-	err = r.runCall(ctx, call{group: group, timeout: activateTimeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-		deployment, err = node.ActivateDeployment(ctx, id)
-		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
-		return err
-	}})
+func (r *Router) ActivateDeployment(ctx context.Context, group int, id string) (*reprisev1.Deployment, error) {
+	deployment, mayHaveApplied, err := runCallWithEffects(ctx, r, group, activateTimeout, func(ctx context.Context, node Node) (*reprisev1.Deployment, error) {
+		return node.ActivateDeployment(ctx, id)
+	})
 	if err != nil && mayHaveApplied {
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "deployment %s may be active in group %d: %v", id, group, err)
 	}

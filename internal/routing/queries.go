@@ -53,16 +53,6 @@ func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (
 	return &reprisev1.LookupResponse{Transactions: transactions}, nil
 }
 
-// selectError returns firstErr, unless that is a context's error and one of failures names a cause.
-func selectError(firstErr error, failures []error) error {
-	for _, err := range append([]error{firstErr}, failures...) {
-		if _, namesCause := err.(*reprisev1.Error); namesCause {
-			return err
-		}
-	}
-	return firstErr
-}
-
 // lookupChunk sets transactions[index] for each of indexes.
 func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.LookupRequest, indexes []int, transactions []*reprisev1.Transaction) error {
 	chunk := &reprisev1.LookupRequest{Ids: make([]string, len(indexes)), IncludeAudit: request.IncludeAudit}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -16,26 +15,10 @@ import (
 // migrationTimeout allows for a chunk of slow replays.
 const migrationTimeout = 5 * time.Minute
 
-// CallAllGroups runs invoke for each group concurrently, and returns the errors by group.
-func (r *Router) CallAllGroups(invoke func(group int) error) []error {
-	failures := make([]error, len(r.groups))
-	var calls sync.WaitGroup
-	for group := range r.groups {
-		calls.Go(func() { failures[group] = invoke(group) })
-	}
-	calls.Wait()
-	return failures
-}
-
 // runChange is runCall for an idempotent request with side effects. Its error is OUTCOME_UNKNOWN if an attempt
 // may have applied, except for NOT_FOUND: a group without the deployment keeps no effect of a request about it.
-func runChange[Response any](ctx context.Context, r *Router, group int, timeout time.Duration, invoke func(context.Context, Node) (*Response, error)) (response *Response, err error) {
-	mayHaveApplied := false
-	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-		response, err = invoke(ctx, node)
-		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
-		return err
-	}})
+func runChange[Response any](ctx context.Context, r *Router, group int, timeout time.Duration, invoke func(context.Context, Node) (*Response, error)) (*Response, error) {
+	response, mayHaveApplied, err := runCallWithEffects(ctx, r, group, timeout, invoke)
 	if err != nil && mayHaveApplied && rpc.DecodeError(err).Code != rpc.NotFound {
 		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "the request may have taken effect in group %d: %v", group, err)
 	}

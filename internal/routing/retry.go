@@ -134,10 +134,31 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 	return newUnavailableError(request.group, lastErr)
 }
 
+// runCallWithEffects is runCall for a request with side effects. It also reports whether a failed attempt may have applied.
+func runCallWithEffects[Response any](ctx context.Context, r *Router, group int, timeout time.Duration,
+	invoke func(context.Context, Node) (*Response, error)) (response *Response, mayHaveApplied bool, err error) {
+	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = invoke(ctx, node)
+		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
+		return err
+	}})
+	return response, mayHaveApplied, err
+}
+
 // newUnavailableError reports that retries ended with the retryable error lastErr.
 func newUnavailableError(group int, lastErr *reprisev1.Error) *reprisev1.Error {
 	if lastErr.Code == rpc.Overloaded {
 		return lastErr
 	}
 	return reprisev1.NewError(rpc.Unavailable, "group %d is unavailable: %s", group, lastErr.Message)
+}
+
+// selectError returns firstErr, unless that is a context's error and one of failures names a cause.
+func selectError(firstErr error, failures []error) error {
+	for _, err := range append([]error{firstErr}, failures...) {
+		if _, namesCause := err.(*reprisev1.Error); namesCause {
+			return err
+		}
+	}
+	return firstErr
 }

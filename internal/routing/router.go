@@ -122,3 +122,14 @@ func (g *group) recordFailure(failedSlot int, err *reprisev1.Error) {
 	}
 	g.leaderSlot = g.rotationSlot
 }
+
+// CallAllGroups runs invoke for each group concurrently, and returns the errors by group.
+func (r *Router) CallAllGroups(invoke func(group int) error) []error {
+	failures := make([]error, len(r.groups))
+	var calls sync.WaitGroup
+	for group := range r.groups {
+		calls.Go(func() { failures[group] = invoke(group) })
+	}
+	calls.Wait()
+	return failures
+}

@@ -1,8 +1,11 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -15,11 +18,17 @@ import (
 // safe to repeat. timeout limits one attempt; zero selects the default.
 func CallLeader[Client, Response any](ctx context.Context, r *Router, group int, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
-	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-		response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
-		return err
-	}})
+	err = r.runCall(ctx, newServiceCall(group, timeout, newClient, invoke, &response))
 	return response, err
+}
+
+// newServiceCall returns a call whose attempts store the result of invoke in response.
+func newServiceCall[Client, Response any](group int, timeout time.Duration,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error), response *Response) call {
+	return call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		*response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
+		return err
+	}}
 }
 
 // GetNodeClient returns a client for one node. Its calls are not retried.
@@ -34,11 +43,8 @@ func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout t
 	var backoff Backoff
 	var lastErr *reprisev1.Error
 	for attemptCount := 0; ; attemptCount++ {
-		attemptErr := r.runAttempt(ctx, call{group: attemptCount / platform.GroupSize % len(r.groups), timeout: timeout,
-			invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-				response, err = invoke(ctx, rpc.NewServiceClient(node.(*rpc.Node), newClient))
-				return err
-			}}, 0)
+		group := attemptCount / platform.GroupSize % len(r.groups)
+		attemptErr := r.runAttempt(ctx, newServiceCall(group, timeout, newClient, invoke, &response), 0)
 		if attemptErr == nil {
 			return response, nil
 		}
@@ -50,3 +56,23 @@ func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout t
 		}
 	}
 }
+
+// leaderTimeout is how long CallAllLeaders waits for a group to have a leader.
+const leaderTimeout = 30 * time.Second
+
+// CallAllLeaders is CallLeader for every group, concurrently. It returns the responses by group, and the error of
+// the lowest group that has failed. A failure does not cancel the other calls.
+func CallAllLeaders[Client, Response any](ctx context.Context, r *Router,
+	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) ([]Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	responses := make([]Response, r.GetGroupCount())
+	failures := r.CallAllGroups(func(group int) (err error) {
+		responses[group], err = CallLeader(ctx, r, group, 0, newClient, invoke)
+		return err
+	})
+	return responses, cmp.Or(failures...)
+}
+
+// IsUnimplemented reports whether err comes from a node whose release lacks the procedure.
+func IsUnimplemented(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }
