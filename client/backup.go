@@ -7,7 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/backup"
-	"github.com/gendry-freight/reprise/internal/routing"
 )
 
 // BackupOptions configures CreateBackup. Its functions may be nil, and are never called concurrently.
@@ -43,30 +42,13 @@ func (c *Client) CreateBackup(ctx context.Context, directory string, options Bac
 
 // GetRestoreStatus returns, for each group, whether it is paused after a restore and which deadlines have passed.
 func (c *Client) GetRestoreStatus(ctx context.Context) ([]*reprisev1.RestoreStatus, error) {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	statuses, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewBackupServiceClient,
-		func(ctx context.Context, service reprisev1connect.BackupServiceClient) (*reprisev1.RestoreStatus, error) {
-			return service.GetRestoreStatus(ctx, &reprisev1.GetRestoreStatusRequest{})
-		})
-	if err != nil {
-		return nil, convertError(ctx, err)
-	}
-	return statuses, nil
+	return callAllLeaders(ctx, c, reprisev1connect.NewBackupServiceClient, reprisev1connect.BackupServiceClient.GetRestoreStatus, &reprisev1.GetRestoreStatusRequest{})
 }
 
 // ResumeRestore ends the pause of a restored cluster, whose source cluster must have stopped. Unless the request
 // holds the timers, every transaction whose deadline has passed is aborted. After an error some groups may still
 // be paused; repeating the call is safe.
 func (c *Client) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) error {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	_, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewBackupServiceClient,
-		func(ctx context.Context, service reprisev1connect.BackupServiceClient) (*reprisev1.ResumeRestoreResponse, error) {
-			return service.ResumeRestore(ctx, request)
-		})
-	if err != nil {
-		return convertError(ctx, err)
-	}
-	return nil
+	_, err := callAllLeaders(ctx, c, reprisev1connect.NewBackupServiceClient, reprisev1connect.BackupServiceClient.ResumeRestore, request)
+	return err
 }

@@ -9,11 +9,7 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"net"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -98,87 +94,6 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	return client, nil
 }
 
-// discoverTopology asks all addresses concurrently, so that a silent node costs no time.
-func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses []string) (*reprisev1.Topology, error) {
-	if len(addresses) == 0 {
-		return nil, validation.NewError("addresses", "must not be empty")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		topology *reprisev1.Topology
-		err      error
-	}
-	answers := make(chan answer, len(addresses))
-	for _, address := range addresses {
-		address, err := parseAddress(address)
-		if err != nil {
-			return nil, err
-		}
-		go func() {
-			topology, err := fetchTopology(ctx, transport.NewNode(address, "", 0))
-			if err != nil {
-				err = fmt.Errorf("%s: %w", address, err)
-			}
-			answers <- answer{topology, err}
-		}()
-	}
-	var failures []error
-	for range addresses {
-		next := <-answers
-		if next.err == nil {
-			return next.topology, nil
-		}
-		failures = append(failures, next.err)
-	}
-	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.DecodeError(err).Code != rpc.Unauthenticated }) {
-		return nil, reprisev1.NewError(rpc.Unauthenticated, "%v", failures[0])
-	}
-	return nil, reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
-}
-
-func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, error) {
-	var backoff routing.Backoff
-	var lastErr *reprisev1.Error
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, nodeTimeout)
-		topology, err := node.GetTopology(attemptContext, &reprisev1.GetTopologyRequest{})
-		cancel()
-		if err == nil {
-			return topology, checkTopology(topology)
-		}
-		if rpc.IsTLSMismatch(err) {
-			return nil, reprisev1.NewError(rpc.Unauthenticated, "%s", rpc.DecodeError(err).Message)
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = rpc.DecodeError(err)
-		}
-		if !rpc.IsRetryable(lastErr) || !backoff.Wait(ctx, lastErr) {
-			return nil, lastErr
-		}
-	}
-}
-
-func checkTopology(topology *reprisev1.Topology) error {
-	if len(topology.Groups) == 0 {
-		return errors.New("the topology has no group")
-	}
-	for index, group := range topology.Groups {
-		if len(group.Addresses) == 0 {
-			return fmt.Errorf("group %d of the topology has no node", index)
-		}
-	}
-	return nil
-}
-
-func parseAddress(text string) (string, error) {
-	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "https://"), "/")
-	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/?#@ ") {
-		return "", validation.NewError("address", "%q does not have the form host:port", text)
-	}
-	return address, nil
-}
-
 // Close ends all calls with an error that matches ErrClosed, and returns once the callback of every
 // write has returned. It does not wait for unfinished writes to succeed. A callback must not call it.
 func (c *Client) Close() error {
@@ -186,19 +101,6 @@ func (c *Client) Close() error {
 	c.goroutines.Wait()
 	c.transport.CloseIdleConnections()
 	return nil
-}
-
-// bindContext returns a context that also ends when the client is closed.
-func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	if c.lifetime.Err() != nil {
-		cancel(ErrClosed)
-	}
-	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
-	return ctx, func() {
-		stop()
-		cancel(nil)
-	}
 }
 
 // GetGroupCount returns the number of groups in the cluster.

@@ -9,33 +9,22 @@ import (
 
 // The methods of this file are for administrators, because they show tentative state or all keys.
 
-func callCoordinator[Request, Response any](ctx context.Context, c *Client,
-	method func(inspection.Coordinator, context.Context, Request) (*Response, error), request Request) (*Response, error) {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	response, err := method(inspection.Coordinator{Router: c.router}, ctx, request)
-	if err != nil {
-		return nil, convertError(ctx, err)
-	}
-	return response, nil
-}
-
 // DescribeTransaction explains an open or finished transaction. It fails with ErrNotFound for an unknown id. A
 // participant group that does not answer within four seconds is named in the description.
 func (c *Client) DescribeTransaction(ctx context.Context, id string) (*reprisev1.TransactionDescription, error) {
-	return callCoordinator(ctx, c, inspection.Coordinator.DescribeTransaction, &reprisev1.DescribeTransactionRequest{Id: id})
+	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.DescribeTransaction, &reprisev1.DescribeTransactionRequest{Id: id})
 }
 
 // ListTransactions returns one page of the open transactions, earliest deadline first, followed by the finished
 // ones, latest first. A page may be short or empty; the list ends with the page that has no cursor.
 func (c *Client) ListTransactions(ctx context.Context, request *reprisev1.ListTransactionsRequest) (*reprisev1.ListTransactionsResponse, error) {
-	return callCoordinator(ctx, c, inspection.Coordinator.ListTransactions, request)
+	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.ListTransactions, request)
 }
 
 // ListReservations returns the reserved and prepared amounts of up to 1,000 keys of a counter or, without keys, one
 // page of all its keys that have any.
 func (c *Client) ListReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	return callCoordinator(ctx, c, inspection.Coordinator.ListReservations, request)
+	return runCall(ctx, c, inspection.Coordinator{Router: c.router}.ListReservations, request)
 }
 
 // ExportCounters passes every value other than zero of the named counter, or of all counters if name is empty, to

@@ -50,18 +50,18 @@ func (c *Client) GetClusterStatus(ctx context.Context, addresses ...string) (*re
 }
 
 func (c *Client) requestClusterStatus(ctx context.Context, address string) (*reprisev1.ClusterStatus, error) {
-	address, err := parseAddress(address)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	service := rpc.NewServiceClient(c.transport.NewNode(address, c.GetTopology().ClusterId, 0), reprisev1connect.NewMonitoringServiceClient)
-	status, err := service.GetClusterStatus(ctx, &reprisev1.GetClusterStatusRequest{})
-	if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.OutcomeUnknown {
-		return nil, reprisev1.NewError(rpc.Unavailable, "%s: %s", address, decoded.Message)
-	} else if decoded != nil {
-		return nil, decoded
-	}
-	return status, nil
+	return queryNode(ctx, c, address, func(ctx context.Context, node *rpc.Node) (*reprisev1.ClusterStatus, error) {
+		return rpc.NewServiceClient(node, reprisev1connect.NewMonitoringServiceClient).GetClusterStatus(ctx, &reprisev1.GetClusterStatusRequest{})
+	})
+}
+
+// GetNodeStatus returns the state of the node at address. It makes one attempt of at most five seconds.
+func (c *Client) GetNodeStatus(ctx context.Context, address string) (*reprisev1.NodeStatus, error) {
+	return runCall(ctx, c, c.requestNodeStatus, address)
+}
+
+func (c *Client) requestNodeStatus(ctx context.Context, address string) (*reprisev1.NodeStatus, error) {
+	return queryNode(ctx, c, address, func(ctx context.Context, node *rpc.Node) (*reprisev1.NodeStatus, error) {
+		return node.GetNodeStatus(ctx)
+	})
 }

@@ -40,11 +40,9 @@ func (c *Client) Read(ctx context.Context, keys ...ReadKey) (Snapshot, error) {
 	if err := validation.CheckRead(request); err != nil {
 		return Snapshot{}, newError(err, nil)
 	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	response, err := c.router.Read(ctx, request)
+	response, err := runCall(ctx, c, c.router.Read, request)
 	if err != nil {
-		return Snapshot{}, convertError(ctx, err)
+		return Snapshot{}, err
 	}
 	snapshot := Snapshot{Values: make([]ReadValue, len(keys)), Timestamp: response.Timestamp}
 	for index, value := range response.Values {

@@ -26,14 +26,10 @@ func (c *Client) ListRegistryEntries(ctx context.Context, prefix string) ([]*rep
 
 func callRegistry[Request, Response any](ctx context.Context, c *Client,
 	method func(reprisev1connect.RegistryServiceClient, context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	response, err := routing.CallAnyNode(ctx, c.router, registryTimeout, reprisev1connect.NewRegistryServiceClient,
-		func(ctx context.Context, service reprisev1connect.RegistryServiceClient) (*Response, error) {
-			return method(service, ctx, request)
-		})
-	if err != nil {
-		return nil, convertError(ctx, err)
-	}
-	return response, nil
+	return runCall(ctx, c, func(ctx context.Context, request *Request) (*Response, error) {
+		return routing.CallAnyNode(ctx, c.router, registryTimeout, reprisev1connect.NewRegistryServiceClient,
+			func(ctx context.Context, service reprisev1connect.RegistryServiceClient) (*Response, error) {
+				return method(service, ctx, request)
+			})
+	}, request)
 }

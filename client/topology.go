@@ -2,11 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/validation"
 )
 
 // The client asks one node for the topology every maxRefreshInterval, and sooner after a failed request.
@@ -53,4 +60,85 @@ func (c *Client) refreshTopology(seedAddresses []string) bool {
 		c.router.MergeTopology(topology)
 	}
 	return err == nil
+}
+
+// discoverTopology asks all addresses concurrently, so that a silent node costs no time.
+func discoverTopology(ctx context.Context, transport *rpc.Transport, addresses []string) (*reprisev1.Topology, error) {
+	if len(addresses) == 0 {
+		return nil, validation.NewError("addresses", "must not be empty")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		topology *reprisev1.Topology
+		err      error
+	}
+	answers := make(chan answer, len(addresses))
+	for _, address := range addresses {
+		address, err := parseAddress(address)
+		if err != nil {
+			return nil, err
+		}
+		go func() {
+			topology, err := fetchTopology(ctx, transport.NewNode(address, "", 0))
+			if err != nil {
+				err = fmt.Errorf("%s: %w", address, err)
+			}
+			answers <- answer{topology, err}
+		}()
+	}
+	var failures []error
+	for range addresses {
+		next := <-answers
+		if next.err == nil {
+			return next.topology, nil
+		}
+		failures = append(failures, next.err)
+	}
+	if !slices.ContainsFunc(failures, func(err error) bool { return rpc.DecodeError(err).Code != rpc.Unauthenticated }) {
+		return nil, reprisev1.NewError(rpc.Unauthenticated, "%v", failures[0])
+	}
+	return nil, reprisev1.NewError(rpc.Unavailable, "no node returned the topology: %v", errors.Join(failures...))
+}
+
+func fetchTopology(ctx context.Context, node *rpc.Node) (*reprisev1.Topology, error) {
+	var backoff routing.Backoff
+	var lastErr *reprisev1.Error
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, nodeTimeout)
+		topology, err := node.GetTopology(attemptContext, &reprisev1.GetTopologyRequest{})
+		cancel()
+		if err == nil {
+			return topology, checkTopology(topology)
+		}
+		if rpc.IsTLSMismatch(err) {
+			return nil, reprisev1.NewError(rpc.Unauthenticated, "%s", rpc.DecodeError(err).Message)
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = rpc.DecodeError(err)
+		}
+		if !rpc.IsRetryable(lastErr) || !backoff.Wait(ctx, lastErr) {
+			return nil, lastErr
+		}
+	}
+}
+
+func checkTopology(topology *reprisev1.Topology) error {
+	if len(topology.Groups) == 0 {
+		return errors.New("the topology has no group")
+	}
+	for index, group := range topology.Groups {
+		if len(group.Addresses) == 0 {
+			return fmt.Errorf("group %d of the topology has no node", index)
+		}
+	}
+	return nil
+}
+
+func parseAddress(text string) (string, error) {
+	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "https://"), "/")
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/?#@ ") {
+		return "", validation.NewError("address", "%q does not have the form host:port", text)
+	}
+	return address, nil
 }

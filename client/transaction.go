@@ -127,11 +127,9 @@ func (c *Client) lookupTransactions(ctx context.Context, request *reprisev1.Look
 	if err := validation.CheckIDs(request.Ids); err != nil {
 		return nil, newError(err, nil)
 	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	response, err := c.router.Lookup(ctx, request)
+	response, err := runCall(ctx, c, c.router.Lookup, request)
 	if err != nil {
-		return nil, convertError(ctx, err)
+		return nil, err
 	}
 	return convertTransactions(response.Transactions), nil
 }

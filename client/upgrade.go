@@ -67,14 +67,7 @@ func (c *Client) RaiseFormatVersion(ctx context.Context, version uint32) error {
 			return newError(reprisev1.NewError(rpc.FailedPrecondition, "version is %d, but node %d/%d supports at most %d", version, node.Group, node.Slot, node.MaxFormatVersion), nil)
 		}
 	}
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	_, err := routing.CallAllLeaders(ctx, c.router, reprisev1connect.NewUpgradeServiceClient,
-		func(ctx context.Context, service reprisev1connect.UpgradeServiceClient) (*reprisev1.RaiseFormatVersionResponse, error) {
-			return service.RaiseFormatVersion(ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: version})
-		})
-	if err != nil {
-		return convertError(ctx, err)
-	}
-	return nil
+	_, err := callAllLeaders(ctx, c, reprisev1connect.NewUpgradeServiceClient, reprisev1connect.UpgradeServiceClient.RaiseFormatVersion,
+		&reprisev1.RaiseFormatVersionRequest{FormatVersion: version})
+	return err
 }

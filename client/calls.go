@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// bindContext returns a context that also ends when the client is closed.
+func (c *Client) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	if c.lifetime.Err() != nil {
+		cancel(ErrClosed)
+	}
+	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// runCall calls method with a context from bindContext, and converts its error.
+func runCall[Request, Response any](ctx context.Context, c *Client,
+	method func(context.Context, Request) (*Response, error), request Request) (*Response, error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	response, err := method(ctx, request)
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	return response, nil
+}
+
+// callAllLeaders sends request to the leader of every group, and returns the responses by group.
+func callAllLeaders[Service, Request, Response any](ctx context.Context, c *Client, newService rpc.ClientConstructor[Service],
+	method func(Service, context.Context, Request) (Response, error), request Request) ([]Response, error) {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	responses, err := routing.CallAllLeaders(ctx, c.router, newService, func(ctx context.Context, service Service) (Response, error) {
+		return method(service, ctx, request)
+	})
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	return responses, nil
+}
+
+// queryNode makes one attempt of a request without side effects on the node at address. Its error is a
+// *reprisev1.Error, which is UNAVAILABLE if the node has not answered.
+func queryNode[Response any](ctx context.Context, c *Client, address string, invoke func(context.Context, *rpc.Node) (*Response, error)) (*Response, error) {
+	address, err := parseAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	response, err := invoke(ctx, c.transport.NewNode(address, c.topology.ClusterId, 0))
+	if decoded := rpc.DecodeError(err); decoded.GetCode() == rpc.OutcomeUnknown {
+		return nil, reprisev1.NewError(rpc.Unavailable, "%s: %s", address, decoded.Message)
+	} else if decoded != nil {
+		return nil, decoded
+	}
+	return response, nil
+}

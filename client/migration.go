@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/release"
+)
+
+// defaultMaxFailures is the default of MigrateOptions.MaxFailures.
+const defaultMaxFailures = 100
+
+// MigrateOptions configures Migrate.
+type MigrateOptions struct {
+	// DryRun replays the transactions, but moves none.
+	DryRun bool
+	// MaxFailures limits MigrationReport.Failures. Zero selects 100.
+	MaxFailures int
+	// OnProgress, unless nil, gets the report so far after each chunk. Its calls do not overlap.
+	OnProgress func(MigrationReport)
+}
+
+// MigrationReport is the result of Migrate. Transactions that are already on the target, or that end during the
+// migration, are in no count.
+type MigrationReport struct {
+	// Deployment is the complete ID of the target.
+	Deployment string
+	// MigratedCount counts the transactions that moved or, in a dry run, would move. A change of leader can make
+	// it omit one chunk of about 1,000.
+	MigratedCount uint64
+	// OtherProgramCount counts the transactions of programs that the target does not have.
+	OtherProgramCount uint64
+	// FailedCount counts the transactions that do not replay on the target and keep their deployment. Failures
+	// lists the first of them.
+	FailedCount uint64
+	Failures    []*reprisev1.MigrationFailure
+}
+
+// Migrate moves each open transaction that replays on the deployment id, which may be a unique prefix, to it.
+// After an error the report covers the completed chunks, and repeating the call is safe.
+func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions) (MigrationReport, error) {
+	deployments, err := c.ListDeployments(ctx)
+	if err != nil {
+		return MigrationReport{}, err
+	}
+	target, refusal := release.FindByPrefix(deployments, id)
+	if refusal == nil {
+		refusal = release.CheckStored(target, c.router.GetGroupCount())
+	}
+	if refusal != nil {
+		return MigrationReport{}, newError(refusal, nil)
+	}
+	if options.MaxFailures <= 0 {
+		options.MaxFailures = defaultMaxFailures
+	}
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+
+	report := MigrationReport{Deployment: target.Id}
+	var mutex sync.Mutex
+	addChunk := func(chunk *reprisev1.MigrateTransactionsResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		report.MigratedCount += chunk.MigratedCount
+		report.OtherProgramCount += chunk.OtherProgramCount
+		report.FailedCount += uint64(len(chunk.Failures))
+		report.Failures = append(report.Failures, chunk.Failures[:min(len(chunk.Failures), options.MaxFailures-len(report.Failures))]...)
+		if options.OnProgress != nil {
+			options.OnProgress(report)
+		}
+	}
+	var groups errgroup.Group
+	for group := range uint32(c.router.GetGroupCount()) {
+		groups.Go(func() error {
+			for cursor := ""; ; {
+				chunk, err := c.router.MigrateTransactions(ctx, &reprisev1.MigrateTransactionsRequest{Group: group, Id: target.Id, DryRun: options.DryRun, Cursor: cursor})
+				if err != nil {
+					return convertError(ctx, err)
+				}
+				addChunk(chunk)
+				if cursor = chunk.Cursor; cursor == "" {
+					return nil
+				}
+			}
+		})
+	}
+	err = groups.Wait()
+	return report, err
+}
