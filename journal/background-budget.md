@@ -27,3 +27,12 @@ Fetches were first served in order, with retries taking every second slot. When 
 new contracts waited for 2 s behind it. A request that finds no slot now joins the retries, and that queue uses the same budget.
 With that, contracts that became ready after the recovery had a p99 of 194 and 115 ms in its first two seconds, against 1,096 and 522 ms, and reads 199 against 804 ms.
 The smaller timer budget brought the others' p99 in a burst of deadlines to 104 ms.
+
+## A lower minimum, and one that rises
+
+With the budget at its minimum of 32, a burst of deadlines still gave the others 102-105 ms, and a recovered feed 103-143 ms for up to three seconds. When a leader died in a
+wake-up, contracts in the other groups had 422-443 ms. The minimum for timers and fetches is now 16, their delay target 2 ms, and a wake-up skips three of four entries
+while commits are 15 ms late. Entries are sealed at 192 KiB instead of 512, so that a recovering group sends smaller chunks.
+
+Working out those numbers showed a defect. A busy group never meets the delay target, so it stays at the minimum, and a load in which most transactions end by a timer would
+have fallen behind for good. The minimum now rises once a backlog has lasted 4 s.

@@ -115,7 +115,7 @@ below 100 ms without this load. It is no measurement of one, so the result stand
 
 A node reported a steal time of 0 until its first measurement, 4 s after its start. Six offers in the six runs went to a node that had restarted
 0.7 to 2.4 s earlier. In three runs such a group was the slowest after the restart, with 15 to 30% of its contracts above 100 ms. The two seconds after
-the restart hold 6 to 25% of all slow contracts, so this is not the main cause. A node without a measurement should report 100%.
+the restart hold 6 to 25% of all slow contracts, so this is not the main cause. A node without a measurement now reports 100%.
 
 ### The registry and the metrics
 

@@ -50,8 +50,9 @@ type scratch struct {
 	audits        []byte
 	amount        [binary.MaxVarintLen64]byte
 	// addresses holds the counters to prefetch, and predictedRecord the last result of PredictRecord.
-	addresses       [][]byte
-	predictedRecord []byte
+	addresses          [][]byte
+	predictedRecord    []byte
+	emptyParticipation participation
 }
 
 // resetMessages invalidates the group messages. Reusing their memory soon keeps it in the processor's cache.

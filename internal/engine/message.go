@@ -215,27 +215,3 @@ func (s *State) HasWaiter(address []byte) bool {
 	_, exists := s.messageWaiters.SeekKey(hashAddress(address), 0)
 	return exists
 }
-
-// PredictMatch returns the suspended transaction of this group that a channel message would resume if it
-// were applied now, and the record that would result, as PredictRecord does. It looks at the first waiter only.
-func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []byte) {
-	item, exists := s.messageWaiters.SeekKey(hashAddress(content.Address), 0)
-	home, number := splitReference(item.Value)
-	if !exists || home != s.group || isTopic(content.Address) {
-		return nil, nil
-	}
-	_, h := s.findWaiter(item)
-	for c := range h.visitCases {
-		if !matchesCase(content, &c) {
-			continue
-		}
-		t := s.transactions.find(number)
-		if t == nil || !t.IsSuspended() || t.FindPending(h.id) == nil {
-			break
-		}
-		choice := s.newMessageChoice(content, &c)
-		choice.Operation = h.id
-		return t, s.PredictRecord(t, t.FindPending(choice.Operation), choice)
-	}
-	return nil, nil
-}

@@ -104,15 +104,14 @@ func appendChoice(record []byte, operation *enginepb.PendingOperation, choice *p
 	return wire.AppendField(record, recordChoicesField, choice)
 }
 
-// PredictRecord returns the record that t would have after choice. The next call overwrites it.
-func (s *State) PredictRecord(t *Transaction, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
-	s.scratch.predictedRecord = appendChoice(append(s.scratch.predictedRecord[:0], t.Record...), operation, choice)
-	return s.scratch.predictedRecord
-}
-
 // HashRecord returns the record_hash of a step of the transaction that runs on record.
 func (t *Transaction) HashRecord(record []byte) uint64 {
-	return xxh3.Hash(record) + uint64(t.OperationCount)<<32 + uint64(t.CancellationCount)
+	return HashTask(t.NewTask(record))
+}
+
+// HashTask returns the record_hash of the step that task produces.
+func HashTask(task *programpb.Task) uint64 {
+	return xxh3.Hash(task.Record) + uint64(task.KnownOperationCount)<<32 + uint64(task.KnownCancellationCount)
 }
 
 // NewTask returns the task that executes the transaction on record.

@@ -20,21 +20,27 @@ const (
 //
 // It also executes ahead: when a command that is not yet committed will probably add a known choice to a
 // record, the step on that record runs at once and follows the command into the log, which saves a log
-// round. A wrong prediction is harmless, because Apply voids a step whose record hash differs.
+// round. The commands are messages, replies, answers from other groups, and a step that selects a buffered message.
+// A wrong prediction is harmless, because Apply voids a step whose record hash differs.
 type stepScheduler struct {
 	*Leader
 	// runs holds, by transaction, the latest step that is executing or proposed.
 	runs     numbermap.Map[stepRun]
 	deferred fifo.Queue[uint64]
 	newRuns  allocator.Values[stepRun]
+	records  allocator.Bytes
 }
 
 type stepRun struct {
 	transaction uint64
 	deployment  uint32
 	recordHash  uint64
+	// predecessorHash is the recordHash of the run that this one replaced in predictSelect, or zero.
+	predecessorHash uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
 	isConfirmed bool
+	// record is set if a select may follow, which is worth a copy of the record after an answer only.
+	record []byte
 	// step is valid once hasEnded is set.
 	hasEnded bool
 	step     enginepb.Step
@@ -54,11 +60,13 @@ func (s *stepScheduler) schedule(t *engine.Transaction) {
 	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) || s.State.IsPaused(t.Deployment) {
 		return
 	}
-	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && run.recordHash == t.HashRecord(t.Record) {
-		return
+	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment {
+		if hash := t.HashRecord(t.Record); hash == run.recordHash || hash == run.predecessorHash {
+			return
+		}
 	}
 	if s.hasCapacity() {
-		s.execute(t, t.Record, true)
+		s.execute(t, t.NewTask(t.Record), true).record = t.Record
 	} else {
 		s.deferred.Push(t.Number)
 	}
@@ -70,14 +78,39 @@ func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirme
 	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.State.IsPaused(t.Deployment) {
 		return nil
 	}
-	return s.execute(t, record, isConfirmed)
+	return s.execute(t, t.NewTask(record), isConfirmed)
 }
 
-func (s *stepScheduler) execute(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
+// predictAnswers is called for a chunk that is queued for the log.
+func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
+	s.State.PredictAnswers(chunk.Content, func(t *engine.Transaction, record []byte) {
+		if run := s.predict(t, record, true); run != nil {
+			run.record = s.records.Clone(record)
+		}
+	})
+}
+
+// predictSelect replaces a run that is queued for the log by its successor, if its select is answered at once.
+func (s *stepScheduler) predictSelect(run *stepRun) {
+	if run.record == nil || !s.hasCapacity() {
+		return
+	}
+	record := s.State.PredictSelect(run.record, run.step.Progress)
+	if record == nil {
+		return
+	}
+	if t := s.State.FindTransaction(run.transaction); t != nil && t.Deployment == run.deployment {
+		task := t.NewTask(record)
+		task.KnownOperationCount++
+		s.execute(t, task, true).predecessorHash = run.recordHash
+	}
+}
+
+func (s *stepScheduler) execute(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
 	run := s.newRuns.New()
-	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, t.HashRecord(record), isConfirmed
+	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, engine.HashTask(task), isConfirmed
 	s.runs.Put(t.Number, run)
-	s.Tasks.Add(t.Deployment, t.NewTask(record), func(result *programpb.TaskResult) {
+	s.Tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)
 		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
@@ -125,12 +158,15 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 	}
 	entry := &s.proposer.reserve(len(run.step.Progress)).entry
 	entry.Steps = append(entry.Steps, &run.step)
+	s.predictSelect(run)
 }
 
 func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
 	for _, step := range entry.Steps {
 		if run := s.runs.Get(step.Transaction); run != nil && run.recordHash == step.RecordHash {
 			s.runs.Delete(step.Transaction)
+		} else if run != nil && run.predecessorHash == step.RecordHash {
+			run.predecessorHash = 0
 		}
 	}
 	for _, t := range result.Runnable {

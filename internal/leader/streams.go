@@ -126,6 +126,7 @@ func (m *streamManager) receive(from platform.NodeID, frame *peerpb.Frame, leade
 			chunk.Group = uint32(from.Group)
 			entry := &m.proposer.reserve(len(chunk.Content)).entry
 			entry.Chunks = append(entry.Chunks, chunk)
+			m.steps.predictAnswers(chunk)
 		}
 	}
 }
