@@ -6,11 +6,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 // The files of a cluster's credentials directory and of a node's.
@@ -42,10 +42,10 @@ func writeFile(directory, name string, content []byte) error {
 	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, name), content)
 }
 
-// readTextFile returns a file without its byte order mark and the white space around it.
+// readTextFile returns the decoded content of a file without the white space around it.
 func readTextFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	return bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))), err
+	content, err := textfile.Read(path)
+	return bytes.TrimSpace(content), err
 }
 
 func encodeBlock(blockType string, content []byte) []byte {

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
@@ -54,20 +53,12 @@ func (t *Topology) Save(path string) error {
 	if err := t.Validate(); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	document, err := toml.Marshal(t)
+	if err == nil {
+		err = disk.WriteFileAtomically(disk.OS{}, path, document)
+	}
 	if err != nil {
 		return fmt.Errorf("save topology: %w", err)
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(toml.NewEncoder(file).Encode(t), file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("save topology: %w", err)
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return fmt.Errorf("save topology: %w", err)
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return fmt.Errorf("save topology: %w", err)
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return nil
 }

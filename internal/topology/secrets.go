@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 // ResolveHeaders returns all headers of the endpoint name, with those from files and environment variables.
@@ -17,13 +19,13 @@ func (e Endpoint) ResolveHeaders(name string) (map[string]string, error) {
 		locations map[string]string
 		read      func(location string) ([]byte, error)
 	}{
-		{"header_files", e.HeaderFiles, os.ReadFile},
+		{"header_files", e.HeaderFiles, textfile.Read},
 		{"header_variables", e.HeaderVariables, func(variable string) ([]byte, error) { return []byte(os.Getenv(variable)), nil }},
 	} {
 		for _, header := range slices.Sorted(maps.Keys(source.locations)) {
 			field, location := "endpoints."+name+"."+source.field+"."+header, source.locations[header]
 			content, err := source.read(location)
-			value := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+			value := strings.TrimSpace(string(content))
 			switch {
 			case err != nil:
 				return nil, newFieldError(field, "%v", err)
