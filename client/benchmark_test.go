@@ -99,7 +99,7 @@ func runBenchmarkServers(groupCount int) {
 	var callCount atomic.Int64
 	for group, listener := range listeners {
 		backend := benchmarkBackend{outcomes: make(chan []*reprisev1.Transaction, 1024), callCount: &callCount}
-		go server.New(server.Config{Self: platform.NodeID{Group: group}, Topology: &cluster, Backend: backend}).Serve(context.Background(), listener)
+		go server.New(server.Config{Self: platform.NodeID{Group: group}, Topology: &cluster, Backend: backend}).ServeAndDrain(context.Background(), listener)
 	}
 	startCPU := getCPUTime()
 	fmt.Println(listeners[0].Addr())

@@ -79,7 +79,7 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 	if len(addresses) == 0 && settings.usesEnvironment {
 		addresses = credentials.GetEnvironmentAddresses()
 	}
-	client := &Client{transport: rpc.NewTransportWithCredentials(loaded)}
+	client := &Client{transport: rpc.NewTransport(loaded)}
 	if client.topology, err = discoverTopology(ctx, client.transport, addresses); err != nil {
 		client.transport.CloseIdleConnections()
 		return nil, convertError(ctx, err)

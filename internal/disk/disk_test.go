@@ -115,10 +115,10 @@ func TestWriterBoundsUnsyncedData(t *testing.T) {
 	for _, length := range []int{0, 1, 40 << 10, 40 << 10, 64 << 10, 7, 9 << 20, 100, len(expected)} {
 		byteCount, err := writer.Write(remaining[:min(length, len(remaining))])
 		requireNoError(t, err)
-		remaining = remaining[byteCount:]
-		if offset := int(writer.GetOffset()); offset != len(expected)-len(remaining) {
-			t.Fatalf("offset is %d, expected %d", offset, len(expected)-len(remaining))
+		if expectedCount := min(length, len(remaining)); byteCount != expectedCount {
+			t.Fatalf("Write accepted %d bytes, expected %d", byteCount, expectedCount)
 		}
+		remaining = remaining[byteCount:]
 	}
 	requireNoError(t, writer.Sync())
 	data, err := disk.ReadFile(fileSystem, "file")

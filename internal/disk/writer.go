@@ -39,9 +39,6 @@ func (w *Writer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// GetOffset returns the number of bytes that Write has accepted.
-func (w *Writer) GetOffset() int64 { return w.writtenBytes + int64(len(w.buffer)) }
-
 // Sync writes the buffer and makes the file durable.
 func (w *Writer) Sync() error {
 	w.flushBuffer()

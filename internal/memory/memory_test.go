@@ -76,13 +76,13 @@ func TestTableReleasesMemory(t *testing.T) {
 	for i := range keyCount {
 		table.Put(fmt.Append(nil, i), make([]byte, 200))
 	}
-	peakByteCount := table.GetByteCount()
+	peakByteCount := table.records.byteCount
 	for i := range keyCount {
 		table.Delete(fmt.Append(nil, i))
 		table.Reclaim()
 	}
-	if table.GetHash() != 0 || table.GetByteCount() > peakByteCount/10 {
-		t.Fatalf("empty table has hash %x and %d of %d bytes", table.GetHash(), table.GetByteCount(), peakByteCount)
+	if table.GetHash() != 0 || table.records.byteCount > peakByteCount/10 {
+		t.Fatalf("empty table has hash %x and %d of %d bytes", table.GetHash(), table.records.byteCount, peakByteCount)
 	}
 }
 

@@ -215,9 +215,6 @@ func (t *Table) Reclaim() {
 // GetCount returns the number of keys.
 func (t *Table) GetCount() int { return t.count }
 
-// GetByteCount returns the memory allocated for records.
-func (t *Table) GetByteCount() int { return t.records.byteCount }
-
 // GetLiveByteCount returns the size of the current records.
 func (t *Table) GetLiveByteCount() int { return t.liveBytes }
 

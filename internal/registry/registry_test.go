@@ -103,11 +103,13 @@ func TestOldDiskDoesNotCountTowardsAMajority(t *testing.T) {
 	runTestCluster(t, 1, func(c *testCluster) {
 		testkit.RequireNoError(c, c.putEntry(&reprisev1.RegistryEntry{Name: "a", Value: "old"}))
 		config := c.getStoreConfig(0, 2)
-		oldDisk := c.getNode(0, 2).Export("")
+		dataPath := filepath.Join(config.DataDirectory, FileName)
+		oldDisk, err := os.ReadFile(dataPath)
+		testkit.RequireNoError(c, err)
 		c.stopNodes(0, 3, 4)
 		testkit.RequireNoError(c, c.putEntry(&reprisev1.RegistryEntry{Name: "a", Value: "new"}))
 		c.stopNodes(0, 0, 1, 2)
-		testkit.RequireNoError(c, errors.Join(Import(oldDisk, "c", config.DataDirectory), os.Remove(config.RuntimePath)))
+		testkit.RequireNoError(c, errors.Join(os.WriteFile(dataPath, oldDisk, 0o600), os.Remove(config.RuntimePath)))
 		c.startNodes(0, 2, 3, 4)
 		for slot := 2; slot < platform.GroupSize; slot++ {
 			if c.getNode(0, slot).WaitUntilCurrent(c.Context()) == nil {

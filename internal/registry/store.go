@@ -193,18 +193,3 @@ func decodeFile(data []byte) (*reprisev1.RegistryFile, error) {
 	file := new(reprisev1.RegistryFile)
 	return file, file.UnmarshalVT(payload)
 }
-
-// Export returns the entries whose names start with prefix, in the form that Import reads.
-func (s *Store) Export(prefix string) []byte {
-	return encodeFile(s.config.ClusterID, "", s.ListEntries(prefix))
-}
-
-// Import writes exported entries, which may come from another cluster, to the data directory of a node of
-// the cluster clusterID that has never run.
-func Import(exported []byte, clusterID, dataDirectory string) error {
-	file, err := decodeFile(exported)
-	if err != nil {
-		return fmt.Errorf("import the registry: %w", err)
-	}
-	return disk.WriteFileAtomically(disk.OS{}, filepath.Join(dataDirectory, FileName), encodeFile(clusterID, "", file.Entries))
-}

@@ -43,7 +43,7 @@ func TestCauseOfCancellationIsNotTakenForARefusal(t *testing.T) {
 	}))
 	defer server.Close()
 	ctx, cancel := context.WithCancelCause(t.Context())
-	client := &cancellingClient{HTTPClient: httpClient{transport: NewTransport()}, cancel: func() { cancel(reprisev1.NewError(Unauthenticated, "the token expired")) }}
+	client := &cancellingClient{HTTPClient: httpClient{transport: NewTransport(Credentials{})}, cancel: func() { cancel(reprisev1.NewError(Unauthenticated, "the token expired")) }}
 	_, err := reprisev1connect.NewAdminServiceClient(client, server.URL).ActivateDeployment(ctx, &reprisev1.ActivateDeploymentRequest{Id: "d"})
 	if decoded := DecodeError(err); decoded.GetCode() != OutcomeUnknown {
 		t.Fatalf("error = %s: %v, expected %s", decoded.GetCode(), decoded, OutcomeUnknown)
@@ -60,7 +60,7 @@ func TestRequestOnDroppedReusedConnectionIsNotResent(t *testing.T) {
 		response.Header().Set("Content-Type", "application/proto")
 	}))
 	defer server.Close()
-	node := NewTransport().NewNode(server.Listener.Addr().String(), "", 0)
+	node := NewTransport(Credentials{}).NewNode(server.Listener.Addr().String(), "", 0)
 	for _, expected := range []reprisev1.ErrorCode{reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED, OutcomeUnknown} {
 		if _, err := node.Submit(t.Context(), &reprisev1.SubmitRequest{}); DecodeError(err).GetCode() != expected {
 			t.Fatalf("error = %v, expected %s", err, expected)

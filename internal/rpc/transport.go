@@ -37,11 +37,8 @@ type Transport struct {
 	getToken func() string
 }
 
-// NewTransport returns a Transport for a cluster without credentials.
-func NewTransport() *Transport { return NewTransportWithCredentials(Credentials{}) }
-
-// NewTransportWithCredentials returns a Transport that uses no proxy and follows no redirect.
-func NewTransportWithCredentials(credentials Credentials) *Transport {
+// NewTransport returns a Transport that uses no proxy and follows no redirect.
+func NewTransport(credentials Credentials) *Transport {
 	http1 := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		DisableCompression:  true,

@@ -14,8 +14,8 @@ const (
 	drainPollInterval = 5 * time.Millisecond
 )
 
-// ServeAndDrain is like Serve, but lets the calls in progress finish for up to drainTimeout before it cancels
-// them. It does not wait for waits and streams, which a client resumes on another node.
+// ServeAndDrain is ServeHandler for the API, but lets the calls in progress finish for up to drainTimeout before it
+// cancels them. It does not wait for waits and streams, which a client resumes on another node.
 func (s *Server) ServeAndDrain(ctx context.Context, listener net.Listener) error {
 	var requestCount atomic.Int64
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -73,7 +73,7 @@ func New(config Config) *Server {
 	if config.Credentials != nil {
 		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
 	}
-	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransportWithCredentials(nodeCredentials)}
+	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials)}
 	routes := routing.Config{
 		Topology:     convertTopology(config.Topology),
 		Transport:    server.transport,
@@ -148,15 +148,8 @@ func convertTopology(source *topology.Topology) *reprisev1.Topology {
 }
 
 // Handler returns the handler of all routes. Whoever serves it must accept HTTP/2, as
-// Serve does: gRPC and the Go client's Wait need it.
+// ServeAndDrain does: gRPC and the Go client's Wait need it.
 func (s *Server) Handler() http.Handler { return s.guard }
-
-// Serve serves the API on listener, which it closes, until ctx ends or the listener fails. It then
-// cancels the calls in progress and gives them a second to answer. It returns nil if ctx ended.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer s.transport.CloseIdleConnections()
-	return ServeHandler(ctx, listener, s.guard, s.logger)
-}
 
 // errorLogWriter passes the messages of net/http to a logger.
 type errorLogWriter struct{ logger *slog.Logger }
@@ -171,7 +164,8 @@ func (w errorLogWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// ServeHandler is like Server.Serve for a handler that wraps Server.Handler or adds routes to it.
+// ServeHandler serves handler on listener, which it closes, until ctx ends or the listener fails. It then
+// cancels the calls in progress and gives them a second to answer. It returns nil if ctx ended.
 func ServeHandler(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	return serveHandler(ctx, listener, handler, logger, func() {})
 }

@@ -73,7 +73,7 @@ func TestSubmitIsSplitByGroupAndFailsPerWrite(t *testing.T) {
 func TestDisabledForwardingReturnsTheHint(t *testing.T) {
 	cluster := servertest.NewCluster(t, servertest.Config{GroupCount: 2})
 	cluster.Groups[0].SetLeader(4)
-	node := rpc.NewTransport().NewNode(cluster.Groups[0].Nodes[1].Address, cluster.Topology.ClusterID, 0)
+	node := rpc.NewTransport(rpc.Credentials{}).NewNode(cluster.Groups[0].Nodes[1].Address, cluster.Topology.ClusterID, 0)
 	_, startErr := node.Start(t.Context(), newStart(cluster.NewID("c", 0)))
 	_, lookupErr := node.Lookup(t.Context(), &reprisev1.LookupRequest{Ids: []string{cluster.NewID("c", 0)}})
 	for _, err := range []error{startErr, lookupErr} {
