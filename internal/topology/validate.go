@@ -2,14 +2,9 @@ package topology
 
 import (
 	"fmt"
-	"maps"
 	"net"
-	"net/http"
 	"net/netip"
-	"net/url"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,30 +12,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/signing"
 )
 
 const (
 	// MaxClusterIDBytes limits Topology.ClusterID.
 	MaxClusterIDBytes = 128
-	// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
-	MaxEndpointConcurrency = 65535
 
 	minDuration = 10 * time.Microsecond
 )
 
-var (
-	hostNamePattern     = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
-	variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
-	headerNamePattern   = regexp.MustCompile("^[A-Za-z0-9!#$%&'*+.^_`|~-]+$")
-	headerValuePattern  = regexp.MustCompile(`^[^\x00-\x08\x0a-\x1f\x7f]*$`)
-)
-
-// reservedHeaders determine the framing, encoding or identity of a request.
-var reservedHeaders = []string{
-	"Accept-Encoding", "Connection", "Content-Length", "Expect", "Host", "Transfer-Encoding", "Upgrade",
-	signing.IdempotencyKeyHeader,
-}
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
 // fieldError is an invalid value at a path such as "groups[0].nodes[2].peer".
 type fieldError struct {
@@ -125,91 +106,6 @@ func parsePort(text string) (int, error) {
 		return 0, fmt.Errorf("port %q is not a number from 1 to 65535", text)
 	}
 	return int(port), nil
-}
-
-// ValidateEndpoints is the part of Validate that concerns Topology.Endpoints.
-func ValidateEndpoints(endpoints map[string]Endpoint) error {
-	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
-		field := "endpoints." + name
-		if len(name) == 0 || len(name) > limits.MaxNameBytes {
-			return newFieldError(field, "name has %d bytes, expected 1 to %d", len(name), limits.MaxNameBytes)
-		}
-		if err := endpoints[name].validate(field); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-const maxPipelineDepth = 128
-
-func (e Endpoint) validate(field string) error {
-	if err := validateURL(field+".url", e.URL); err != nil {
-		return err
-	}
-	for index, key := range e.PublicKeys {
-		if _, err := signing.ParsePublicKey(key); err != nil {
-			return newFieldError(fmt.Sprintf("%s.public_keys[%d]", field, index), "%v", err)
-		}
-	}
-	if err := e.validateHeaders(field); err != nil {
-		return err
-	}
-	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
-		return newFieldError(field+".max_concurrency", "is %d, expected 0 to %d", e.MaxConcurrency, MaxEndpointConcurrency)
-	}
-	if e.PipelineDepth < 0 || e.PipelineDepth > maxPipelineDepth {
-		return newFieldError(field+".pipeline_depth", "is %d, expected 0 to %d", e.PipelineDepth, maxPipelineDepth)
-	}
-	if e.PipelineDepth > 1 && !e.Idempotent {
-		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
-	}
-	return e.Timeout.validate(field + ".timeout")
-}
-
-func validateURL(field, text string) error {
-	parsed, err := url.Parse(text)
-	switch {
-	case err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Hostname() == "":
-		return newFieldError(field, "is not of the form http://HOST[:PORT]/PATH or https://HOST[:PORT]/PATH")
-	case parsed.User != nil:
-		return newFieldError(field, "contains credentials; set an Authorization header instead")
-	case strings.Contains(parsed.RawQuery, " "):
-		return newFieldError(field, "has a space in its query; write it as %%20")
-	case parsed.Port() != "":
-		if _, err := parsePort(parsed.Port()); err != nil {
-			return newFieldError(field, "%v", err)
-		}
-	}
-	return nil
-}
-
-func (e Endpoint) validateHeaders(endpointField string) error {
-	var canonicalNames []string
-	for _, table := range []struct {
-		name    string
-		headers map[string]string
-	}{{"headers", e.Headers}, {"header_files", e.HeaderFiles}, {"header_variables", e.HeaderVariables}} {
-		for _, name := range slices.Sorted(maps.Keys(table.headers)) {
-			canonicalName, value := http.CanonicalHeaderKey(name), table.headers[name]
-			switch field := endpointField + "." + table.name + "." + name; {
-			case !headerNamePattern.MatchString(name):
-				return newFieldError(field, "%q is not a valid header name", name)
-			case slices.Contains(reservedHeaders, canonicalName):
-				return newFieldError(field, "header %s is reserved", canonicalName)
-			case slices.Contains(canonicalNames, canonicalName):
-				return newFieldError(field, "header %s is set twice", canonicalName)
-			case !headerValuePattern.MatchString(value):
-				return newFieldError(field, "value contains a control character")
-			case table.name == "header_files" && !filepath.IsAbs(value):
-				return newFieldError(field, "is not an absolute path")
-			case table.name == "header_variables" && !variableNamePattern.MatchString(value):
-				return newFieldError(field, "is not the name of an environment variable")
-			}
-			canonicalNames = append(canonicalNames, canonicalName)
-		}
-	}
-	return nil
 }
 
 func (s Settings) validate() error {
