@@ -153,11 +153,7 @@ func completeWaitDescription(wait *reprisev1.TransactionWait) {
 }
 
 // FormatWaitKind returns the name that kind has in JSON, such as "message".
-func FormatWaitKind(kind reprisev1.WaitKind) string {
-	return strings.ToLower(strings.TrimPrefix(kind.String(), "WAIT_KIND_"))
-}
+func FormatWaitKind(kind reprisev1.WaitKind) string { return programtext.FormatEnum(kind) }
 
 // FormatState returns the name that state has in JSON, such as "held".
-func FormatState(state reprisev1.TransactionState) string {
-	return strings.ToLower(strings.TrimPrefix(state.String(), "TRANSACTION_STATE_"))
-}
+func FormatState(state reprisev1.TransactionState) string { return programtext.FormatEnum(state) }

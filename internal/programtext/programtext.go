@@ -1,4 +1,4 @@
-// Package programtext describes the operations and effects of programs for people.
+// Package programtext describes the operations and effects of programs, and the values in them, for people.
 package programtext
 
 import (
@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/payload"
@@ -151,35 +150,11 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 }
 
 // FormatKind returns the name of an operation's kind in lower case, such as "select".
-func FormatKind(kind programpb.OperationKind) string {
-	return strings.ToLower(strings.TrimPrefix(kind.String(), "OPERATION_KIND_"))
-}
-
-// FormatStatus returns the name of a choice's status in lower case, such as "timeout".
-func FormatStatus(status programpb.ChoiceStatus) string {
-	return strings.ToLower(strings.TrimPrefix(status.String(), "CHOICE_STATUS_"))
-}
-
-// EscapeText replaces each control character by an escape sequence, so that a user's text cannot command a
-// terminal, reorder a line or forge another one. It replaces invalid UTF-8 too.
-func EscapeText(text string) string {
-	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
-		return text
-	}
-	var escaped strings.Builder
-	for _, character := range text {
-		if unicode.IsControl(character) || unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp) {
-			fmt.Fprintf(&escaped, `\u%04x`, character)
-		} else {
-			escaped.WriteRune(character)
-		}
-	}
-	return escaped.String()
-}
+func FormatKind(kind programpb.OperationKind) string { return FormatEnum(kind) }
 
 // FormatChoice describes a recorded answer.
 func FormatChoice(choice *programpb.Choice) string {
-	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), FormatStatus(choice.Status))
+	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), FormatEnum(choice.Status))
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text
 	}
@@ -202,21 +177,4 @@ func FormatChoice(choice *programpb.Choice) string {
 		return fmt.Sprintf("%s, %x", text, choice.Value)
 	}
 	return text
-}
-
-// FormatGroups returns "group 1" or "groups 1, 2".
-func FormatGroups(groups []uint32) string {
-	numbers := make([]string, len(groups))
-	for index, group := range groups {
-		numbers[index] = fmt.Sprint(group)
-	}
-	if len(groups) == 1 {
-		return "group " + numbers[0]
-	}
-	return "groups " + strings.Join(numbers, ", ")
-}
-
-// FormatTime returns microseconds since the Unix epoch in RFC 3339, in UTC and with milliseconds.
-func FormatTime(microseconds int64) string {
-	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000Z07:00")
 }

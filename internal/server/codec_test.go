@@ -15,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -86,7 +87,7 @@ func buildSampleJSON(message protoreflect.MessageDescriptor) string {
 		case field.Message() != nil:
 			value = buildSampleJSON(field.Message())
 		case field.Enum() != nil:
-			value = strconv.Quote(formatEnum(field.Enum(), field.Enum().Values().Get(1).Number()))
+			value = strconv.Quote(programtext.FormatEnumNumber(field.Enum(), field.Enum().Values().Get(1).Number()))
 		case field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind:
 			value = `"AAAA"`
 		case field.Kind() == protoreflect.BoolKind:

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 // readMessage decodes a request or a part of one. It accepts snake_case and lowerCamelCase field names,
@@ -152,7 +153,7 @@ func readScalar(decoder *jsontext.Decoder, field protoreflect.FieldDescriptor) (
 	return protoreflect.Value{}, fmt.Errorf("the protobuf type %s has no JSON decoding", field.Kind())
 }
 
-// readEnum accepts the names that formatEnum writes, in any letter case, except that of the zero value.
+// readEnum accepts the names that programtext.FormatEnumNumber writes, in any letter case, except that of the zero value.
 func readEnum(decoder *jsontext.Decoder, enum protoreflect.EnumDescriptor) (protoreflect.Value, error) {
 	text, err := readToken(decoder, "a string", `"`)
 	if err != nil {
@@ -161,7 +162,7 @@ func readEnum(decoder *jsontext.Decoder, enum protoreflect.EnumDescriptor) (prot
 	var names []string
 	for index := 1; index < enum.Values().Len(); index++ {
 		number := enum.Values().Get(index).Number()
-		if names = append(names, formatEnum(enum, number)); strings.EqualFold(text, formatEnum(enum, number)) {
+		if names = append(names, programtext.FormatEnumNumber(enum, number)); strings.EqualFold(text, programtext.FormatEnumNumber(enum, number)) {
 			return protoreflect.ValueOfEnum(number), nil
 		}
 	}

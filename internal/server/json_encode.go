@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 // EncodeJSON returns the API's JSON encoding of a response.
@@ -72,7 +72,7 @@ func appendValue(output []byte, value protoreflect.Value, field protoreflect.Fie
 	case []byte:
 		return appendString(output, base64.StdEncoding.EncodeToString(content)), nil
 	case protoreflect.EnumNumber:
-		return appendString(output, formatEnum(field.Enum(), content)), nil
+		return appendString(output, programtext.FormatEnumNumber(field.Enum(), content)), nil
 	case bool:
 		return strconv.AppendBool(output, content), nil
 	case int64:
@@ -87,20 +87,4 @@ func appendValue(output []byte, value protoreflect.Value, field protoreflect.Fie
 func appendString(output []byte, text string) []byte {
 	output, _ = jsontext.AppendQuote(output, text)
 	return output
-}
-
-// formatEnum returns a value's lowercase name without the prefix that spells its type: "committed" for
-// TRANSACTION_STATUS_COMMITTED of TransactionStatus.
-func formatEnum(enum protoreflect.EnumDescriptor, number protoreflect.EnumNumber) string {
-	value := enum.Values().ByNumber(number)
-	if value == nil {
-		return strconv.Itoa(int(number))
-	}
-	name := string(value.Name())
-	for remainingLetters := len(enum.Name()); remainingLetters > 0; {
-		var word string
-		word, name, _ = strings.Cut(name, "_")
-		remainingLetters -= max(len(word), 1)
-	}
-	return strings.ToLower(name)
 }
