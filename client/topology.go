@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/validation"
@@ -27,10 +28,8 @@ const (
 // the sources, because a DNS name or a load balancer may outlast every machine.
 func (c *Client) followTopology(seedAddresses []string) {
 	for isCurrent := true; ; isCurrent = c.refreshTopology(seedAddresses) {
-		select {
-		case <-c.lifetime.Done():
+		if !contexttime.Sleep(c.lifetime, minRefreshInterval) {
 			return
-		case <-time.After(minRefreshInterval):
 		}
 		if isCurrent {
 			select {

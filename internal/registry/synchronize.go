@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -109,10 +110,7 @@ func (r *Registry) Run(ctx context.Context) {
 				})
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		contexttime.Sleep(ctx, delay)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
@@ -40,11 +41,7 @@ func (b *Backoff) RecordFailure(err *reprisev1.Error) time.Duration {
 
 // Wait records the failure err and sleeps until the retry is due. It returns false if ctx ends first.
 func (b *Backoff) Wait(ctx context.Context, err *reprisev1.Error) bool {
-	select {
-	case <-time.After(b.RecordFailure(err)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return contexttime.Sleep(ctx, b.RecordFailure(err))
 }
 
 // call is one request to one group.

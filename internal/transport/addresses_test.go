@@ -1,6 +1,10 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/contexttime"
+)
 
 func TestHigherGenerationExcludesThePreviousMachine(t *testing.T) {
 	cluster := newTopology(t, 1)
@@ -17,7 +21,7 @@ func TestHigherGenerationExcludesThePreviousMachine(t *testing.T) {
 	observer.expectText(t, secondID, "first")
 
 	for inspectLink(previous, firstID, func(l *link) bool { return l.dialed != nil }) {
-		previous.sleep(redialInterval)
+		contexttime.Sleep(previous.ctx, redialInterval)
 	}
 	previous.sendText(firstID, "refused")
 	observer.waitForLog(t, "has generation 0, expected 7")

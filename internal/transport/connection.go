@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -130,7 +131,7 @@ func (t *Transport) acceptConnections() {
 		socket, err := t.config.Listener.Accept()
 		if err != nil {
 			t.logWarning("accepting a peer connection failed", "error", err)
-			t.sleep(redialInterval)
+			contexttime.Sleep(t.ctx, redialInterval)
 			continue
 		}
 		handshakeSlots <- struct{}{}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -138,7 +139,7 @@ func (l *link) dial(earlierMessageCount int) {
 	dialed, err := l.transport.dial(l.peer, l.isBulk)
 	if err != nil {
 		l.transport.logWarning("peer is unreachable", "peer", l.peer.String(), "error", err)
-		l.transport.sleep(redialInterval)
+		contexttime.Sleep(l.transport.ctx, redialInterval)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

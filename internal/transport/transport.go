@@ -203,11 +203,3 @@ func (t *Transport) logWarning(message string, attributes ...any) {
 		t.config.Logger.Warn(message, attributes...)
 	}
 }
-
-// sleep returns early at Close.
-func (t *Transport) sleep(duration time.Duration) {
-	select {
-	case <-t.ctx.Done():
-	case <-time.After(duration):
-	}
-}

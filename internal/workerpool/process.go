@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
@@ -53,12 +54,7 @@ func spawnProcess(ctx context.Context, path string, settings protocol.Settings, 
 		if err == nil {
 			return child, nil
 		}
-		if !errors.Is(err, syscall.ETXTBSY) {
-			return nil, explainSpawnError(path, err)
-		}
-		select {
-		case <-time.After(busyRetryInterval):
-		case <-ctx.Done():
+		if !errors.Is(err, syscall.ETXTBSY) || !contexttime.Sleep(ctx, busyRetryInterval) {
 			return nil, explainSpawnError(path, err)
 		}
 	}
