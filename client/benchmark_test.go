@@ -24,6 +24,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/server"
 	"github.com/gendry-freight/reprise/internal/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -134,13 +135,13 @@ func BenchmarkContract(b *testing.B) {
 			servers.Env, servers.Stderr = append(os.Environ(), fmt.Sprint(groupCountVariable, "=", test.groupCount)), os.Stderr
 			input, _ := servers.StdinPipe()
 			pipe, _ := servers.StdoutPipe()
-			requireNoError(b, servers.Start())
+			testkit.RequireNoError(b, servers.Start())
 			defer servers.Wait()
 			defer input.Close()
 			output := bufio.NewReader(pipe)
 			address, _ := output.ReadString('\n')
 			connection, err := client.New(b.Context(), []string{strings.TrimSpace(address)})
-			requireNoError(b, err)
+			testkit.RequireNoError(b, err)
 			defer connection.Close()
 
 			b.ReportAllocs()
@@ -152,7 +153,7 @@ func BenchmarkContract(b *testing.B) {
 			input.Close()
 			var callCount, serverCPU int64
 			_, err = fmt.Fscan(output, &callCount, &serverCPU)
-			requireNoError(b, err)
+			testkit.RequireNoError(b, err)
 			slices.Sort(latencies)
 			b.ReportMetric(float64(clientCPU)/1e3/float64(b.N), "client-us/op")
 			b.ReportMetric(float64(serverCPU)/1e3/float64(b.N), "server-us/op")
@@ -205,7 +206,7 @@ func BenchmarkPausedLeader(b *testing.B) {
 	cluster := servertest.NewCluster(b, servertest.Config{GroupCount: 1})
 	group := cluster.Groups[0]
 	connection, err := client.New(b.Context(), []string{group.Nodes[0].Address})
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	defer connection.Close()
 	var delays []time.Duration
 	for index := 0; b.Loop(); index++ {
@@ -214,7 +215,7 @@ func BenchmarkPausedLeader(b *testing.B) {
 		startTime := time.Now()
 		time.AfterFunc(electionTime, func() { group.SetLeader((index + 1) % platform.GroupSize) })
 		_, err := connection.Start(b.Context(), newStart(fmt.Sprint("c-", index)))
-		requireNoError(b, err)
+		testkit.RequireNoError(b, err)
 		delays = append(delays, time.Since(startTime)-electionTime)
 		leader.IsPaused.Store(false)
 	}

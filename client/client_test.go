@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 type terms struct {
@@ -25,7 +26,7 @@ func startCluster(t *testing.T, config servertest.Config, options ...client.Opti
 	t.Parallel()
 	cluster := servertest.NewCluster(t, config)
 	connection, err := client.New(t.Context(), []string{cluster.Groups[0].Nodes[4].Address}, options...)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return cluster, connection
 }
@@ -38,13 +39,6 @@ func newTimeoutContext(t *testing.T, timeout time.Duration) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireError(t *testing.T, err error, code client.Code, message string) {
@@ -73,21 +67,21 @@ func TestCallsReachTheLeaderOfTheirGroup(t *testing.T) {
 			t.Errorf("got home group %d and start %v", connection.GetHomeGroup(id), group.GetStart(id))
 		}
 		_, err := connection.Send(ctx, client.Message{ID: "m", Name: "proofs", Key: []string{id}, Sender: "s", TTL: time.Second, Consumers: 2})
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if message := group.GetMessage("m"); message.Sender != "s" || message.TtlMs != 1000 || message.Consumers != 2 {
 			t.Errorf("got %v", message)
 		}
 		_, err = connection.Publish(ctx, client.Message{ID: "p", Name: "arrivals", Key: []string{id, "voyage"}, Payload: json.RawMessage(`{"a":1}`)})
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 
 		snapshot, err := connection.Read(ctx, client.ReadKey{Counter: "accounts", Key: "abc"}, client.ReadKey{Map: "terms", Key: id})
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if text, _ := json.Marshal(snapshot.Values[1].Value); snapshot.Values[0].Amount != 3 || snapshot.Values[1].Group != index || string(text) != `{"escrow":9007199254740993}` {
 			t.Errorf("got %+v", snapshot)
 		}
 
 		_, err = connection.Cancel(ctx, id)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if transaction, err := connection.Wait(ctx, id); err != nil || transaction.Status != client.StatusAborted || transaction.ErrorCode != "cancelled" {
 			t.Errorf("got %+v, %v", transaction, err)
 		}
@@ -110,7 +104,7 @@ func TestNewUsesAnyNodeThatAnswers(t *testing.T) {
 	nodes := cluster.Groups[1].Nodes
 	nodes[1].IsPaused.Store(true)
 	connection, err := client.New(t.Context(), []string{nodes[0].Address, nodes[1].Address, " http://" + nodes[2].Address + "/"})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	defer connection.Close()
 	if connection.GetGroupCount() != 2 {
 		t.Errorf("got %v", connection.GetTopology())
@@ -151,9 +145,9 @@ func TestLookupAcceptsMoreIDsThanOneRequest(t *testing.T) {
 	}
 	const openIndex = 25_000
 	_, err := connection.Start(t.Context(), newStart(ids[openIndex]))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	transactions, err := connection.Lookup(t.Context(), ids...)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for index, id := range ids {
 		if actual := transactions[index]; actual.ID != id || (actual.Status == client.StatusOpen) != (index == openIndex) {
 			t.Fatalf("index %d: got %+v", index, actual)
@@ -168,10 +162,10 @@ func TestWaitAndReadOutlastAPausedLeader(t *testing.T) {
 	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
 	group := cluster.Groups[0]
 	_, err := connection.Start(t.Context(), newStart("c"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	group.Nodes[0].IsPaused.Store(true)
 	_, err = connection.Read(t.Context(), client.ReadKey{Counter: "accounts", Key: "a"})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 
 	time.AfterFunc(50*time.Millisecond, func() {
 		group.SetLeader(3)
@@ -179,7 +173,7 @@ func TestWaitAndReadOutlastAPausedLeader(t *testing.T) {
 	})
 	// The attempt's own timeout is 40 s, so only a probe can end it in time.
 	transaction, err := connection.Wait(newTimeoutContext(t, 20*time.Second), "c")
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	var result terms
 	if err := transaction.Result.Decode(&result); err != nil || transaction.Status != client.StatusCommitted || result.Escrow != 1<<53+1 {
 		t.Errorf("got %+v, %v", transaction, err)
@@ -216,7 +210,7 @@ func TestDeployActivatesOnlyAfterStagingEverywhere(t *testing.T) {
 
 	last.SetActivationError(nil)
 	deployment, err := connection.Deploy(t.Context(), make([]byte, limits.MaxRequestBytes+1))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for index, group := range cluster.Groups {
 		if id := group.GetActiveDeployment(); id != deployment.ID || len(deployment.Programs) != 1 {
 			t.Errorf("group %d has %q; expected %+v", index, id, deployment)

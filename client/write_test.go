@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 type applyFunc = func(*reprisev1.SubmitRequest) *reprisev1.SubmitResponse
@@ -39,7 +40,7 @@ func blockSubmits(group *servertest.Group) (callCount *atomic.Int64, release fun
 func enqueueStart(t *testing.T, ctx context.Context, connection *client.Client, request client.StartRequest) <-chan error {
 	t.Helper()
 	result := make(chan error, 1)
-	requireNoError(t, connection.StartAsync(ctx, request, func(_ client.WriteResult, err error) { result <- err }))
+	testkit.RequireNoError(t, connection.StartAsync(ctx, request, func(_ client.WriteResult, err error) { result <- err }))
 	return result
 }
 
@@ -60,7 +61,7 @@ func TestWritesAreBatchedWithinTheRequestLimits(t *testing.T) {
 			servertest.WaitUntil(t, "several batches are in flight", func() bool { return callCount.Load() > 1 })
 			release()
 			for _, result := range results {
-				requireNoError(t, <-result)
+				testkit.RequireNoError(t, <-result)
 			}
 			if callCount.Load() > 50 {
 				t.Errorf("%d writes took %d calls", test.writeCount, callCount.Load())
@@ -75,7 +76,7 @@ func TestLostAnswerIsRetriedWithTheSameID(t *testing.T) {
 	group.Nodes[0].DropsResponses.Store(true)
 	var result client.WriteResult
 	finished := make(chan error)
-	requireNoError(t, connection.StartAsync(t.Context(), newStart("c"), func(actual client.WriteResult, err error) { result = actual; finished <- err }))
+	testkit.RequireNoError(t, connection.StartAsync(t.Context(), newStart("c"), func(actual client.WriteResult, err error) { result = actual; finished <- err }))
 	servertest.WaitUntil(t, "the start is applied", func() bool { return group.GetStart("c") != nil })
 	group.SetLeader(2)
 	if err := <-finished; err != nil || !result.Duplicate {
@@ -138,11 +139,11 @@ func TestPausedLeaderDelaysOnlyItsGroupUntilReplaced(t *testing.T) {
 	// The attempt's own timeout is 10 s, so only a probe can end it in time.
 	delayed := enqueueStart(t, newTimeoutContext(t, 9*time.Second), connection, newStart(cluster.NewID("c", 0)))
 	_, err := connection.Start(t.Context(), newStart(cluster.NewID("c", 1)))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	servertest.WaitUntil(t, "the paused leader has the request", func() bool { return group.Nodes[0].ActiveCallCount.Load() > 0 })
 	group.Nodes[1].IsPaused.Store(true)
 	group.SetLeader(3)
-	requireNoError(t, <-delayed)
+	testkit.RequireNoError(t, <-delayed)
 }
 
 func TestSlowLeaderIsNotRetried(t *testing.T) {
@@ -167,17 +168,17 @@ func TestRefusedStartsDoNotBlockMessages(t *testing.T) {
 	_, err := connection.Start(newTimeoutContext(t, 200*time.Millisecond), newStart("c-2"))
 	requireError(t, err, client.ErrOverloaded, "the client's queue for group 0 has reached its limit of 1 writes")
 	_, err = connection.Send(t.Context(), client.Message{ID: "m", Name: "proofs"})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 
 	time.AfterFunc(20*time.Millisecond, func() { cluster.Groups[0].SetSubmitHook(nil) })
 	_, err = connection.Start(t.Context(), newStart("c-3"))
-	requireNoError(t, errors.Join(err, <-refused))
+	testkit.RequireNoError(t, errors.Join(err, <-refused))
 }
 
 func TestCloseFinishesEveryCall(t *testing.T) {
 	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1}, client.WithQueueLimits(100, 1), client.WithRefusalWhenFull())
 	_, err := connection.Start(t.Context(), newStart("open"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	waitResult := make(chan error)
 	go func() {
 		_, err := connection.Wait(t.Context(), "open")

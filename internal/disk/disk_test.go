@@ -14,25 +14,19 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestOnlyTheOwnerHasAccess(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "a", "b")
 	dataPath, executablePath := filepath.Join(directory, "data"), filepath.Join(directory, "executable")
-	requireNoError(t, disk.MakeDirectoriesDurably(disk.OS{}, directory))
-	requireNoError(t, disk.WriteFileAtomically(disk.OS{}, dataPath, nil))
-	requireNoError(t, disk.WriteFileAtomically(disk.OS{}, executablePath, nil))
-	requireNoError(t, disk.OS{}.MakeExecutable(executablePath))
+	testkit.RequireNoError(t, disk.MakeDirectoriesDurably(disk.OS{}, directory))
+	testkit.RequireNoError(t, disk.WriteFileAtomically(disk.OS{}, dataPath, nil))
+	testkit.RequireNoError(t, disk.WriteFileAtomically(disk.OS{}, executablePath, nil))
+	testkit.RequireNoError(t, disk.OS{}.MakeExecutable(executablePath))
 	for path, expected := range map[string]fs.FileMode{directory: 0o700, dataPath: 0o600, executablePath: 0o700} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if info.Mode().Perm() != expected {
 			t.Errorf("%s has mode %v, expected %v", path, info.Mode().Perm(), expected)
 		}
@@ -49,13 +43,13 @@ func TestWriteFileAtomicallyUnderPowerLoss(t *testing.T) {
 	oldData, newData := bytes.Repeat([]byte("old"), 1000), bytes.Repeat([]byte("new"), 2000)
 	for seed := range uint64(300) {
 		device := simulation.NewDisk(seed)
-		requireNoError(t, disk.MakeDirectoriesDurably(device.Mount(), filepath.Dir(path)))
-		requireNoError(t, disk.WriteFileAtomically(device.Mount(), path, oldData))
+		testkit.RequireNoError(t, disk.MakeDirectoriesDurably(device.Mount(), filepath.Dir(path)))
+		testkit.RequireNoError(t, disk.WriteFileAtomically(device.Mount(), path, oldData))
 		device.LosePowerAfter(int(seed % 6))
 		writeErr := disk.WriteFileAtomically(device.Mount(), path, newData)
 		device.LosePower()
 		data, err := disk.ReadFile(device.Mount(), path)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if !bytes.Equal(data, newData) && (writeErr == nil || !bytes.Equal(data, oldData)) {
 			t.Fatalf("seed %d: file has %d unexpected bytes after error %v", seed, len(data), writeErr)
 		}
@@ -68,7 +62,7 @@ func TestChecksummedFile(t *testing.T) {
 	if _, _, err := disk.ReadChecksummedFile(fileSystem, "file", 3); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a missing file gave %v", err)
 	}
-	requireNoError(t, disk.WriteChecksummedFile(fileSystem, "file", 2, []byte("payload")))
+	testkit.RequireNoError(t, disk.WriteChecksummedFile(fileSystem, "file", 2, []byte("payload")))
 	if payload, version, err := disk.ReadChecksummedFile(fileSystem, "file", 3); string(payload) != "payload" || version != 2 || err != nil {
 		t.Errorf("read returned %q, %d, %v", payload, version, err)
 	}
@@ -107,22 +101,22 @@ func (f *measuredFile) Sync() error {
 func TestWriterBoundsUnsyncedData(t *testing.T) {
 	fileSystem := simulation.NewDisk(1).Mount()
 	file, err := fileSystem.Create("file")
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	expected := make([]byte, 14<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
 	measured := &measuredFile{File: file}
 	writer, remaining := disk.NewWriter(measured), expected
 	for _, length := range []int{0, 1, 40 << 10, 40 << 10, 64 << 10, 7, 9 << 20, 100, len(expected)} {
 		byteCount, err := writer.Write(remaining[:min(length, len(remaining))])
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if expectedCount := min(length, len(remaining)); byteCount != expectedCount {
 			t.Fatalf("Write accepted %d bytes, expected %d", byteCount, expectedCount)
 		}
 		remaining = remaining[byteCount:]
 	}
-	requireNoError(t, writer.Sync())
+	testkit.RequireNoError(t, writer.Sync())
 	data, err := disk.ReadFile(fileSystem, "file")
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	if !bytes.Equal(data, expected) || measured.unsyncedBytes != 0 || measured.maxUnsyncedBytes > 4<<20 {
 		t.Fatalf("file has %d bytes, %d unsynced, at most %d unsynced", len(data), measured.unsyncedBytes, measured.maxUnsyncedBytes)
 	}
@@ -131,7 +125,7 @@ func TestWriterBoundsUnsyncedData(t *testing.T) {
 func TestWriterRemembersAFailedSync(t *testing.T) {
 	device := simulation.NewDisk(1)
 	file, err := device.Mount().Create("file")
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	writer := disk.NewWriter(file)
 	device.FailSyncs(1)
 	_, writeErr := writer.Write(make([]byte, 5<<20))

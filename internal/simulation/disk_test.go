@@ -14,14 +14,8 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // writeSectors writes one sector for each character of pattern, filled with that character.
 func writeSectors(t *testing.T, file platform.File, firstSector int64, pattern string) {
@@ -31,14 +25,14 @@ func writeSectors(t *testing.T, file platform.File, firstSector int64, pattern s
 		data = append(data, bytes.Repeat([]byte{character}, SectorBytes)...)
 	}
 	_, err := file.WriteAt(data, firstSector*SectorBytes)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 }
 
 // readSectors reverses writeSectors, with "0" for a sector of zeros.
 func readSectors(t *testing.T, d *Disk, path string) (pattern string) {
 	t.Helper()
 	data, err := disk.ReadFile(d.Mount(), path)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for sector := range slices.Chunk(data, SectorBytes) {
 		if bytes.Count(sector, sector[:1]) != SectorBytes {
 			t.Fatalf("%s has a torn sector", path)
@@ -50,11 +44,11 @@ func readSectors(t *testing.T, d *Disk, path string) (pattern string) {
 
 func createSyncedFile(t *testing.T, fileSystem platform.FileSystem, path, pattern string) platform.File {
 	t.Helper()
-	requireNoError(t, disk.MakeDirectoriesDurably(fileSystem, filepath.Dir(path)))
+	testkit.RequireNoError(t, disk.MakeDirectoriesDurably(fileSystem, filepath.Dir(path)))
 	file, err := fileSystem.Create(path)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	writeSectors(t, file, 0, pattern)
-	requireNoError(t, errors.Join(file.Sync(), fileSystem.SyncDirectory(filepath.Dir(path))))
+	testkit.RequireNoError(t, errors.Join(file.Sync(), fileSystem.SyncDirectory(filepath.Dir(path))))
 	return file
 }
 
@@ -88,7 +82,7 @@ func TestPowerLossTearsUnsyncedWrites(t *testing.T) {
 
 func TestPowerLossUndoesTruncation(t *testing.T) {
 	requireOutcomes(t, func(_ *Disk, fileSystem platform.FileSystem) {
-		requireNoError(t, createSyncedFile(t, fileSystem, "f", "ab").Truncate(SectorBytes))
+		testkit.RequireNoError(t, createSyncedFile(t, fileSystem, "f", "ab").Truncate(SectorBytes))
 	}, "/f=a", "/f=ab")
 }
 
@@ -101,30 +95,30 @@ func TestFailedSyncDropsDataUntilItIsRewritten(t *testing.T) {
 			t.Fatalf("Sync returned %v, and the file reads %q", err, readSectors(t, d, "f"))
 		}
 		writeSectors(t, file, 1, "b")
-		requireNoError(t, file.Sync())
+		testkit.RequireNoError(t, file.Sync())
 	}, "/f=ab", "/f=bb")
 }
 
 func TestPowerLossUndoesDirectoryOperations(t *testing.T) {
 	requireOutcomes(t, func(_ *Disk, fileSystem platform.FileSystem) {
 		createSyncedFile(t, fileSystem, "old/f", "a")
-		requireNoError(t, fileSystem.Link("old/f", "old/g"))
-		requireNoError(t, fileSystem.Rename("old", "new"))
+		testkit.RequireNoError(t, fileSystem.Link("old/f", "old/g"))
+		testkit.RequireNoError(t, fileSystem.Rename("old", "new"))
 	}, "/old/f=a", "/new/f=a", "/old/f=a /old/g=a", "/new/f=a /new/g=a")
 
 	requireOutcomes(t, func(_ *Disk, fileSystem platform.FileSystem) {
 		createSyncedFile(t, fileSystem, "d/f", "a")
 		createSyncedFile(t, fileSystem, "d/g", "b")
-		requireNoError(t, fileSystem.RemoveAll("d"))
+		testkit.RequireNoError(t, fileSystem.RemoveAll("d"))
 	}, "", "/d/f=a", "/d/g=b", "/d/f=a /d/g=b")
 }
 
 func TestSyncDirectoryCoversOnlyItsOwnEntries(t *testing.T) {
 	requireOutcomes(t, func(_ *Disk, fileSystem platform.FileSystem) {
 		createSyncedFile(t, fileSystem, "a/f", "x")
-		requireNoError(t, disk.MakeDirectoriesDurably(fileSystem, "b"))
-		requireNoError(t, errors.Join(fileSystem.Link("a/f", "a/g"), fileSystem.Link("a/f", "a/h")))
-		requireNoError(t, errors.Join(fileSystem.Rename("a/g", "b/g"), fileSystem.SyncDirectory("b")))
+		testkit.RequireNoError(t, disk.MakeDirectoriesDurably(fileSystem, "b"))
+		testkit.RequireNoError(t, errors.Join(fileSystem.Link("a/f", "a/g"), fileSystem.Link("a/f", "a/h")))
+		testkit.RequireNoError(t, errors.Join(fileSystem.Rename("a/g", "b/g"), fileSystem.SyncDirectory("b")))
 	}, "/a/f=x /b/g=x", "/a/f=x /a/h=x /b/g=x")
 }
 
@@ -157,13 +151,13 @@ func TestFullDisk(t *testing.T) {
 	if size, _ := file.Size(); !errors.Is(writeErr, syscall.ENOSPC) || !errors.Is(createErr, syscall.ENOSPC) || byteCount == 0 || size != int64(byteCount) {
 		t.Fatalf("write returned %d, %v with size %d; create returned %v", byteCount, writeErr, size, createErr)
 	}
-	requireNoError(t, fileSystem.RemoveAll("f"))
+	testkit.RequireNoError(t, fileSystem.RemoveAll("f"))
 }
 
 func TestImagesKeepHardLinks(t *testing.T) {
 	d := NewDisk(1)
 	file := createSyncedFile(t, d.Mount(), "f", "a")
-	requireNoError(t, d.Mount().Link("f", "g"))
+	testkit.RequireNoError(t, d.Mount().Link("f", "g"))
 	image := d.SaveImage()
 	for range 2 {
 		writeSectors(t, file, 0, "b")
@@ -180,7 +174,7 @@ func TestImagesKeepHardLinks(t *testing.T) {
 		}
 		var err error
 		file, err = d.Mount().Open("f")
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 	}
 }
 
@@ -245,7 +239,7 @@ func runRandomOperations(fileSystem platform.FileSystem, root string, seed uint6
 func TestFileSystemAgreesWithOperatingSystem(t *testing.T) {
 	for seed := range uint64(40) {
 		fileSystem := NewDisk(seed).Mount()
-		requireNoError(t, fileSystem.MakeDirectories("/root"))
+		testkit.RequireNoError(t, fileSystem.MakeDirectories("/root"))
 		expected := runRandomOperations(disk.OS{}, t.TempDir(), seed)
 		for i, actual := range runRandomOperations(fileSystem, "/root", seed) {
 			if actual != expected[i] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 var firstNode, secondNode = platform.NodeID{Slot: 0}, platform.NodeID{Slot: 1}
@@ -125,7 +126,7 @@ func TestRestartDiscardsTheProcess(t *testing.T) {
 		first.loop.Submit(platform.QueueLog, func() func() { t.Error("a job ran after Restart"); return nil })
 		first.loop.Restart(cause)
 		first.sendSequence(secondNode, 1)
-		requireNoError(t, first.fileSystem.MakeDirectories("a"))
+		testkit.RequireNoError(t, first.fileSystem.MakeDirectories("a"))
 	})
 	w.RunFor(time.Second)
 	if m.GetStartCount() != 2 || !m.IsRunning() || m.GetLastError() != cause || len(peer.received) != 0 || first.fileSystem.MakeDirectories("b") == nil {
@@ -164,9 +165,9 @@ func TestMarkerAndBootIDSurviveOnlyACrash(t *testing.T) {
 		t.Errorf("clock offset is %v", offset)
 	}
 	bootID := m.GetBootID()
-	requireNoError(t, disk.WriteFileAtomically(m.GetMarkerFileSystem(), "marker", nil))
+	testkit.RequireNoError(t, disk.WriteFileAtomically(m.GetMarkerFileSystem(), "marker", nil))
 	for i, fault := range []func(){m.Crash, m.GetDisk().Wipe, m.LosePower} {
-		requireNoError(t, m.Restart())
+		testkit.RequireNoError(t, m.Restart())
 		fault()
 		exists, err := disk.Exists(m.GetMarkerFileSystem(), "marker")
 		if survives := i < 2; err != nil || m.IsRunning() || exists != survives || (m.GetBootID() == bootID) != survives {

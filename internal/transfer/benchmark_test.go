@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // socketNode is a minimal real-time platform.Loop and platform.Network with one peer and one queue.
@@ -82,14 +83,14 @@ func startSocketNode(b *testing.B, connection net.Conn, peer platform.NodeID, di
 func BenchmarkLoopback(b *testing.B) {
 	const fileBytes = 256 << 20
 	directory := b.TempDir()
-	requireNoError(b, disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, "source"), make([]byte, fileBytes)))
+	testkit.RequireNoError(b, disk.WriteFileAtomically(disk.OS{}, filepath.Join(directory, "source"), make([]byte, fileBytes)))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	defer listener.Close()
 	clientConnection, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	serverConnection, err := listener.Accept()
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	client := startSocketNode(b, clientConnection, serverID, directory)
 	startSocketNode(b, serverConnection, clientID, directory)
 
@@ -99,6 +100,6 @@ func BenchmarkLoopback(b *testing.B) {
 		client.callbacks <- func() {
 			client.service.Download(serverID, "source", filepath.Join(directory, "copy"), func(err error) { results <- err })
 		}
-		requireNoError(b, <-results)
+		testkit.RequireNoError(b, <-results)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 func TestDownloadIsPacedOnFastNetwork(t *testing.T) {
@@ -14,7 +15,7 @@ func TestDownloadIsPacedOnFastNetwork(t *testing.T) {
 	f.world.SetTiming(simulation.Timing{})
 	expected := f.addFile("large", fileBytes)
 	startTime := f.world.Now()
-	requireNoError(t, f.waitForResult(f.startDownload("large", "/large")))
+	testkit.RequireNoError(t, f.waitForResult(f.startDownload("large", "/large")))
 	f.requireFile("/large", expected)
 	// Requests may be one tick ahead of the rate, and the last ones wait for a tick.
 	pacedDuration := fileBytes * time.Second / maxBytesPerSecond

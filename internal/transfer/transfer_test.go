@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/transferpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 var clientID, serverID = platform.NodeID{Slot: 0}, platform.NodeID{Slot: 1}
@@ -40,18 +41,11 @@ type result struct {
 	cancel    func()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t *testing.T, seed uint64) *fixture {
 	world := simulation.NewWorld(seed)
 	f := &fixture{t: t, world: world, client: world.GetMachine(clientID), server: world.GetMachine(serverID)}
 	for _, machine := range []*simulation.Machine{f.client, f.server} {
-		requireNoError(t, machine.Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
+		testkit.RequireNoError(t, machine.Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
 			config := Config{Loop: loop, Network: network, FileSystem: machine.GetFileSystem(), Directory: "/served"}
 			return serviceProcess{New(config)}, config.FileSystem.MakeDirectories(config.Directory)
 		}))
@@ -62,7 +56,7 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 func (f *fixture) addFile(name string, size int) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(f.world.Random().Uint32())}).Read(data)
-	requireNoError(f.t, disk.WriteFileAtomically(f.server.GetFileSystem(), "/served/"+name, data))
+	testkit.RequireNoError(f.t, disk.WriteFileAtomically(f.server.GetFileSystem(), "/served/"+name, data))
 	return data
 }
 
@@ -118,7 +112,7 @@ func TestConcurrentDownloadsOnAFaultyNetworkAreDurable(t *testing.T) {
 			results = append(results, f.startDownload(fmt.Sprint(i), fmt.Sprint("/new/directory/", i)))
 		}
 		for _, r := range results {
-			requireNoError(t, f.waitForResult(r))
+			testkit.RequireNoError(t, f.waitForResult(r))
 		}
 		f.client.LosePower()
 		for i, data := range contents {
@@ -147,7 +141,7 @@ func TestLinkUtilization(t *testing.T) {
 			results = append(results, f.startDownload("file", fmt.Sprint(i)))
 		}
 		for i, r := range results {
-			requireNoError(t, f.waitForResult(r))
+			testkit.RequireNoError(t, f.waitForResult(r))
 			f.requireFile(fmt.Sprint(i), data)
 		}
 		utilization := float64(link.downloadCount*link.fileBytes) / float64(link.bytesPerSecond) / f.world.Now().Seconds()
@@ -159,7 +153,7 @@ func TestLinkUtilization(t *testing.T) {
 
 func TestInvalidPaths(t *testing.T) {
 	f := newFixture(t, 1)
-	requireNoError(t, disk.WriteFileAtomically(f.server.GetFileSystem(), "/outside", []byte("data")))
+	testkit.RequireNoError(t, disk.WriteFileAtomically(f.server.GetFileSystem(), "/outside", []byte("data")))
 	if err := f.waitForResult(f.startDownload("missing", "local")); !errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), "missing from node 0/1") {
 		t.Errorf("a missing file gave %v", err)
 	}
@@ -179,7 +173,7 @@ func TestFailuresRemoveTheTemporaryFile(t *testing.T) {
 		ErrStalled:     func(f *fixture) { f.server.Crash() },
 		syscall.ENOSPC: func(f *fixture) { f.client.GetDisk().SetFull(true) },
 		syscall.EIO:    func(f *fixture) { f.client.GetDisk().FailSyncs(1) },
-		fs.ErrNotExist: func(f *fixture) { requireNoError(t, f.server.GetFileSystem().RemoveAll("/served/file")) },
+		fs.ErrNotExist: func(f *fixture) { testkit.RequireNoError(t, f.server.GetFileSystem().RemoveAll("/served/file")) },
 	} {
 		f := newFixture(t, 1)
 		f.addFile("file", 1<<20)
@@ -209,14 +203,14 @@ func TestDownloadSurvivesServerRestartAndDiskStalls(t *testing.T) {
 	data := f.addFile("file", 1<<20)
 	r := f.startDownload("file", "local")
 	f.waitForTemporaryFile()
-	requireNoError(t, f.server.Restart())
+	testkit.RequireNoError(t, f.server.Restart())
 	f.client.SetDiskStalled(true)
 	f.world.RunFor(time.Minute)
 	f.client.SetDiskStalled(false)
 	f.server.SetDiskStalled(true)
 	f.world.RunFor(2 * time.Second)
 	f.server.SetDiskStalled(false)
-	requireNoError(t, f.waitForResult(r))
+	testkit.RequireNoError(t, f.waitForResult(r))
 	f.requireFile("local", data)
 }
 
@@ -231,7 +225,7 @@ func TestCancelFreesTheLocalPath(t *testing.T) {
 	f.waitForTemporaryFile()
 	f.client.Call(first.cancel)
 	second := f.startDownload("second", "local")
-	requireNoError(t, f.waitForResult(second))
+	testkit.RequireNoError(t, f.waitForResult(second))
 	f.client.Call(second.cancel)
 	f.world.RunFor(time.Minute)
 	f.requireFile("local", data)
@@ -254,7 +248,7 @@ func TestDamagedChunksAreRequestedAgain(t *testing.T) {
 		f.world.Deliver(message)
 		return false
 	})
-	requireNoError(t, f.waitForResult(f.startDownload("file", "local")))
+	testkit.RequireNoError(t, f.waitForResult(f.startDownload("file", "local")))
 	f.requireFile("local", data)
 }
 
@@ -265,7 +259,7 @@ func TestServerValidatesAndBoundsRequests(t *testing.T) {
 	chunkCount := 0
 	f.world.SetMessageFilter(func(message simulation.Message) bool {
 		var reply transferpb.Message
-		requireNoError(t, reply.UnmarshalVT(message.Payload))
+		testkit.RequireNoError(t, reply.UnmarshalVT(message.Payload))
 		if reply.GetFailure() != nil {
 			failures = append(failures, reply.GetFailure().Message)
 		} else {
@@ -276,7 +270,7 @@ func TestServerValidatesAndBoundsRequests(t *testing.T) {
 	sendRequest := func(version uint32, offset, length int64) {
 		request := &transferpb.ChunkRequest{Path: "file", Offset: offset, Length: length}
 		payload, err := (&transferpb.Message{Version: version, Body: &transferpb.Message_Request{Request: request}}).MarshalVT()
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		f.world.Deliver(simulation.Message{From: clientID, To: serverID, Channel: platform.ChannelTransfer, Payload: payload})
 	}
 	sendRequest(protocolVersion+1, 0, 1)

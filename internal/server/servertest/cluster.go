@@ -20,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -49,7 +50,7 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 				node.Address = ReserveClosedAddress(t)
 			} else {
 				listener, err := net.Listen("tcp", "127.0.0.1:0")
-				requireNoError(t, err)
+				testkit.RequireNoError(t, err)
 				listeners[node.id], node.Address = listener, listener.Addr().String()
 			}
 			members.Nodes = append(members.Nodes, topology.Node{Client: node.Address})
@@ -81,22 +82,15 @@ func (w failingWriter) Write(message []byte) (int, error) {
 	return len(message), nil
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // ReserveClosedAddress returns a loopback address that refuses connections. The test holds its port, so
 // that no other process can listen on it.
 func ReserveClosedAddress(t testing.TB) string {
 	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { syscall.Close(socket) })
-	requireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	testkit.RequireNoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
 	address, err := syscall.Getsockname(socket)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return fmt.Sprintf("127.0.0.1:%d", address.(*syscall.SockaddrInet4).Port)
 }
 
