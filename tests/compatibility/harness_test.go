@@ -1,0 +1,157 @@
+// Package compatibility opens the files that each release has written. docs/upgrade.md describes them.
+package compatibility
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/signing"
+	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	testTimeout  = 3 * time.Minute
+	pollInterval = 20 * time.Millisecond
+	// The endpoint's price changes after a fixture is written, so a reply that is fetched again changes a balance.
+	priceAtWriting, priceAtOpening = 150, 170
+	// workerName is the file that a launcher looks for.
+	workerName      = "compatibility-worker"
+	wallClockOffset = "github.com/gendry-freight/reprise/internal/eventloop.wallClockOffsetText"
+)
+
+// launcherFormat is the deployed executable. It keeps a Go executable of several megabytes out of each data
+// directory and backup: it runs the worker in the nearest parent directory, which the test builds from the source.
+const launcherFormat = `#!/bin/sh
+%s
+directory=$0
+while [ -n "$directory" ] && [ ! -x "$directory/` + workerName + `" ]; do directory=${directory%%/*}; done
+exec "$directory/` + workerName + `" "$@"
+`
+
+// newLauncher returns an executable whose SHA-256 depends on firstLine, a shell command or comment.
+func newLauncher(firstLine string) []byte { return fmt.Appendf(nil, launcherFormat, firstLine) }
+
+// endpointKey signs the replies of the mock endpoint. It is for tests only.
+var endpointKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func getEndpointPublicKey() string {
+	return base64.StdEncoding.EncodeToString(endpointKey.Public().(ed25519.PublicKey))
+}
+
+// workspace is a temporary directory with the executables of this source tree.
+type workspace struct {
+	*testing.T
+	ctx       context.Context
+	directory string
+}
+
+// newWorkspace builds the worker, and a reprise executable whose replicas add clockOffset to the date.
+func newWorkspace(t *testing.T, directory string, clockOffset time.Duration) *workspace {
+	w := &workspace{directory: directory}
+	for _, arguments := range [][]string{
+		{"-o", w.getPath(workerName), "-trimpath", "./testdata/program"},
+		{"-o", w.getPath("reprise"), fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset), "../../cmd/reprise"},
+	} {
+		if output, err := exec.Command("go", append([]string{"build", "-buildvcs=false"}, arguments...)...).CombinedOutput(); err != nil {
+			t.Fatalf("go build %q: %v\n%s", arguments, err, output)
+		}
+	}
+	return w.bindTest(t)
+}
+
+// bindTest returns the same directory for a subtest, with a timeout of its own.
+func (w *workspace) bindTest(t *testing.T) *workspace {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return &workspace{T: t, ctx: ctx, directory: w.directory}
+}
+
+func (w *workspace) getPath(names ...string) string {
+	return filepath.Join(append([]string{w.directory}, names...)...)
+}
+
+func (w *workspace) requireNoError(err error) {
+	w.Helper()
+	testkit.RequireNoError(w.T, err)
+}
+
+func (w *workspace) readFile(names ...string) []byte {
+	w.Helper()
+	content, err := os.ReadFile(w.getPath(names...))
+	w.requireNoError(err)
+	return content
+}
+
+// runReprise requires that a command succeeds. Its paths are relative to the workspace.
+func (w *workspace) runReprise(arguments ...string) {
+	w.Helper()
+	command := exec.CommandContext(w.ctx, w.getPath("reprise"), arguments...)
+	command.Dir, command.Env = w.directory, []string{"TMPDIR=" + w.directory}
+	if output, err := command.CombinedOutput(); err != nil {
+		w.Fatalf("reprise %q: %v\n%s", arguments, err, output)
+	}
+}
+
+// pollUntilNoError fails the test with the last error of check at the timeout.
+func (w *workspace) pollUntilNoError(check func() error) {
+	w.Helper()
+	for err := check(); err != nil; {
+		time.Sleep(pollInterval)
+		nextErr := check()
+		if w.ctx.Err() != nil {
+			w.Fatalf("timeout: %v", err)
+		}
+		err = nextErr
+	}
+}
+
+// runningCluster is a cluster of node processes.
+type runningCluster struct {
+	*workspace
+	nodes  *localcluster.Cluster
+	client *client.Client
+}
+
+// startCluster starts the cluster in a directory of the workspace, or a new one. It replaces the addresses and the
+// endpoint of a stored topology before a node starts.
+func (w *workspace) startCluster(directory string, price int) *runningCluster {
+	w.Helper()
+	endpoint := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The node refuses the signature over an incomplete body.
+		reply := fmt.Appendf(nil, `{"price":%d}`, price)
+		signature := ed25519.Sign(endpointKey, signing.AppendSignedMessage(nil, request.Header.Get(signing.IdempotencyKeyHeader), body, reply))
+		writer.Header().Set(signing.SignatureHeader, base64.StdEncoding.EncodeToString(signature))
+		_, _ = writer.Write(reply)
+	}))
+	w.Cleanup(endpoint.Close)
+	nodes, err := localcluster.Start(w.ctx, localcluster.Config{
+		Binary: w.getPath("reprise"), Directory: w.getPath(directory), GroupCount: groupCount,
+		Endpoints: map[string]topology.Endpoint{"prices": {URL: endpoint.URL, Idempotent: true, PublicKeys: []string{getEndpointPublicKey()}}},
+		Settings:  topology.Settings{Retention: topology.Duration(limits.MaxDuration), SnapshotLogBytes: snapshotLogBytes},
+	})
+	w.requireNoError(err)
+	w.Cleanup(func() {
+		for _, exit := range nodes.GetUnexpectedExits() {
+			w.Error(exit)
+		}
+		nodes.Stop()
+	})
+	connected, err := client.New(w.ctx, nodes.GetClientAddresses())
+	w.requireNoError(err)
+	w.Cleanup(func() { _ = connected.Close() })
+	return &runningCluster{w, nodes, connected}
+}
