@@ -1,9 +1,10 @@
 GO ?= go
-# Only the command line sets this, not an unrelated environment variable.
+# Only the command line sets these, not an unrelated environment variable.
 VERSION :=
+SOAK_FLAGS :=
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build demo dist test promise-check lint lint-go lint-shell lint-typescript generate clean
+.PHONY: build demo dist test promise-check soak lint lint-go lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -24,6 +25,11 @@ test:
 # Takes about five minutes. See docs/promise-check.md.
 promise-check:
 	$(GO) run ./tests/promisecheck run
+
+# Takes a little over two hours. SOAK_FLAGS='--duration 10m --interval 30s' shortens it. See docs/freight.md.
+soak: build
+	$(GO) build -o bin/freight-next-release ./internal/freight/soak/nextrelease
+	bin/freight soak --deploy bin/freight-next-release --out bin/soak-$$(date +%Y%m%d-%H%M%S) $(SOAK_FLAGS)
 
 lint: lint-go lint-shell lint-typescript
 

@@ -42,6 +42,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&config.HistoryCount, "history", 0, "transactions to finish before the load, as deposits")
 	environment := addEnvironmentFlags(flags)
 	addWorkloadFlags(flags, &config.Workload)
+	addScenarioFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
 		config.Precision, config.DrainTimeout = precisionPercent/100, environment.drainTimeout

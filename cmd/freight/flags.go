@@ -36,6 +36,10 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
 	for _, field := range options.Percents.ListFields() {
 		flags.Float64Var(field.Value, field.Name, *field.Value, "share of "+field.Description)
 	}
+}
+
+// addScenarioFlags adds the flags that schedule something at a time in the steady phase.
+func addScenarioFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.IntVar(&options.WakeCount, "wake", 0, "further loaded contracts that one arrival wakes at --burst-at")
 	flags.IntVar(&options.ExpiryCount, "deadline-burst", 0, "further loaded contracts whose deadlines pass at --burst-at")
 	flags.DurationVar(&options.BurstAt, "burst-at", 0, "time of the bursts in the steady phase (default: its middle)")

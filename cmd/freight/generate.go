@@ -34,5 +34,6 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Rate, "rate", options.Rate, "contracts per second in the steady phase")
 	flags.IntVar(&options.LoadRate, "load-rate", 0, "contracts per second in the load phase (default: twice --rate, at least 10000)")
 	addWorkloadFlags(flags, &options)
+	addScenarioFlags(flags, &options)
 	return command
 }

@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 		Use: "freight", Short: "Generate, play and check freight settlement workloads on a Reprise cluster",
 		SilenceErrors: true, SilenceUsage: true,
 	}
-	root.AddCommand(newDemoCommand(), newGenerateCommand(), newPlayCommand(), newBenchCommand(), newCheckCommand(), newFeedCommand())
+	root.AddCommand(newDemoCommand(), newGenerateCommand(), newPlayCommand(), newBenchCommand(), newSoakCommand(), newCheckCommand(), newFeedCommand())
 	versioncommand.AddTo(root)
 	return root
 }

@@ -21,6 +21,8 @@ type Usage struct {
 	// decreases. Its resolution is 10 ms per process.
 	CPUTime       time.Duration
 	ResidentBytes int64
+	// WorkerResidentBytes is the part of ResidentBytes that belongs to workers.
+	WorkerResidentBytes int64
 	// PeakResidentBytes adds up the kernel's high-water marks of a node and its live workers, and keeps
 	// the highest sum that GetUsage or a kill has seen.
 	PeakResidentBytes int64
@@ -53,7 +55,7 @@ func (n *node) sampleUsage(table processTable) Usage {
 		n.process.cpuTime = max(n.process.cpuTime, sample.CPUTime)
 		n.peakResidentBytes = max(n.peakResidentBytes, sample.PeakResidentBytes)
 		usage.CPUTime += n.process.cpuTime
-		usage.ResidentBytes = sample.ResidentBytes
+		usage.ResidentBytes, usage.WorkerResidentBytes = sample.ResidentBytes, sample.WorkerResidentBytes
 	}
 	usage.PeakResidentBytes = n.peakResidentBytes
 	return usage
@@ -101,12 +103,14 @@ func (t processTable) sumUsage(processID int) Usage {
 			usage.add(t.sumUsage(child.PID))
 		}
 	}
+	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS)
 	return usage
 }
 
 func (u *Usage) add(other Usage) {
 	u.CPUTime += other.CPUTime
 	u.ResidentBytes += other.ResidentBytes
+	u.WorkerResidentBytes += other.WorkerResidentBytes
 	u.PeakResidentBytes += other.PeakResidentBytes
 }
 

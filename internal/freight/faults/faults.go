@@ -25,6 +25,7 @@ type Cluster interface {
 	FindLeader(ctx context.Context, group int) (platform.NodeID, error)
 	GetRunningFollowers(leader platform.NodeID) []platform.NodeID
 	Kill(platform.NodeID) error
+	Terminate(platform.NodeID) error
 	Erase(platform.NodeID) error
 	Pause(platform.NodeID) error
 	Partition(group int, sides [][]int) error
@@ -109,6 +110,9 @@ func (i *Injector) applyFault(ctx context.Context, fault *trace.Fault, deadline 
 		} else {
 			description = fmt.Sprintf("leader %v and %s", leader, description)
 		}
+	}
+	if fault.Action == actionTerminate {
+		return "terminated " + description, nil, applyToNodes(targets, i.Cluster.Terminate)
 	}
 	// A kill also pauses first, so that no target runs on while the others exit.
 	if err := applyToNodes(targets, i.Cluster.Pause); err != nil || fault.Action == trace.ActionPause {

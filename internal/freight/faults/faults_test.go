@@ -67,6 +67,10 @@ func (f *fakeCluster) Kill(id platform.NodeID) error {
 	return f.recordNodeCall("kill", id)
 }
 
+func (f *fakeCluster) Terminate(id platform.NodeID) error {
+	return f.recordNodeCall("terminate", id, id)
+}
+
 func (f *fakeCluster) Erase(id platform.NodeID) error { return f.recordNodeCall("erase", id) }
 func (f *fakeCluster) Pause(id platform.NodeID) error { return f.recordNodeCall("pause", id, id) }
 

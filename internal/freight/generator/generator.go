@@ -103,7 +103,23 @@ func (g *generator) generateTrace() error {
 		}
 		g.addSteadyContract()
 	}
+	if g.SettleSuspendedAt > 0 {
+		if err := g.settleSuspended(steadyAt + trace.NewTime(g.SettleSuspendedAt)); err != nil {
+			return err
+		}
+	}
 	return g.emitRemaining()
+}
+
+// settleSuspended adds a proof for each suspended contract, the first one at startAt.
+func (g *generator) settleSuspended(startAt trace.Time) error {
+	for index, contract := range g.suspended {
+		if err := g.advanceTo(startAt + getOffset(index, g.getLoadRate())); err != nil {
+			return err
+		}
+		g.addProof(g.now, g.formatName("c-", contract.serial), contract.carrier)
+	}
+	return nil
 }
 
 func getOffset(index, rate int) trace.Time {
@@ -112,14 +128,8 @@ func getOffset(index, rate int) trace.Time {
 
 // generateLoadPhase returns the start of the steady phase.
 func (g *generator) generateLoadPhase() (steadyAt trace.Time, err error) {
-	count, rate := g.Suspended+g.WakeCount+g.ExpiryCount, g.LoadRate
-	if count == 0 {
-		return 0, nil
-	}
-	if rate == 0 {
-		rate = max(2*g.Rate, minimumLoadRate)
-	}
-	steadyAt = getOffset(count, rate)/trace.Millisecond*trace.Millisecond + pauseAfterLoad
+	count, rate := g.Suspended+g.WakeCount+g.ExpiryCount, g.getLoadRate()
+	steadyAt = trace.NewTime(g.GetLoadDuration())
 	burstOffset := g.BurstAt
 	if burstOffset == 0 {
 		burstOffset = g.Duration / 2
@@ -133,7 +143,7 @@ func (g *generator) generateLoadPhase() (steadyAt trace.Time, err error) {
 		contract, carrier := g.newContract()
 		switch {
 		case index < g.Suspended:
-			if g.Percents.Replace > 0 {
+			if g.Percents.Replace > 0 || g.SettleSuspendedAt > 0 {
 				g.suspended = append(g.suspended, suspendedContract{g.serial, carrier})
 			}
 			if g.drawPercent(g.Percents.Voyage) {

@@ -119,3 +119,12 @@ func TestInvalidInputIsRefused(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestSuspendedContractsGetProofsAtSettleTime(t *testing.T) {
+	options := NewOptions()
+	options.Duration, options.Suspended, options.LoadRate, options.SettleSuspendedAt = 0, 100, 100, time.Minute
+	index, offset := generateIndex(t, options), trace.NewTime(options.GetLoadDuration()+time.Minute)
+	if count := countContracts(index, func(contract *trace.Contract) bool { return contract.TriggerAt == contract.At+offset }); count != 100 {
+		t.Errorf("%d contracts have their proof %v after their start; expected 100", count, offset)
+	}
+}

@@ -2,6 +2,7 @@
 package generator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -33,6 +34,9 @@ type Options struct {
 	ExpiryCount int
 	// BurstAt counts from the start of the steady phase. Zero selects its middle.
 	BurstAt time.Duration
+	// SettleSuspendedAt, if positive, is when the contracts that are still suspended start to get their proofs,
+	// at the rate of the load phase. It counts from the start of the steady phase, and is at least Duration.
+	SettleSuspendedAt time.Duration
 	// Events are fault and feed events whose At counts from the start of the steady phase.
 	Events []trace.Event
 }
@@ -55,6 +59,19 @@ func NewOptions() Options {
 			Duplicate: 1, WrongCarrier: 1, Repeat: 0.5, InsufficientFunds: 0.2, EscrowExceeded: 0.2, Read: 0.5,
 		},
 	}
+}
+
+func (o *Options) getLoadRate() int {
+	return cmp.Or(o.LoadRate, max(2*o.Rate, minimumLoadRate))
+}
+
+// GetLoadDuration returns the time from the start of the trace to the start of its steady phase.
+func (o *Options) GetLoadDuration() time.Duration {
+	count := o.Suspended + o.WakeCount + o.ExpiryCount
+	if count == 0 {
+		return 0
+	}
+	return (getOffset(count, o.getLoadRate()) + pauseAfterLoad).ToDuration().Truncate(time.Millisecond)
 }
 
 // PercentField describes one field of Percents.

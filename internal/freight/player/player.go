@@ -37,6 +37,8 @@ type Config struct {
 	DrainTimeout time.Duration
 	// QueryTimeout limits each query outside the trace.
 	QueryTimeout time.Duration
+	// MessageTTL is the TTL of proofs and arrivals. Zero selects the cluster's default.
+	MessageTTL time.Duration
 }
 
 // Player plays one trace once: call CreateAccounts, Play, and then the Write methods.

@@ -71,7 +71,7 @@ func (s *sender) sendEvent(event *trace.Event) error {
 
 func (s *sender) sendMessage(send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string) {
 	s.sentCount.Add(1)
-	if err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}, s.onMessage); err != nil {
+	if err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier, TTL: s.MessageTTL}, s.onMessage); err != nil {
 		s.onMessage(client.WriteResult{}, err)
 	}
 }

@@ -2,6 +2,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Options struct {
 	EnableProfiling    bool
 	FetchConcurrency   int
 	FetchPipelineDepth int
+	// ClusterDirectory, if not empty, receives the files of a cluster that is started, and Close keeps them.
+	ClusterDirectory string
 	// Shard is the part of each trace that this process plays.
 	Shard trace.Shard
 	// Log receives progress. It must be safe for concurrent use.
@@ -131,6 +134,12 @@ func (e *Environment) Close() {
 // GetGroupCount returns the number of groups in the cluster.
 func (e *Environment) GetGroupCount() int { return e.client.GetGroupCount() }
 
+// GetClient returns the client of the cluster.
+func (e *Environment) GetClient() *client.Client { return e.client }
+
+// GetCluster returns the cluster, or nil unless the environment started it.
+func (e *Environment) GetCluster() *localcluster.Cluster { return e.cluster }
+
 // Logf writes one line of progress.
 func (o *Options) Logf(format string, arguments ...any) {
 	fmt.Fprintf(o.Log, format+"\n", arguments...)
@@ -201,7 +210,7 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 		return fmt.Errorf("the reprise executable must be beside this one; `go build -o bin/ ./cmd/...` builds both: %w", err)
 	}
 	config := localcluster.Config{
-		Binary: binary, Directory: filepath.Join(e.directory, "cluster"), GroupCount: e.GroupCount,
+		Binary: binary, Directory: cmp.Or(e.ClusterDirectory, filepath.Join(e.directory, "cluster")), GroupCount: e.GroupCount,
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: endpoint}, Settings: e.Settings, Secure: e.Secure,
 	}
 	if e.EnableProfiling {

@@ -34,7 +34,7 @@ func (r *Run) monitorRun(ctx context.Context, clock trace.Clock) {
 				rate := float64(current.CommittedCount-loggedCommitCount) / (at - loggedAt).ToDuration().Seconds()
 				line += fmt.Sprintf("  %6.0f/s  p99 %s", rate, summary.FormatLatency(summary.NewPercentiles(current.Latencies).P99))
 			}
-			r.environment.Logf("%s", line)
+			r.logProgress("%s", line)
 			loggedAt, loggedCommitCount = at, current.CommittedCount
 		}
 		r.addSample(ctx, clock)

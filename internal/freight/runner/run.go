@@ -41,6 +41,12 @@ type RunConfig struct {
 	// Prefix, if not empty, starts each contract ID of the trace and none of another run on the feed.
 	Prefix           string
 	ProgressInterval time.Duration
+	// LogPrefix starts each line of progress, to tell concurrent runs apart.
+	LogPrefix string
+	// MessageTTL is the TTL of proofs and arrivals. Zero selects the cluster's default.
+	MessageTTL time.Duration
+	// BeforeStart, unless nil, is called when the accounts exist. Time 0 follows its return at a fixed delay.
+	BeforeStart func(context.Context)
 }
 
 // Run is a trace that has been played.
@@ -82,6 +88,7 @@ func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.
 func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
 	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
 		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
+		MessageTTL: config.MessageTTL,
 	})}
 	playContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -95,7 +102,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		}
 		stop(e.findUnexpectedExit())
 	}()
-	e.Logf("creating %d accounts", len(config.Index.Balances))
+	r.logProgress("creating %d accounts", len(config.Index.Balances))
 	if err := r.player.CreateAccounts(playContext); err != nil {
 		return nil, cmp.Or(context.Cause(playContext), err)
 	}
@@ -147,10 +154,17 @@ func findCommonPrefix(index *trace.Index) (prefix string) {
 	return strings.ToValidUTF8(prefix, "") // The last character may be incomplete.
 }
 
+func (r *Run) logProgress(format string, arguments ...any) {
+	r.environment.Logf("%s%s", r.LogPrefix, fmt.Sprintf(format, arguments...))
+}
+
 // startClock agrees on time 0 with the other players, through the feed's clock.
 func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	e := r.environment
 	setGarbageAllowance()
+	if r.BeforeStart != nil {
+		r.BeforeStart(ctx)
+	}
 	epoch, uncertainty, err := e.feed.EstimateClock(ctx)
 	if err != nil {
 		return trace.Clock{}, err
@@ -161,7 +175,7 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	if r.Prefix == "" && e.FeedAddress != "" {
 		r.logQuery.Prefix = findCommonPrefix(r.Index)
 	}
-	e.Logf("playing %d contracts for %.1f s", r.Index.Contracts.Len(), r.Index.EndAt.ToDuration().Seconds())
+	r.logProgress("playing %d contracts for %.1f s", r.Index.Contracts.Len(), r.Index.EndAt.ToDuration().Seconds())
 	return trace.Clock{Origin: epoch.Add(r.logQuery.Origin.ToDuration())}, err
 }
 
@@ -183,7 +197,7 @@ func (r *Run) applyFeedChanges(ctx context.Context, clock trace.Clock) error {
 
 func (r *Run) applyFaults(ctx context.Context, clock trace.Clock, cluster faults.Cluster) error {
 	injector := faults.Injector{Cluster: cluster, Clock: clock, Report: func(description string) {
-		r.environment.Logf("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
+		r.logProgress("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
 	}}
 	return injector.ApplyEvents(ctx, r.Index.Faults)
 }
@@ -199,7 +213,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 		}
 		defer os.RemoveAll(directory)
 	}
-	e.Logf("querying and checking %d contracts", r.Index.Contracts.Len())
+	r.logProgress("querying and checking %d contracts", r.Index.Contracts.Len())
 	writeErr := r.writeObservations(ctx, directory)
 	failure := cmp.Or(e.findUnexpectedExit(), r.failure, writeErr)
 	unansweredWriteCount := r.player.GetUnansweredWriteCount()

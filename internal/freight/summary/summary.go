@@ -102,8 +102,11 @@ func NewSummary(index *trace.Index, result *checker.Result, samples []Sample) *S
 }
 
 // WriteFile writes the summary as indented JSON.
-func (s *Summary) WriteFile(path string) error {
-	encoded, err := json.Marshal(s, jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+func (s *Summary) WriteFile(path string) error { return WriteJSONFile(path, s) }
+
+// WriteJSONFile writes value as indented JSON.
+func WriteJSONFile(path string, value any) error {
+	encoded, err := json.Marshal(value, jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 	if err != nil {
 		return err
 	}
