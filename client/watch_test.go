@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 func TestWatchNeitherSkipsNorRepeatsAcrossLeaders(t *testing.T) {
@@ -51,7 +52,7 @@ func TestWatchNeitherSkipsNorRepeatsAcrossLeaders(t *testing.T) {
 				}
 			}
 		}
-		servertest.WaitUntil(t, "all outcomes have arrived", func() bool { return receivedCount.Load() >= int64(2*len(expected)) })
+		testkit.WaitUntil(t, "all outcomes have arrived", func() bool { return receivedCount.Load() >= int64(2*len(expected)) })
 	}
 	cancel()
 	if err := <-result; !errors.Is(err, context.Canceled) {

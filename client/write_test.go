@@ -58,7 +58,7 @@ func TestWritesAreBatchedWithinTheRequestLimits(t *testing.T) {
 					ID: fmt.Sprint("c-", index), Program: servertest.Program, Input: make([]byte, test.inputBytes),
 				}))
 			}
-			servertest.WaitUntil(t, "several batches are in flight", func() bool { return callCount.Load() > 1 })
+			testkit.WaitUntil(t, "several batches are in flight", func() bool { return callCount.Load() > 1 })
 			release()
 			for _, result := range results {
 				testkit.RequireNoError(t, <-result)
@@ -77,7 +77,7 @@ func TestLostAnswerIsRetriedWithTheSameID(t *testing.T) {
 	var result client.WriteResult
 	finished := make(chan error)
 	testkit.RequireNoError(t, connection.StartAsync(t.Context(), newStart("c"), func(actual client.WriteResult, err error) { result = actual; finished <- err }))
-	servertest.WaitUntil(t, "the start is applied", func() bool { return group.GetStart("c") != nil })
+	testkit.WaitUntil(t, "the start is applied", func() bool { return group.GetStart("c") != nil })
 	group.SetLeader(2)
 	if err := <-finished; err != nil || !result.Duplicate {
 		t.Errorf("got %v, %v", result, err)
@@ -110,7 +110,7 @@ func TestEndOfContextDistinguishesRefusedFromUnknown(t *testing.T) {
 	// The eight batches in flight keep the last write in the queue.
 	inFlight := []<-chan error{blocking}
 	for index := int64(1); ; index++ {
-		servertest.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() >= index })
+		testkit.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() >= index })
 		if index == 8 {
 			break
 		}
@@ -140,7 +140,7 @@ func TestPausedLeaderDelaysOnlyItsGroupUntilReplaced(t *testing.T) {
 	delayed := enqueueStart(t, newTimeoutContext(t, 9*time.Second), connection, newStart(cluster.NewID("c", 0)))
 	_, err := connection.Start(t.Context(), newStart(cluster.NewID("c", 1)))
 	testkit.RequireNoError(t, err)
-	servertest.WaitUntil(t, "the paused leader has the request", func() bool { return group.Nodes[0].ActiveCallCount.Load() > 0 })
+	testkit.WaitUntil(t, "the paused leader has the request", func() bool { return group.Nodes[0].ActiveCallCount.Load() > 0 })
 	group.Nodes[1].IsPaused.Store(true)
 	group.SetLeader(3)
 	testkit.RequireNoError(t, <-delayed)
@@ -188,7 +188,7 @@ func TestCloseFinishesEveryCall(t *testing.T) {
 	inFlight := enqueueStart(t, t.Context(), connection, newStart("c-1"))
 	_, err = connection.Start(t.Context(), newStart("c-2"))
 	requireError(t, err, client.ErrOverloaded, "or 1 bytes")
-	servertest.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() > 0 })
+	testkit.WaitUntil(t, "the batch has arrived", func() bool { return callCount.Load() > 0 })
 
 	connection.Close()
 	if len(inFlight) != 1 {

@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 type applyFunc = func(*reprisev1.SubmitRequest) *reprisev1.SubmitResponse
@@ -95,7 +96,7 @@ func TestForwardingOutlastsAPausedLeader(t *testing.T) {
 		_, err := client.Start(t.Context(), newStart("c"))
 		result <- err
 	}()
-	servertest.WaitUntil(t, "the paused leader has the request", func() bool { return group.Nodes[0].ActiveCallCount.Load() > 0 })
+	testkit.WaitUntil(t, "the paused leader has the request", func() bool { return group.Nodes[0].ActiveCallCount.Load() > 0 })
 	group.SetLeader(1)
 	if err := <-result; err != nil || group.GetStart("c") == nil {
 		t.Fatalf("got %v", err)
@@ -176,12 +177,12 @@ func TestShutdownEndsLongPolls(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		servertest.WaitUntil(t, "the start has returned", func() bool { return group.Nodes[0].ActiveCallCount.Load() == 0 })
+		testkit.WaitUntil(t, "the start has returned", func() bool { return group.Nodes[0].ActiveCallCount.Load() == 0 })
 		go func() {
 			_, err := client.Wait(context.Background(), &reprisev1.WaitRequest{Id: "c", TimeoutMs: 600_000})
 			result <- err
 		}()
-		servertest.WaitUntil(t, "the wait has arrived", func() bool { return group.Nodes[0].ActiveCallCount.Load() == 1 })
+		testkit.WaitUntil(t, "the wait has arrived", func() bool { return group.Nodes[0].ActiveCallCount.Load() == 1 })
 	})
 	if err, _ := errors.AsType[*connect.Error](<-result); err == nil || err.Code() != connect.CodeUnavailable {
 		t.Errorf("got %v", err)

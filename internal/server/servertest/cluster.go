@@ -103,16 +103,6 @@ func (c *Cluster) NewID(prefix string, group int) string {
 	}
 }
 
-// WaitUntil polls condition, and fails the test if it stays false for 30 seconds.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // Node is one server and its server.Backend.
 type Node struct {
 	Address string
