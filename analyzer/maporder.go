@@ -117,7 +117,7 @@ func (m *mapLoop) addOrderViolation(cause ast.Node, description string) {
 	}
 }
 
-func (m *mapLoop) mentions(syntax ast.Node, matches func(types.Object) bool) bool {
+func (m *mapLoop) referencesObject(syntax ast.Node, matches func(types.Object) bool) bool {
 	for part := range ast.Preorder(syntax) {
 		if identifier, isIdentifier := part.(*ast.Ident); isIdentifier && m.info.Uses[identifier] != nil && matches(m.info.Uses[identifier]) {
 			return true
@@ -132,7 +132,7 @@ func (m *mapLoop) isInner(object types.Object) bool {
 
 // isVarying reports whether syntax can differ between iterations.
 func (m *mapLoop) isVarying(syntax ast.Node) bool {
-	return m.mentions(syntax, func(object types.Object) bool { return m.isInner(object) || object == m.key })
+	return m.referencesObject(syntax, func(object types.Object) bool { return m.isInner(object) || object == m.key })
 }
 
 // isPrivate reports whether expression belongs to one iteration: it is declared in the loop, or it is
@@ -150,7 +150,7 @@ func (m *mapLoop) isPrivate(expression ast.Expr) bool {
 }
 
 func (m *mapLoop) mentionsKey(syntax ast.Node) bool {
-	return m.mentions(syntax, func(object types.Object) bool {
+	return m.referencesObject(syntax, func(object types.Object) bool {
 		// A parameter of a local function may hold the key.
 		return object == m.key || (m.isInner(object) && !containsPosition(m.loop, object.Pos()))
 	})
@@ -174,7 +174,7 @@ func (m *mapLoop) checkSyntax(syntax ast.Node, ancestors []ast.Node) {
 		}
 		for _, result := range syntax.Results {
 			// An effect fails only for an invalid amount, so its error may be returned.
-			if m.mentions(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
+			if m.referencesObject(result, func(object types.Object) bool { return m.isInner(object) && !slices.Contains(m.effectErrors, object) }) {
 				m.addOrderViolation(syntax, "returns a value of the first matching entry")
 			}
 		}

@@ -98,8 +98,8 @@ func (g *graph) listNodes(kind nodeKind) (nodes []*node) {
 	return nodes
 }
 
-// search visits the nodes that roots reach, in breadth-first order for each set of roots.
-func (g *graph) search(rootSets ...[]*node) (visits []*visit) {
+// visitReachableNodes visits the nodes that roots reach, in breadth-first order for each set of roots.
+func (g *graph) visitReachableNodes(rootSets ...[]*node) (visits []*visit) {
 	type visitKey struct {
 		node           *node
 		isInitializing bool
@@ -130,7 +130,7 @@ func (g *graph) search(rootSets ...[]*node) (visits []*visit) {
 // linkInitializers makes each variable refer to the init functions that write it.
 func (g *graph) linkInitializers() {
 	for _, initializer := range g.listNodes(kindInit) {
-		for _, v := range g.search([]*node{initializer}) {
+		for _, v := range g.visitReachableNodes([]*node{initializer}) {
 			for _, w := range g.listVariableWrites(v.node, nil) {
 				if variable := g.nodes[w.Location]; variable != nil && v.isInitializing {
 					variable.Edges = append(variable.Edges, edge{Target: initializer.ID, Position: w.Position})
@@ -144,7 +144,7 @@ func (g *graph) linkInitializers() {
 func (g *graph) listPrograms() (outermost, all []*node) {
 	all = g.listNodes(kindProgram)
 	isCalled := map[string]bool{}
-	for _, v := range g.search(all) {
+	for _, v := range g.visitReachableNodes(all) {
 		for _, e := range v.node.Edges {
 			isCalled[e.Target] = isCalled[e.Target] || e.Target != v.node.ID
 		}
@@ -158,14 +158,14 @@ func findViolations(summaries []*summary) (findings []Finding) {
 		return nil
 	}
 	g.linkInitializers()
-	visits := g.search(g.listPrograms())
+	visits := g.visitReachableNodes(g.listPrograms())
 	isProgramCode := map[string]bool{}
 	for _, v := range visits {
 		isProgramCode[v.node.ID] = isProgramCode[v.node.ID] || !v.isInitializing
 	}
 	// A write by program code is reported where it happens, and any other where a program reads.
 	otherWrites := map[string]token.Position{}
-	for _, v := range g.search(g.listNodes(kindMain)) {
+	for _, v := range g.visitReachableNodes(g.listNodes(kindMain)) {
 		for _, w := range g.listVariableWrites(v.node, isProgramCode) {
 			if _, exists := otherWrites[w.Location]; !exists && !v.isInitializing && !isProgramCode[v.node.ID] {
 				otherWrites[w.Location] = w.Position
@@ -215,5 +215,5 @@ func compareFindings(a, b Finding) int {
 }
 
 func (g *graph) reachesOrderedCall(id string) bool {
-	return g.nodes[id] != nil && slices.ContainsFunc(g.search([]*node{g.nodes[id]}), func(v *visit) bool { return v.node.IsOrdered })
+	return g.nodes[id] != nil && slices.ContainsFunc(g.visitReachableNodes([]*node{g.nodes[id]}), func(v *visit) bool { return v.node.IsOrdered })
 }

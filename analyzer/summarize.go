@@ -134,7 +134,7 @@ func (s *summarizer) summarizeVariables(spec *ast.ValueSpec) {
 		}
 		w := &walker{summarizer: s, node: s.addNode(getID(variable), getDisplayName(variable), kindVariable), syntax: spec}
 		if len(spec.Values) > 0 {
-			w.walk(spec.Values[min(index, len(spec.Values)-1)])
+			w.walkSyntax(spec.Values[min(index, len(spec.Values)-1)])
 		}
 	}
 }
@@ -233,5 +233,5 @@ func (w *walker) walkFunction(signature *types.Signature, body *ast.BlockStmt) {
 		}
 		w.addTypeEdges(parameter.Type(), body)
 	}
-	w.walk(body)
+	w.walkSyntax(body)
 }

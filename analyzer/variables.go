@@ -185,5 +185,5 @@ func (w *walker) addFieldValue(field *types.Var, value ast.Expr) {
 }
 
 func (w *walker) addValue(id, name string, value ast.Expr) {
-	(&walker{summarizer: w.summarizer, node: w.addNode(id, name, kindVariable)}).walk(value)
+	(&walker{summarizer: w.summarizer, node: w.addNode(id, name, kindVariable)}).walkSyntax(value)
 }

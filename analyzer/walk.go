@@ -10,7 +10,7 @@ import (
 	"golang.org/x/tools/go/types/typeutil"
 )
 
-func (w *walker) walk(root ast.Node) {
+func (w *walker) walkSyntax(root ast.Node) {
 	ast.PreorderStack(root, nil, func(syntax ast.Node, ancestors []ast.Node) bool {
 		w.ancestors = ancestors
 		if expression, isExpression := syntax.(ast.Expr); isExpression {

@@ -78,7 +78,7 @@ func (b *batcher) getStopCause(write *pendingWrite) error {
 	return write.ctx.Err()
 }
 
-func (b *batcher) enqueue(write *pendingWrite) error {
+func (b *batcher) enqueueWrite(write *pendingWrite) error {
 	queue := b.getQueue(write)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -104,7 +104,7 @@ func (b *batcher) enqueue(write *pendingWrite) error {
 			return b.newQueueFullError(cause)
 		}
 	}
-	queue.add(write)
+	queue.addWrite(write)
 	if len(queue.writes) == 1 || len(queue.writes) == fullBatchSize {
 		b.wakeScheduler()
 	}
@@ -116,8 +116,8 @@ func (b *batcher) newQueueFullError(cause error) error {
 		b.group, b.settings.maxPendingWrites, b.settings.maxPendingBytes), cause)
 }
 
-// abandon finishes a write whose context has ended, unless it is finished already. It runs no callback.
-func (b *batcher) abandon(write *pendingWrite) {
+// abandonWrite finishes a write whose context has ended, unless it is finished already. It runs no callback.
+func (b *batcher) abandonWrite(write *pendingWrite) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.expireLocked(nil, write)
@@ -134,7 +134,7 @@ func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []
 	if write.state == writeInFlight {
 		write.RecordFailure(errInFlight)
 	}
-	b.getQueue(write).finish(write, WriteResult{}, newError(write.GetFinalError(b.group), cause))
+	b.getQueue(write).finishWrite(write, WriteResult{}, newError(write.GetFinalError(b.group), cause))
 	return append(finished, write)
 }
 
@@ -262,14 +262,14 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 			err := results[index].GetError()
 			if err == nil {
 				queue.backoff = routing.Backoff{}
-				queue.finish(write, WriteResult{Duplicate: results[index].GetDuplicate()}, nil)
+				queue.finishWrite(write, WriteResult{Duplicate: results[index].GetDuplicate()}, nil)
 				finished = append(finished, write)
 				continue
 			}
 			write.RecordFailure(err)
 			write.state = writeQueued
 			if !rpc.IsRetryable(err) {
-				queue.finish(write, WriteResult{}, newError(write.GetFinalError(b.group), nil))
+				queue.finishWrite(write, WriteResult{}, newError(write.GetFinalError(b.group), nil))
 				finished = append(finished, write)
 			} else if finished = b.expireLocked(finished, write); write.state == writeQueued {
 				retries, retryErr = append(retries, write), err

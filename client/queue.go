@@ -53,13 +53,13 @@ func (q *writeQueue) hasCapacity(write *pendingWrite, settings config) bool {
 	return q.pendingCount == 0 || q.pendingCount < settings.maxPendingWrites && q.pendingBytes+write.size <= settings.maxPendingBytes
 }
 
-func (q *writeQueue) add(write *pendingWrite) {
+func (q *writeQueue) addWrite(write *pendingWrite) {
 	q.writes = append(q.writes, write)
 	q.pendingCount++
 	q.pendingBytes += write.size
 }
 
-func (q *writeQueue) finish(write *pendingWrite, result WriteResult, err error) {
+func (q *writeQueue) finishWrite(write *pendingWrite, result WriteResult, err error) {
 	write.state, write.result, write.err = writeFinished, result, err
 	q.pendingCount--
 	q.pendingBytes -= write.size

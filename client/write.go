@@ -118,7 +118,7 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 		return newError(err, nil)
 	}
 	write.group, write.size, write.callback = group, write.GetSize(), callback
-	return c.batchers[group].enqueue(write)
+	return c.batchers[group].enqueueWrite(write)
 }
 
 func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResult, error) {
@@ -132,7 +132,7 @@ func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResu
 	select {
 	case <-finished:
 	case <-write.ctx.Done():
-		c.batchers[write.group].abandon(write)
+		c.batchers[write.group].abandonWrite(write)
 	}
 	return write.result, write.err
 }

@@ -32,7 +32,7 @@ var unorderedLoops = map[string]string{
 	"executables.Recheck":        "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
 	"leader.readPage":            "it copies into a map",
-	"numbermap.grow":             "the order decides only where a key is stored",
+	"numbermap.growSlots":        "the order decides only where a key is stored",
 	"replica.GetCounts":          "it copies into a map",
 	"transfer.isDownloadingTo":   "it tests whether any value matches",
 	"validation.checkAttributes": "the order selects one of several errors, before anything is logged",

@@ -33,8 +33,8 @@ func newAlarm(onExpiry func()) (*alarm, error) {
 	return &alarm{descriptor: descriptor, file: file}, nil
 }
 
-// set replaces the pending expiry. The delay must be positive.
-func (a *alarm) set(delay time.Duration) {
+// setDelay replaces the pending expiry. The delay must be positive.
+func (a *alarm) setDelay(delay time.Duration) {
 	if err := unix.TimerfdSettime(a.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil); err != nil {
 		panic(fmt.Sprintf("set timerfd to %v: %v", delay, err))
 	}

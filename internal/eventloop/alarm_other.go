@@ -15,6 +15,6 @@ func newAlarm(onExpiry func()) (*alarm, error) {
 }
 
 // set replaces the pending expiry.
-func (a *alarm) set(delay time.Duration) { a.timer.Reset(delay) }
+func (a *alarm) setDelay(delay time.Duration) { a.timer.Reset(delay) }
 
 func (a *alarm) close() { a.timer.Stop() }

@@ -53,7 +53,7 @@ func New() *Loop {
 // Post runs callback on the loop, after the callbacks that were posted before it. It never blocks, so
 // the caller must limit how many callbacks it has outstanding. Once the loop has stopped, callbacks
 // are dropped.
-func (l *Loop) Post(callback func()) { l.callbacks.put(callback) }
+func (l *Loop) Post(callback func()) { l.callbacks.putItem(callback) }
 
 // Done returns a channel that is closed when the last callback has returned. Jobs may still be running.
 func (l *Loop) Done() <-chan struct{} { return l.done }
@@ -75,11 +75,13 @@ func (l *Loop) Random() *rand.Rand { return l.random }
 func (l *Loop) After(delay time.Duration, callback func()) {
 	now := l.Now()
 	l.timerSequence++
-	l.timers.add(timer{deadline: now + min(max(delay, 0), math.MaxInt64-now), sequence: l.timerSequence, callback: callback})
+	l.timers.addTimer(timer{deadline: now + min(max(delay, 0), math.MaxInt64-now), sequence: l.timerSequence, callback: callback})
 }
 
 // Submit implements platform.Loop.
-func (l *Loop) Submit(queue platform.Queue, job func() (completion func())) { l.jobs[queue].put(job) }
+func (l *Loop) Submit(queue platform.Queue, job func() (completion func())) {
+	l.jobs[queue].putItem(job)
+}
 
 // Restart implements platform.Loop. It makes Run return the first cause that it is given.
 func (l *Loop) Restart(cause error) {
@@ -129,7 +131,7 @@ func (l *Loop) runBatches(ctx context.Context, flush func()) error {
 }
 
 func (l *Loop) runPostedCallbacks() {
-	for _, callback := range l.callbacks.take() {
+	for _, callback := range l.callbacks.takeItems() {
 		if l.IsStopped() {
 			return
 		}
@@ -153,7 +155,7 @@ func (l *Loop) waitForWork(alarm *alarm) {
 		}
 		if deadline != l.alarmDeadline {
 			l.alarmDeadline = deadline
-			alarm.set(delay)
+			alarm.setDelay(delay)
 		}
 	}
 	<-l.callbacks.signal
@@ -162,7 +164,7 @@ func (l *Loop) waitForWork(alarm *alarm) {
 func (l *Loop) runJobs(jobs *mailbox[job]) {
 	for !l.IsStopped() {
 		<-jobs.signal
-		for _, job := range jobs.take() {
+		for _, job := range jobs.takeItems() {
 			if l.IsStopped() {
 				return
 			}

@@ -17,8 +17,8 @@ type mailbox[Item any] struct {
 
 func newMailbox[Item any]() *mailbox[Item] { return &mailbox[Item]{signal: make(chan struct{}, 1)} }
 
-// put appends item, or drops it if the mailbox is closed.
-func (m *mailbox[Item]) put(item Item) {
+// putItem appends item, or drops it if the mailbox is closed.
+func (m *mailbox[Item]) putItem(item Item) {
 	m.mutex.Lock()
 	if m.isClosed {
 		m.mutex.Unlock()
@@ -39,8 +39,8 @@ func (m *mailbox[Item]) wakeConsumer() {
 	}
 }
 
-// take returns all items, without waiting. The result is valid until the next call.
-func (m *mailbox[Item]) take() []Item {
+// takeItems returns all items, without waiting. The result is valid until the next call.
+func (m *mailbox[Item]) takeItems() []Item {
 	clear(m.batch)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -16,7 +16,7 @@ type timer struct {
 // which allocate to box each timer.
 type timerHeap []timer
 
-func (h *timerHeap) add(added timer) {
+func (h *timerHeap) addTimer(added timer) {
 	*h = append(*h, added)
 	heap.Fix(h, len(*h)-1)
 }

@@ -35,7 +35,7 @@ func (s *Store) DeleteUnused(isInUse func(Digest) bool, onIncomplete func()) {
 				s.config.Executor.Release(f.path)
 				// The queue is ordered, so a later Add or Require of the same executable follows this job.
 				s.config.Loop.Submit(platform.QueueTransfer, func() func() {
-					s.remove(filepath.Join(directory, entry.Name))
+					s.removeFile(filepath.Join(directory, entry.Name))
 					return nil
 				})
 			}

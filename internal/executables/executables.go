@@ -76,10 +76,10 @@ func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		digest := sha256.Sum256(content)
 		path := filepath.Join(s.config.Directory, GetRelativePath(digest))
-		existed := s.verify(path, digest) == nil
+		existed := s.verifyFile(path, digest) == nil
 		var err error
 		if !existed {
-			err = s.write(path, content)
+			err = s.writeFile(path, content)
 		}
 		return func() {
 			if err != nil {
@@ -91,7 +91,7 @@ func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error
 					s.getFile(digest).isStored = true
 				} else if err = fmt.Errorf("%w: %w", ErrNotAProgram, err); !existed && !s.getFile(digest).isStored {
 					s.config.Loop.Submit(platform.QueueTransfer, func() func() {
-						s.remove(path)
+						s.removeFile(path)
 						return nil
 					})
 				}
@@ -109,28 +109,28 @@ func (s *Store) Require(digest Digest, source platform.NodeID) {
 	case f.isStored || f.isBusy:
 	case !f.isChecked:
 		f.isBusy, f.isChecked = true, true
-		s.install(f, func() error { return s.verify(f.path, digest) })
+		s.installFile(f, func() error { return s.verifyFile(f.path, digest) })
 	case source.Slot != platform.NoSlot:
 		f.isBusy = true
 		downloadPath := f.path + ".download"
 		s.config.Transfer.Download(source, GetRelativePath(digest), downloadPath, func(downloadErr error) {
-			s.install(f, func() error {
-				defer s.remove(downloadPath)
+			s.installFile(f, func() error {
+				defer s.removeFile(downloadPath)
 				if downloadErr != nil {
 					return downloadErr
 				}
-				content, err := s.read(downloadPath, digest)
+				content, err := s.readFile(downloadPath, digest)
 				if err != nil {
 					return err
 				}
-				return s.write(f.path, content)
+				return s.writeFile(f.path, content)
 			})
 		})
 	}
 }
 
-// install runs job in the background and, if it succeeds, starts a worker for the first transaction.
-func (s *Store) install(f *file, job func() error) {
+// installFile runs job in the background and, if it succeeds, starts a worker for the first transaction.
+func (s *Store) installFile(f *file, job func() error) {
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		err := errors.Join(disk.MakeDirectoriesDurably(s.config.FileSystem, filepath.Dir(f.path)), job())
 		return func() {
@@ -158,7 +158,7 @@ func (s *Store) logFailure(path string, err error) {
 	}
 }
 
-func (s *Store) read(path string, digest Digest) ([]byte, error) {
+func (s *Store) readFile(path string, digest Digest) ([]byte, error) {
 	content, err := disk.ReadFile(s.config.FileSystem, path)
 	if err == nil && sha256.Sum256(content) != digest {
 		err = fmt.Errorf("the SHA-256 of %s is not %x", path, digest)
@@ -166,15 +166,15 @@ func (s *Store) read(path string, digest Digest) ([]byte, error) {
 	return content, err
 }
 
-// verify also completes a write that a crash interrupted after the rename.
-func (s *Store) verify(path string, digest Digest) error {
-	if _, err := s.read(path, digest); err != nil {
+// verifyFile also completes a write that a crash interrupted after the rename.
+func (s *Store) verifyFile(path string, digest Digest) error {
+	if _, err := s.readFile(path, digest); err != nil {
 		return err
 	}
 	return errors.Join(s.config.FileSystem.MakeExecutable(path), s.config.FileSystem.SyncDirectory(filepath.Dir(path)))
 }
 
-func (s *Store) write(path string, content []byte) error {
+func (s *Store) writeFile(path string, content []byte) error {
 	if err := disk.MakeDirectoriesDurably(s.config.FileSystem, filepath.Dir(path)); err != nil {
 		return err
 	}
@@ -184,4 +184,4 @@ func (s *Store) write(path string, content []byte) error {
 	return s.config.FileSystem.MakeExecutable(path)
 }
 
-func (s *Store) remove(path string) { s.logFailure(path, s.config.FileSystem.RemoveAll(path)) }
+func (s *Store) removeFile(path string) { s.logFailure(path, s.config.FileSystem.RemoveAll(path)) }

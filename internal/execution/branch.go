@@ -60,19 +60,19 @@ func (e *Execution) Wait() error {
 	parent := e.current
 	if parent.hasChildren() {
 		parent.waitsForChildren = true
-		e.block()
+		e.blockBranch()
 	}
 	err := parent.childError
 	parent.childError = nil
 	return err
 }
 
-// block returns once the current branch has been woken, or unwinds it.
-func (e *Execution) block() {
+// blockBranch returns once the current branch has been woken, or unwinds it.
+func (e *Execution) blockBranch() {
 	if e.current == &e.main {
 		e.runScheduler()
 	} else {
-		e.current.coroutine.suspend()
+		e.current.coroutine.suspendJob()
 	}
 	if !e.isActive() {
 		panic(unwinding{})
@@ -90,11 +90,11 @@ func (e *Execution) runScheduler() {
 		case len(e.record) > 0:
 			next = e.deliverChoice()
 		case e.pendingCount == 0:
-			e.abort(Errorf(abortcode.ProgramError, "deadlock: every branch waits for a private channel or another branch"))
+			e.abortWithError(Errorf(abortcode.ProgramError, "deadlock: every branch waits for a private channel or another branch"))
 		default:
 			e.state = stateSuspended
 			if e.coroutine != nil {
-				e.coroutine.suspend() // The next task may extend the record and restore stateRunning.
+				e.coroutine.suspendJob() // The next task may extend the record and restore stateRunning.
 			}
 		}
 		if next == &e.main {
@@ -109,10 +109,10 @@ func (e *Execution) runScheduler() {
 // resumeBranch runs b until it blocks or ends, and reports whether it has ended.
 func (e *Execution) resumeBranch(b *branch) bool {
 	if b.coroutine == nil {
-		b.coroutine = e.workspace.coroutines.acquire(func() { e.runBranch(b) })
+		b.coroutine = e.workspace.coroutines.acquireCoroutine(func() { e.runBranch(b) })
 	}
 	e.current = b
-	ended := e.workspace.coroutines.resume(b.coroutine)
+	ended := e.workspace.coroutines.resumeCoroutine(b.coroutine)
 	e.current = &e.main
 	return ended
 }

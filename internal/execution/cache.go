@@ -56,17 +56,17 @@ func isLongRecord(record []byte) bool {
 
 // stepLongExecution returns the verified execution of task, and caches it if it is suspended.
 func (w *workspace) stepLongExecution(program Program, task *programpb.Task) *Execution {
-	if entry := w.cache.remove(task.TransactionId); entry != nil {
+	if entry := w.cache.removeEntry(task.TransactionId); entry != nil {
 		if !entry.canContinue(task) {
-			entry.discard()
+			entry.discardExecution()
 		} else if entry.execution.state = stateRunning; w.advanceEntry(entry, task) {
 			return entry.execution
 		}
 	}
 	e := &Execution{}
-	e.initialize(w, strings.Clone(task.TransactionId))
+	e.initializeState(w, strings.Clone(task.TransactionId))
 	entry := &cacheEntry{execution: e, programName: program.name, input: bytes.Clone(task.Input)}
-	e.coroutine = w.coroutines.acquire(func() { e.run(program, entry.input) })
+	e.coroutine = w.coroutines.acquireCoroutine(func() { e.runProgram(program, entry.input) })
 	w.advanceEntry(entry, task)
 	return e
 }
@@ -84,32 +84,32 @@ func (w *workspace) advanceEntry(entry *cacheEntry, task *programpb.Task) bool {
 	e, consumedBytes := entry.execution, len(entry.record)
 	entry.record = append(entry.record, task.Record[consumedBytes:]...)
 	e.beginStep(task, entry.record[consumedBytes:])
-	ended := w.coroutines.resume(e.coroutine)
+	ended := w.coroutines.resumeCoroutine(e.coroutine)
 	e.verifyStep(task)
 	if e.state == stateSuspended {
-		w.cache.insert(entry)
+		w.cache.insertEntry(entry)
 		return true
 	}
 	if !ended {
-		entry.discard()
+		entry.discardExecution()
 	}
 	return false
 }
 
-// discard unwinds the execution, which is not in stateRunning and therefore changes nothing.
-func (entry *cacheEntry) discard() {
-	entry.execution.workspace.coroutines.resume(entry.execution.coroutine)
+// discardExecution unwinds the execution, which is not in stateRunning and therefore changes nothing.
+func (entry *cacheEntry) discardExecution() {
+	entry.execution.workspace.coroutines.resumeCoroutine(entry.execution.coroutine)
 }
 
-func (c *executionCache) insert(entry *cacheEntry) {
+func (c *executionCache) insertEntry(entry *cacheEntry) {
 	e := entry.execution
 	entry.costBytes = len(entry.input) + cap(entry.record) + e.effects.bufferedBytes +
 		(1+e.branchCount)*branchCostBytes + len(e.operations)*operationCostBytes
 	if entry.costBytes > maxCacheBytes {
-		entry.discard()
+		entry.discardExecution()
 		return
 	}
-	c.evict(maxCacheBytes - entry.costBytes)
+	c.evictEntries(maxCacheBytes - entry.costBytes)
 	if c.elements == nil {
 		c.elements = map[string]*list.Element{}
 	}
@@ -117,15 +117,15 @@ func (c *executionCache) insert(entry *cacheEntry) {
 	c.costBytes += entry.costBytes
 }
 
-// evict discards entries until the rest cost at most maxBytes.
-func (c *executionCache) evict(maxBytes int) {
+// evictEntries discards entries until the rest cost at most maxBytes.
+func (c *executionCache) evictEntries(maxBytes int) {
 	for c.costBytes > maxBytes {
-		c.remove(c.entries.Front().Value.(*cacheEntry).execution.transactionID).discard()
+		c.removeEntry(c.entries.Front().Value.(*cacheEntry).execution.transactionID).discardExecution()
 	}
 }
 
-// remove takes the entry of a transaction out of the cache. It returns nil if there is none.
-func (c *executionCache) remove(transactionID string) *cacheEntry {
+// removeEntry takes the entry of a transaction out of the cache. It returns nil if there is none.
+func (c *executionCache) removeEntry(transactionID string) *cacheEntry {
 	element := c.elements[transactionID]
 	if element == nil {
 		return nil

@@ -20,8 +20,8 @@ type coroutine struct {
 	exited bool
 }
 
-// suspend returns control to the caller of resume. Only the job may call it.
-func (c *coroutine) suspend() { c.yield(struct{}{}) }
+// suspendJob returns control to the caller of resume. Only the job may call it.
+func (c *coroutine) suspendJob() { c.yield(struct{}{}) }
 
 func (c *coroutine) runJobs(yield func(struct{}) bool) {
 	c.yield = yield
@@ -33,7 +33,7 @@ func (c *coroutine) runJobs(yield func(struct{}) bool) {
 		// Suspending here lets the pool choose a disposable goroutine for that.
 		if c.job != nil {
 			c.exited = true
-			c.suspend()
+			c.suspendJob()
 		}
 	}()
 	for more := true; more; more = yield(struct{}{}) {
@@ -47,8 +47,8 @@ type coroutinePool struct {
 	idle []*coroutine
 }
 
-// acquire returns a coroutine that starts job when it is first resumed.
-func (p *coroutinePool) acquire(job func()) *coroutine {
+// acquireCoroutine returns a coroutine that starts job when it is first resumed.
+func (p *coroutinePool) acquireCoroutine(job func()) *coroutine {
 	if last := len(p.idle) - 1; last >= 0 {
 		c := p.idle[last]
 		p.idle = p.idle[:last]
@@ -60,9 +60,9 @@ func (p *coroutinePool) acquire(job func()) *coroutine {
 	return c
 }
 
-// resume runs c until its job suspends, returns or calls runtime.Goexit. It reports whether the job
+// resumeCoroutine runs c until its job suspends, returns or calls runtime.Goexit. It reports whether the job
 // has ended, after which the caller must not use c.
-func (p *coroutinePool) resume(c *coroutine) (ended bool) {
+func (p *coroutinePool) resumeCoroutine(c *coroutine) (ended bool) {
 	c.next()
 	switch {
 	case c.exited:

@@ -86,8 +86,8 @@ type Execution struct {
 // endedExecution is what a handle points to after its execution. By the invariant it is immutable.
 var endedExecution = &Execution{state: stateAborted}
 
-// initialize prepares a zero Execution.
-func (e *Execution) initialize(workspace *workspace, transactionID string) {
+// initializeState prepares a zero Execution.
+func (e *Execution) initializeState(workspace *workspace, transactionID string) {
 	e.workspace, e.transactionID = workspace, transactionID
 	e.operations = e.inlineOperations[:0]
 	e.current = &e.main
@@ -97,8 +97,8 @@ func (e *Execution) initialize(workspace *workspace, transactionID string) {
 // other pointer to e, so that a Tx that it has retained cannot affect another transaction.
 func (e *Execution) BindHandle(handle **Execution) { e.handle, *handle = handle, e }
 
-// reset makes e zero for reuse.
-func (e *Execution) reset() {
+// resetState makes e zero for reuse.
+func (e *Execution) resetState() {
 	if e.handle != nil {
 		*e.handle = endedExecution
 	}
@@ -133,15 +133,15 @@ func (e *Execution) Require(err error) {
 		panic(unwinding{})
 	}
 	if err != nil {
-		e.abort(err)
+		e.abortWithError(err)
 		panic(unwinding{})
 	}
 }
 
 func (e *Execution) isActive() bool { return e.state == stateRunning && !e.current.cancelled }
 
-// run executes program until the execution suspends or ends, and then unwinds every branch.
-func (e *Execution) run(program Program, input []byte) {
+// runProgram executes program until the execution suspends or ends, and then unwinds every branch.
+func (e *Execution) runProgram(program Program, input []byte) {
 	defer e.cancelChildren(&e.main)
 	defer func() {
 		// The program leaves stateRunning before it returns, so this is a panic or runtime.Goexit.
@@ -158,11 +158,11 @@ func (e *Execution) recordPanic(value any) {
 		value = goexitDescription
 	}
 	if e.state == stateDecoding {
-		e.reject(fmt.Sprintf(decodingPanicFormat, value))
+		e.rejectInput(fmt.Sprintf(decodingPanicFormat, value))
 		return
 	}
 	// The value and the stack may contain addresses, so they stay out of the completion.
-	e.abort(Errorf(abortcode.Panic, "the program panicked"))
+	e.abortWithError(Errorf(abortcode.Panic, "the program panicked"))
 	if e.holdOnPanic {
 		e.state = stateHeld
 	}
@@ -171,18 +171,18 @@ func (e *Execution) recordPanic(value any) {
 
 const goexitDescription = "runtime.Goexit was called"
 
-func (e *Execution) reject(reason string) {
+func (e *Execution) rejectInput(reason string) {
 	e.state, e.errorMessage = stateRejected, truncateMessage("input: "+reason)
 }
 
-func (e *Execution) abort(err error) {
+func (e *Execution) abortWithError(err error) {
 	// Both calls may run user code that panics, so they precede the change of state.
 	e.errorCode, e.errorMessage = GetErrorCode(err), truncateMessage(err.Error())
 	e.state = stateAborted
 	e.cancelPendingOperations()
 }
 
-func (e *Execution) commit(result []byte) {
+func (e *Execution) commitResult(result []byte) {
 	e.state, e.result = stateCommitted, result
 	e.cancelPendingOperations()
 }

@@ -31,7 +31,7 @@ type operation struct {
 // Its status is one that the kind of request permits.
 func (e *Execution) Await(request *programpb.Operation) *programpb.Choice {
 	e.issueOperation(request, e.current)
-	e.block()
+	e.blockBranch()
 	return &e.workspace.choice
 }
 
@@ -43,7 +43,7 @@ func (e *Execution) GetRandom() *rand.Rand {
 			e.issueOperation(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_RANDOM}, nil)
 		}
 		e.randomWaiters = append(e.randomWaiters, e.current)
-		e.block()
+		e.blockBranch()
 	}
 	return e.random
 }
@@ -173,5 +173,5 @@ func isStatusPermitted(kind programpb.OperationKind, status programpb.ChoiceStat
 // recordMismatch aborts the execution, replacing any earlier end, and discards the rest of the record.
 func (e *Execution) recordMismatch(choiceIndex int, cause error) {
 	e.record = nil
-	e.abort(Errorf(abortcode.ReplayMismatch, "replay differs at choice %d: %w", choiceIndex, cause))
+	e.abortWithError(Errorf(abortcode.ReplayMismatch, "replay differs at choice %d: %w", choiceIndex, cause))
 }

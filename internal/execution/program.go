@@ -19,13 +19,13 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 	return Program{name: name, run: func(e *Execution, encodedInput []byte) {
 		input, err := Decode[Input](encodedInput, payload.UnmarshalStrict)
 		if err != nil {
-			e.reject(err.Error())
+			e.rejectInput(err.Error())
 			return
 		}
 		e.state = stateRunning
 		result, err := function(e, input)
 		e.Require(cmp.Or(err, e.main.childError))
-		e.commit(e.EncodePayload("result", result))
+		e.commitResult(e.EncodePayload("result", result))
 	}}
 }
 

@@ -39,7 +39,7 @@ func NewRuntime(programs ...Program) *Runtime {
 	runtime.AddCleanup(r, func(w *workspace) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		w.cache.evict(0)
+		w.cache.evictEntries(0)
 		w.coroutines.close()
 	}, r.workspace)
 	return r
@@ -79,7 +79,7 @@ func (r *Runtime) ExecuteAll(getNextTask func() *programpb.Task, emit func(*prog
 	// All tasks share one coroutine, which keeps a program's runtime.Goexit away from the caller.
 	coroutines := &r.workspace.coroutines
 	for finished := false; !finished; {
-		coroutines.resume(coroutines.acquire(func() {
+		coroutines.resumeCoroutine(coroutines.acquireCoroutine(func() {
 			for task := getNextTask(); task != nil; task = getNextTask() {
 				r.executeTask(task, emit)
 			}
@@ -120,14 +120,14 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 		return
 	}
 	e := &r.workspace.shortExecution
-	e.initialize(r.workspace, task.TransactionId)
+	e.initializeState(r.workspace, task.TransactionId)
 	e.beginStep(task, task.Record)
 	defer func() {
 		e.verifyStep(task)
 		e.encodeStep(task, result)
-		e.reset()
+		e.resetState()
 	}()
-	e.run(program, task.Input)
+	e.runProgram(program, task.Input)
 }
 
 func validateMessage(kind keyspace.Kind, kindName string, task *programpb.Task, result *programpb.TaskResult) {

@@ -87,7 +87,7 @@ func (e *Execution) Select(cases []Case) int {
 		}
 		waiter := e.current
 		timeoutIndex := e.startWaiting(cases)
-		e.block()
+		e.blockBranch()
 		if delivery := waiter.privateDelivery; delivery != nil {
 			waiter.privateDelivery = nil
 			cases[delivery.caseIndex].storeValue(delivery.value)

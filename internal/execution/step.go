@@ -61,7 +61,7 @@ func (e *Execution) verifyStep(task *programpb.Task) {
 		e.recordMismatch(e.deliveredCount, fmt.Errorf("the program cancelled %d operations, but had cancelled %d before", len(e.cancelledIDs), task.KnownCancellationCount))
 	case e.state == stateSuspended:
 		if err := CheckLimit("size of one step's operations in bytes", e.workspace.operationBytes, "MaxEffectBytes", limits.MaxEffectBytes); err != nil {
-			e.abort(err)
+			e.abortWithError(err)
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (e *Execution) encodeCompletion() []byte {
 	if e.state == stateCommitted {
 		effects, err := e.listEffects()
 		if w.completion = (programpb.Completion{Result: e.result, Effects: effects}); err != nil {
-			e.abort(err)
+			e.abortWithError(err)
 		}
 	}
 	if e.state == stateAborted {

@@ -137,7 +137,7 @@ func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 	} else if !isValidIdempotencyKey(request.IdempotencyKey) {
 		err = fmt.Errorf("idempotency key %q is empty, has a control character, or starts or ends with a space", request.IdempotencyKey)
 	} else {
-		err = endpoint.dispatch(call)
+		err = endpoint.dispatchCall(call)
 	}
 	if err != nil {
 		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}

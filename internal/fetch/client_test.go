@@ -54,7 +54,7 @@ func TestRequestOnDroppedReusedConnectionIsNotResent(t *testing.T) {
 		if answered.key != key {
 			t.Fatalf("the server received key %q, expected %q", answered.key, key)
 		}
-		answered.reply(emptyReply)
+		answered.sendReply(emptyReply)
 		expectStatus(t, results, platform.FetchReplied)
 
 		results = startFetch(client, fmt.Sprint("dropped-", index))
@@ -75,10 +75,10 @@ func TestRequestOnDroppedReusedConnectionIsNotResent(t *testing.T) {
 }
 
 func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
-	for name, spoil := range map[string]func(receivedRequest){
+	for name, invalidateConnection := range map[string]func(receivedRequest){
 		"closed":            func(r receivedRequest) { r.socket.Close() },
 		"reset":             func(r receivedRequest) { _ = r.socket.SetLinger(0); r.socket.Close() },
-		"unsolicited reply": func(r receivedRequest) { r.reply("HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n") },
+		"unsolicited reply": func(r receivedRequest) { r.sendReply("HTTP/1.1 408 Timeout\r\nContent-Length: 0\r\n\r\n") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			url, requests := startScriptedServer(t)
@@ -95,11 +95,11 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 					results <- result
 				}()
 				request := testkit.Receive(t, requests)
-				request.reply(emptyReply)
+				request.sendReply(emptyReply)
 				if result := expectStatus(t, results, platform.FetchReplied); result.HTTPStatus != 200 {
 					t.Fatalf("HTTPStatus = %d", result.HTTPStatus)
 				}
-				spoil(request)
+				invalidateConnection(request)
 				waitUntilReadable(t, connection)
 			}
 		})
@@ -143,7 +143,7 @@ func TestRepliesAreClassified(t *testing.T) {
 			url, requests := startScriptedServer(t)
 			results := startFetch(newClient(t, Config{}, topology.Endpoint{URL: url}), "key")
 			request := testkit.Receive(t, requests)
-			request.reply(test.reply)
+			request.sendReply(test.reply)
 			_ = request.socket.CloseWrite()
 			result := expectStatus(t, results, test.status)
 			if result.HTTPStatus != test.httpStatus || string(result.Body) != test.body || len(requests) > 0 ||
@@ -198,7 +198,7 @@ func TestConcurrencyLimitAndClose(t *testing.T) {
 	client := newClient(t, Config{}, topology.Endpoint{URL: url, MaxConcurrency: 1})
 	results := startFetch(client, "first")
 	expectStatus(t, startFetch(client, "excess"), platform.FetchNotSent)
-	testkit.Receive(t, requests).reply(emptyReply)
+	testkit.Receive(t, requests).sendReply(emptyReply)
 	expectStatus(t, results, platform.FetchReplied)
 
 	results = startFetch(client, "in flight")
@@ -216,12 +216,12 @@ func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	idle := testkit.Receive(t, requests)
 	busyResults := startFetch(client, "busy")
 	busy := testkit.Receive(t, requests)
-	idle.reply(emptyReply)
+	idle.sendReply(emptyReply)
 	expectStatus(t, results, platform.FetchReplied)
 	endpoint.stopUnusedWorkers()
 	endpoint.stopUnusedWorkers()
 	testkit.WaitUntil(t, "the idle connection is closed", func() bool { return idle.socket.SetNoDelay(true) != nil })
-	busy.reply(emptyReply)
+	busy.sendReply(emptyReply)
 	expectStatus(t, busyResults, platform.FetchReplied)
 }
 

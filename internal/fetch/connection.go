@@ -50,14 +50,14 @@ func (c *connection) ensureOpen(ctx context.Context, deadline time.Time) error {
 		return nil
 	}
 	c.close()
-	err := c.open(ctx, deadline)
+	err := c.openSocket(ctx, deadline)
 	if err != nil {
 		c.close()
 	}
 	return err
 }
 
-func (c *connection) open(ctx context.Context, deadline time.Time) error {
+func (c *connection) openSocket(ctx context.Context, deadline time.Time) error {
 	socket, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", c.target.address)
 	if err != nil {
 		return err

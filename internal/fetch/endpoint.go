@@ -79,9 +79,9 @@ func (e *endpoint) hasSameConfiguration(other *endpoint) bool {
 	return reflect.DeepEqual(e.settings, other.settings) && string(e.target.requestPrefix) == string(other.target.requestPrefix)
 }
 
-// dispatch adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
+// dispatchCall adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
 // the loop's current one, so a burst of requests shares few writes and a single request waits for no timer.
-func (e *endpoint) dispatch(dispatched *call) error {
+func (e *endpoint) dispatchCall(dispatched *call) error {
 	e.mutex.Lock()
 	if e.isClosed {
 		e.mutex.Unlock()
@@ -164,7 +164,7 @@ func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure 
 
 func (e *endpoint) deliverResults(calls []*call) {
 	if e.verification != nil && slices.ContainsFunc(calls, (*call).isSuccessful) {
-		e.verification.add(calls)
+		e.verification.addCalls(calls)
 	} else {
 		e.client.postResults(calls...)
 	}

@@ -65,7 +65,7 @@ type receivedRequest struct {
 	socket *net.TCPConn
 }
 
-func (r receivedRequest) reply(text string) { _, _ = io.WriteString(r.socket, text) }
+func (r receivedRequest) sendReply(text string) { _, _ = io.WriteString(r.socket, text) }
 
 // startScriptedServer returns a URL and the requests that it receives.
 func startScriptedServer(t *testing.T) (string, <-chan receivedRequest) {

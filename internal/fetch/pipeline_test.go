@@ -46,9 +46,9 @@ func TestPipelineDeliversEarlyRepliesAndLosesTheRest(t *testing.T) {
 			if received["3"].socket != first.socket || received["4"].socket == first.socket {
 				t.Fatal("expected one connection for requests 0 to 3, and another for request 4")
 			}
-			first.reply(emptyReply)
+			first.sendReply(emptyReply)
 			expectStatus(t, results[0], platform.FetchReplied)
-			first.reply("HTTP/1.1 200 OK\r\n" + ending + "Content-Length: 1\r\n\r\n1")
+			first.sendReply("HTTP/1.1 200 OK\r\n" + ending + "Content-Length: 1\r\n\r\n1")
 			if ending == "" {
 				first.socket.Close()
 			}
@@ -57,7 +57,7 @@ func TestPipelineDeliversEarlyRepliesAndLosesTheRest(t *testing.T) {
 			}
 			expectStatus(t, results[2], platform.FetchLost)
 			expectStatus(t, results[3], platform.FetchLost)
-			received["4"].reply(emptyReply)
+			received["4"].sendReply(emptyReply)
 			expectStatus(t, results[4], platform.FetchReplied)
 			if len(requests) > 0 {
 				t.Fatalf("key %q was resent", (<-requests).key)
@@ -78,7 +78,7 @@ func TestPipelinedRepliesAreVerifiedAgainstTheirOwnRequests(t *testing.T) {
 			fmt.Fprintf(&replies, "HTTP/1.1 200 OK\r\n%s: %s\r\nContent-Length: 2\r\n\r\n{}", signing.SignatureHeader, signReply(signedKey, []byte(`{"lane":"a"}`), []byte("{}")))
 		}
 	}
-	request.reply(replies.String())
+	request.sendReply(replies.String())
 	for index, expected := range []platform.FetchStatus{platform.FetchReplied, platform.FetchReplied, platform.FetchInvalidSignature, platform.FetchReplied} {
 		expectStatus(t, results[index], expected)
 	}

@@ -32,9 +32,9 @@ type verificationQueue struct {
 	isCollecting bool
 }
 
-// add verifies a full batch on the calling worker. Verification therefore uses as many cores as it
+// addCalls verifies a full batch on the calling worker. Verification therefore uses as many cores as it
 // needs, and the queue stays below fullBatchSize.
-func (q *verificationQueue) add(added []*call) {
+func (q *verificationQueue) addCalls(added []*call) {
 	var fullBatch []*call
 	q.mutex.Lock()
 	q.pending = append(q.pending, added...)
@@ -46,7 +46,7 @@ func (q *verificationQueue) add(added []*call) {
 	}
 	q.mutex.Unlock()
 	if fullBatch != nil {
-		q.verify(fullBatch)
+		q.verifyBatch(fullBatch)
 	}
 }
 
@@ -60,12 +60,12 @@ func (q *verificationQueue) collectBatches() {
 		if len(batch) == 0 {
 			return
 		}
-		q.verify(batch)
+		q.verifyBatch(batch)
 		time.Sleep(batchInterval - time.Since(startTime))
 	}
 }
 
-func (q *verificationQueue) verify(batch []*call) {
+func (q *verificationQueue) verifyBatch(batch []*call) {
 	signed := slices.DeleteFunc(slices.Clone(batch), func(call *call) bool { return !call.isSuccessful() })
 	items := make([]signing.SignedMessage, len(signed))
 	buffer := make([]byte, 0, typicalMessageBytes*len(signed))

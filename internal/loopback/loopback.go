@@ -26,19 +26,19 @@ func (r *Reservations) Reserve(preferredPort int) (string, error) {
 		// Two reservations of an explicit port do not conflict, so an abstract socket serves as a lock.
 		if lock, err := net.ListenPacket("unixgram", fmt.Sprintf("@reprise-port-%d", preferredPort)); err == nil {
 			r.sockets = append(r.sockets, lock)
-			if address, err := r.bind(preferredPort); err == nil {
+			if address, err := r.bindPort(preferredPort); err == nil {
 				return address, nil
 			}
 		}
 	}
-	address, err := r.bind(0)
+	address, err := r.bindPort(0)
 	if err != nil {
 		return "", fmt.Errorf("reserve a loopback port: %w", err)
 	}
 	return address, nil
 }
 
-func (r *Reservations) bind(port int) (string, error) {
+func (r *Reservations) bindPort(port int) (string, error) {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM, 0)

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func reload(t *testing.T, view View, target Container) {
+func reloadView(t *testing.T, view View, target Container) {
 	t.Helper()
 	var dump bytes.Buffer
 	writer := bufio.NewWriter(&dump)
@@ -61,7 +61,7 @@ func TestTableMatchesModelAndFrozenViewIsStable(t *testing.T) {
 		view, frozenModel, frozenHash := table.Freeze(), maps.Clone(model), table.GetHash()
 		mutate(deletePercent)
 		loaded := &Table{}
-		reload(t, view, loaded)
+		reloadView(t, view, loaded)
 		requireContent(t, loaded, frozenModel)
 		requireContent(t, table, model)
 		if loaded.GetHash() != frozenHash {
@@ -94,7 +94,7 @@ func TestSetSeeksAndSurvivesDump(t *testing.T) {
 	view, frozenHash := set.Freeze(), set.GetHash()
 	set.Delete(Item{Key: 4, Rank: 12})
 	loaded := &Set{}
-	reload(t, view, loaded)
+	reloadView(t, view, loaded)
 	if loaded.GetHash() != frozenHash || set.GetHash() == frozenHash || loaded.GetCount() != 5000 {
 		t.Fatalf("hashes: loaded %x, modified %x, frozen %x", loaded.GetHash(), set.GetHash(), frozenHash)
 	}

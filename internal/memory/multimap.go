@@ -17,14 +17,14 @@ type head struct {
 
 type headKey [8]byte
 
-func (k *headKey) encode(key uint64) []byte {
+func (k *headKey) encodeKey(key uint64) []byte {
 	binary.LittleEndian.PutUint64(k[:], key)
 	return k[:]
 }
 
 func (m *Multimap) getHead(key uint64) (h head, exists bool) {
 	var buffer headKey
-	value, exists := m.Heads.Get(buffer.encode(key))
+	value, exists := m.Heads.Get(buffer.encodeKey(key))
 	if !exists {
 		return h, false
 	}
@@ -40,7 +40,7 @@ func (m *Multimap) putHead(h head) {
 	if h.hasTail {
 		value = append(value, 1)
 	}
-	m.Heads.Put(key.encode(h.item.Key), value)
+	m.Heads.Put(key.encodeKey(h.item.Key), value)
 }
 
 // Insert adds item if it is absent.
@@ -68,7 +68,7 @@ func (m *Multimap) Delete(item Item) {
 	if !h.hasTail {
 		if h.item == item {
 			var key headKey
-			m.Heads.Delete(key.encode(item.Key))
+			m.Heads.Delete(key.encodeKey(item.Key))
 		}
 		return
 	}
@@ -95,5 +95,5 @@ func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
 // AddPrefetch announces a use of key. Heads.Prefetch performs it.
 func (m *Multimap) AddPrefetch(key uint64) {
 	var buffer headKey
-	m.Heads.AddPrefetch(buffer.encode(key))
+	m.Heads.AddPrefetch(buffer.encodeKey(key))
 }

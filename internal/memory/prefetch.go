@@ -37,7 +37,7 @@ type probe struct {
 // AddPrefetch announces that key will be used soon after the next Prefetch.
 func (t *Table) AddPrefetch(key []byte) {
 	if t.count > 0 {
-		s, keyHash := t.locate(key)
+		s, keyHash := t.locateSegment(key)
 		Prefetch(s)
 		t.prefetcher.probes = append(t.prefetcher.probes, probe{s, keyHash})
 	}
@@ -56,7 +56,7 @@ func (t *Table) Prefetch() {
 		s := probe.segment
 		for position := s.getHome(probe.keyHash); len(s.entries) > 0 && s.entries[position] != 0; position = s.getNext(position) {
 			if entry := s.entries[position]; uint32(entry>>32) == probe.keyHash {
-				chunkIndex, _ := handle(entry).split()
+				chunkIndex, _ := handle(entry).getPosition()
 				Prefetch(&t.records.chunks[chunkIndex])
 				p.handles = append(p.handles, handle(entry))
 				break
@@ -64,7 +64,7 @@ func (t *Table) Prefetch() {
 		}
 	}
 	for _, h := range p.handles {
-		chunkIndex, slot := h.split()
+		chunkIndex, slot := h.getPosition()
 		c := &t.records.chunks[chunkIndex]
 		PrefetchSlice(c.getSlot(slot))
 		Prefetch(&c.live[slot/64])

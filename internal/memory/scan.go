@@ -12,7 +12,7 @@ const (
 func (t *Table) ScanPart(part int, visit func(key, value []byte)) {
 	for _, entry := range t.segments[part/partsPerSegment].entries {
 		if entry != 0 && int((entry>>32)*partsPerSegment>>32) == part%partsPerSegment {
-			_, key, value := parseRecord(t.records.get(handle(entry)))
+			_, key, value := parseRecord(t.records.getRecord(handle(entry)))
 			visit(key, value)
 		}
 	}

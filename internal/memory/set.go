@@ -27,7 +27,7 @@ func isLess(a, b Item) bool {
 	return a.Value < b.Value
 }
 
-func (item Item) encode(buffer *[itemBytes]byte) []byte {
+func (item Item) encodeInto(buffer *[itemBytes]byte) []byte {
 	binary.LittleEndian.PutUint64(buffer[0:], item.Key)
 	binary.LittleEndian.PutUint64(buffer[8:], item.Rank)
 	binary.LittleEndian.PutUint64(buffer[16:], item.Value)
@@ -36,7 +36,7 @@ func (item Item) encode(buffer *[itemBytes]byte) []byte {
 
 func (item Item) getHash() uint64 {
 	var buffer [itemBytes]byte
-	return xxh3.Hash(item.encode(&buffer))
+	return xxh3.Hash(item.encodeInto(&buffer))
 }
 
 // Set is an ordered set of items. The zero value is empty.
@@ -127,7 +127,7 @@ func (v setView) Dump(writer *bufio.Writer) error {
 	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.tree.Len())))
 	var buffer [itemBytes]byte
 	v.tree.Scan(func(item Item) bool {
-		_, err = writer.Write(item.encode(&buffer))
+		_, err = writer.Write(item.encodeInto(&buffer))
 		return err == nil
 	})
 	return err

@@ -17,7 +17,9 @@ const (
 // handle locates a record: the chunk's index above slotBits, and the slot below.
 type handle uint32
 
-func (h handle) split() (chunkIndex, slot int) { return int(h >> slotBits), int(h & (1<<slotBits - 1)) }
+func (h handle) getPosition() (chunkIndex, slot int) {
+	return int(h >> slotBits), int(h & (1<<slotBits - 1))
+}
 
 // chunk is an array of equal slots.
 type chunk struct {
@@ -47,12 +49,12 @@ type slab struct {
 	byteCount  int
 }
 
-func (s *slab) get(h handle) []byte {
-	chunkIndex, slot := h.split()
+func (s *slab) getRecord(h handle) []byte {
+	chunkIndex, slot := h.getPosition()
 	return s.chunks[chunkIndex].getSlot(slot)
 }
 
-func (s *slab) allocate(size int) (handle, []byte) {
+func (s *slab) allocateRecord(size int) (handle, []byte) {
 	chunkIndex := s.findChunk(size)
 	c := &s.chunks[chunkIndex]
 	for c.used[c.searchStart] == ^uint64(0) {
@@ -116,18 +118,18 @@ func (s *slab) addChunk(slotSize, slotCount int) int {
 	return len(s.chunks) - 1
 }
 
-// retire ends a record's life. Its bytes stay unchanged until the next reclaim.
-func (s *slab) retire(h handle) {
-	chunkIndex, slot := h.split()
+// retireRecord ends a record's life. Its bytes stay unchanged until the next reclaimSlots.
+func (s *slab) retireRecord(h handle) {
+	chunkIndex, slot := h.getPosition()
 	s.chunks[chunkIndex].live[slot/64] &^= 1 << (slot % 64)
 	s.retired = append(s.retired, h)
 }
 
-// reclaim frees up to maxCount retired slots, and the chunks that become empty.
-func (s *slab) reclaim(maxCount int) {
+// reclaimSlots frees up to maxCount retired slots, and the chunks that become empty.
+func (s *slab) reclaimSlots(maxCount int) {
 	remaining := max(0, len(s.retired)-maxCount)
 	for _, h := range s.retired[remaining:] {
-		chunkIndex, slot := h.split()
+		chunkIndex, slot := h.getPosition()
 		c := &s.chunks[chunkIndex]
 		c.used[slot/64] &^= 1 << (slot % 64)
 		c.searchStart = min(c.searchStart, slot/64)

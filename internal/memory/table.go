@@ -62,7 +62,7 @@ func (s *segment) getNext(position int) int {
 	return position
 }
 
-func (s *segment) insert(entry uint64) {
+func (s *segment) insertEntry(entry uint64) {
 	position := s.getHome(uint32(entry >> 32))
 	for s.entries[position] != 0 {
 		position = s.getNext(position)
@@ -70,18 +70,18 @@ func (s *segment) insert(entry uint64) {
 	s.entries[position] = entry
 }
 
-func (s *segment) resize(size int) {
+func (s *segment) resizeIndex(size int) {
 	previous := s.entries
 	s.entries = make([]uint64, size)
 	for _, entry := range previous {
 		if entry != 0 {
-			s.insert(entry)
+			s.insertEntry(entry)
 		}
 	}
 }
 
-// remove clears a position and moves later entries of its probe run back over the gap.
-func (s *segment) remove(gap int) {
+// removeEntry clears a position and moves later entries of its probe run back over the gap.
+func (s *segment) removeEntry(gap int) {
 	for position := s.getNext(gap); s.entries[position] != 0; position = s.getNext(position) {
 		home := s.getHome(uint32(s.entries[position] >> 32))
 		if (gap < position && (home <= gap || home > position)) || (gap > position && home <= gap && home > position) {
@@ -112,21 +112,21 @@ type lookup struct {
 	record, value []byte
 }
 
-func (t *Table) locate(key []byte) (s *segment, keyHash uint32) {
+func (t *Table) locateSegment(key []byte) (s *segment, keyHash uint32) {
 	fullHash := maphash.Bytes(indexSeed, key)
 	return &t.segments[fullHash%segmentCount], uint32(fullHash>>32) | 1
 }
 
-func (t *Table) find(key []byte) lookup {
+func (t *Table) findRecord(key []byte) lookup {
 	var found lookup
-	found.segment, found.keyHash = t.locate(key)
+	found.segment, found.keyHash = t.locateSegment(key)
 	s := found.segment
 	if len(s.entries) == 0 {
 		return found
 	}
 	for position := s.getHome(found.keyHash); s.entries[position] != 0; position = s.getNext(position) {
 		if entry := s.entries[position]; uint32(entry>>32) == found.keyHash {
-			if record, storedKey, value := parseRecord(t.records.get(handle(entry))); bytes.Equal(storedKey, key) {
+			if record, storedKey, value := parseRecord(t.records.getRecord(handle(entry))); bytes.Equal(storedKey, key) {
 				found.position, found.record, found.value = position, record, value
 				break
 			}
@@ -137,7 +137,7 @@ func (t *Table) find(key []byte) lookup {
 
 // Get returns the value of key, which the caller must not modify.
 func (t *Table) Get(key []byte) (value []byte, exists bool) {
-	found := t.find(key)
+	found := t.findRecord(key)
 	return found.value, found.record != nil
 }
 
@@ -162,53 +162,53 @@ func MeasureRecord(key, value []byte) Contribution {
 func (t *Table) Put(key, value []byte) {
 	var buffer [2 * binary.MaxVarintLen32]byte
 	header := appendHeader(buffer[:0], key, value)
-	h, record := t.records.allocate(len(header) + len(key) + len(value))
+	h, record := t.records.allocateRecord(len(header) + len(key) + len(value))
 	copy(record, header)
 	copy(record[len(header):], key)
 	copy(record[len(header)+len(key):], value)
 	t.hash += xxh3.Hash(record)
 	t.liveBytes += len(record)
 
-	found := t.find(key)
+	found := t.findRecord(key)
 	s, entry := found.segment, uint64(found.keyHash)<<32|uint64(h)
 	if found.record != nil {
-		t.retire(found)
+		t.retireRecord(found)
 		s.entries[found.position] = entry
 		return
 	}
 	if s.count++; s.count*5 > len(s.entries)*4 {
-		s.resize(max(8, s.count*7/4))
+		s.resizeIndex(max(8, s.count*7/4))
 	}
-	s.insert(entry)
+	s.insertEntry(entry)
 	t.count++
 }
 
 // Delete removes key if it exists.
 func (t *Table) Delete(key []byte) {
-	found := t.find(key)
+	found := t.findRecord(key)
 	if found.record == nil {
 		return
 	}
-	t.retire(found)
+	t.retireRecord(found)
 	s := found.segment
-	s.remove(found.position)
+	s.removeEntry(found.position)
 	t.count--
 	if len(s.entries) > 256 && s.count*8 < len(s.entries) {
-		s.resize(len(s.entries) / 2)
+		s.resizeIndex(len(s.entries) / 2)
 	}
 }
 
-// retire hashes the record as it is now, so damage in memory makes the table's hash differ for good.
-func (t *Table) retire(found lookup) {
+// retireRecord hashes the record as it is now, so damage in memory makes the table's hash differ for good.
+func (t *Table) retireRecord(found lookup) {
 	t.hash -= xxh3.Hash(found.record)
 	t.liveBytes -= len(found.record)
-	t.records.retire(handle(found.segment.entries[found.position]))
+	t.records.retireRecord(handle(found.segment.entries[found.position]))
 }
 
 // Reclaim invalidates the values that were replaced or deleted, unless a frozen view needs them.
 func (t *Table) Reclaim() {
 	if t.freezeCount == 0 {
-		t.records.reclaim(maxReclaimCount)
+		t.records.reclaimSlots(maxReclaimCount)
 	}
 }
 
@@ -270,7 +270,7 @@ func (t *Table) growIndex(keyCount int) {
 	size := keyCount / segmentCount * 3 / 2
 	for i := range t.segments {
 		if s := &t.segments[i]; size > max(8, len(s.entries)) {
-			s.resize(size)
+			s.resizeIndex(size)
 		}
 	}
 }

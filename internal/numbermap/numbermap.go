@@ -48,13 +48,13 @@ func (m *Map[V]) Get(key uint64) *V {
 func (m *Map[V]) Put(key uint64, value *V) {
 	m.Delete(key)
 	if m.count*8 >= len(m.slots) && len(m.slots) < maxSlotCount {
-		m.grow()
+		m.growSlots()
 	}
 	m.count++
-	m.insert(key, value)
+	m.insertValue(key, value)
 }
 
-func (m *Map[V]) insert(key uint64, value *V) {
+func (m *Map[V]) insertValue(key uint64, value *V) {
 	if s := m.getSlot(key); s.value == nil {
 		s.key, s.value = key, value
 	} else {
@@ -63,17 +63,17 @@ func (m *Map[V]) insert(key uint64, value *V) {
 	}
 }
 
-func (m *Map[V]) grow() {
+func (m *Map[V]) growSlots() {
 	slots, overflow := m.slots, m.overflow
 	m.slots, m.overflow = make([]slot[V], max(minSlotCount, 2*len(slots))), map[uint64]*V{}
 	for _, s := range slots {
 		if s.value != nil {
-			m.insert(s.key, s.value)
+			m.insertValue(s.key, s.value)
 		}
 	}
 	// The order decides only where a key is kept.
 	for key, value := range overflow {
-		m.insert(key, value)
+		m.insertValue(key, value)
 	}
 }
 

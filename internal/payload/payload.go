@@ -93,12 +93,12 @@ func Marshal(value any) ([]byte, error) {
 
 // Unmarshal decodes data into target, which must be a non-nil pointer. It ignores unknown fields.
 // Empty data sets target to its zero value. After an error, target may be partly modified.
-func Unmarshal(data []byte, target any) error { return unmarshal(data, target, false) }
+func Unmarshal(data []byte, target any) error { return unmarshalValue(data, target, false) }
 
 // UnmarshalStrict is like Unmarshal, but refuses unknown fields.
-func UnmarshalStrict(data []byte, target any) error { return unmarshal(data, target, true) }
+func UnmarshalStrict(data []byte, target any) error { return unmarshalValue(data, target, true) }
 
-func unmarshal(data []byte, target any, strict bool) error {
+func unmarshalValue(data []byte, target any, strict bool) error {
 	pointer := reflect.ValueOf(target)
 	if pointer.Kind() != reflect.Pointer || pointer.IsNil() {
 		return fmt.Errorf("target of type %T is not a non-nil pointer", target)

@@ -76,7 +76,7 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	for group := range answers {
 		for slot := range platform.GroupSize {
 			exchanges.Go(func() error {
-				answers[group][slot] = r.exchange(ctx, platform.NodeID{Group: group, Slot: slot}, entries)
+				answers[group][slot] = r.exchangeWithNode(ctx, platform.NodeID{Group: group, Slot: slot}, entries)
 				return nil
 			})
 		}

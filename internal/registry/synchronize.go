@@ -102,11 +102,11 @@ func (r *Registry) Run(ctx context.Context) {
 	defer gossip.Wait()
 	for ctx.Err() == nil {
 		delay := retryInterval
-		if r.synchronize(ctx) {
+		if r.synchronizeStore(ctx) {
 			delay = roundInterval
 			if r.config.GroupCount > 1 {
 				gossip.Go(func() {
-					r.exchange(ctx, platform.NodeID{Group: r.selectOtherGroup(), Slot: rand.N(platform.GroupSize)}, nil)
+					r.exchangeWithNode(ctx, platform.NodeID{Group: r.selectOtherGroup(), Slot: rand.N(platform.GroupSize)}, nil)
 				})
 			}
 		}
@@ -118,8 +118,8 @@ func (r *Registry) selectOtherGroup() int {
 	return (r.config.Self.Group + 1 + rand.N(r.config.GroupCount-1)) % r.config.GroupCount
 }
 
-// synchronize reads a quorum of the node's group or, if that is not quick, of another, and renews the lease.
-func (r *Registry) synchronize(ctx context.Context) bool {
+// synchronizeStore reads a quorum of the node's group or, if that is not quick, of another, and renews the lease.
+func (r *Registry) synchronizeStore(ctx context.Context) bool {
 	startTime := time.Now()
 	results, pendingCount := make(chan bool, 2), 1
 	go func() { results <- r.readQuorum(ctx, r.config.Self.Group) }()
@@ -162,7 +162,7 @@ func (r *Registry) renewLease(startTime time.Time) {
 func (r *Registry) readQuorum(ctx context.Context, group int) bool {
 	answers := make(chan *reprisev1.ExchangeEntriesResponse, platform.GroupSize)
 	for slot := range platform.GroupSize {
-		go func() { answers <- r.exchange(ctx, platform.NodeID{Group: group, Slot: slot}, nil) }()
+		go func() { answers <- r.exchangeWithNode(ctx, platform.NodeID{Group: group, Slot: slot}, nil) }()
 	}
 	answerCount, intactCount := 0, 0
 	for range platform.GroupSize {
@@ -178,9 +178,9 @@ func (r *Registry) readQuorum(ctx context.Context, group int) bool {
 	return answerCount == platform.GroupSize
 }
 
-// exchange sends entries to the node id, merges what that node has, and gives it what it lacks. It returns
+// exchangeWithNode sends entries to the node id, merges what that node has, and gives it what it lacks. It returns
 // nil if the node did not answer.
-func (r *Registry) exchange(ctx context.Context, id platform.NodeID, entries []*reprisev1.RegistryEntry) *reprisev1.ExchangeEntriesResponse {
+func (r *Registry) exchangeWithNode(ctx context.Context, id platform.NodeID, entries []*reprisev1.RegistryEntry) *reprisev1.ExchangeEntriesResponse {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	var peer Peer = r

@@ -80,7 +80,7 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	}
 	body := &meteredBody{ReadCloser: request.Body, pool: pool}
 	defer func() { pool.bytes.Release(body.reservedBytes) }()
-	err := body.reserve(request.ContentLength)
+	err := body.reserveBytes(request.ContentLength)
 	if err == nil && !pool.requests.TryAcquire(1) {
 		err = pool.newOverloadError(pool.maxRequests, "requests")
 	}
@@ -112,8 +112,8 @@ type meteredBody struct {
 	err                      error
 }
 
-// reserve raises the reservation to totalBytes.
-func (b *meteredBody) reserve(totalBytes int64) error {
+// reserveBytes raises the reservation to totalBytes.
+func (b *meteredBody) reserveBytes(totalBytes int64) error {
 	if totalBytes <= b.reservedBytes {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
-	if b.err = b.reserve(b.readBytes); b.err != nil {
+	if b.err = b.reserveBytes(b.readBytes); b.err != nil {
 		return 0, b.err
 	}
 	return count, err

@@ -80,7 +80,7 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 	default:
 		var claims *token.Claims
 		var err *reprisev1.Error
-		if origin, claims, err = a.authenticate(request, required); err != nil {
+		if origin, claims, err = a.authenticateRequest(request, required); err != nil {
 			refuseRequest(response, request, encodeAuthenticationError(response, err), maxDeployRequestBytes)
 			return
 		}
@@ -125,14 +125,14 @@ func (b *authenticatedBody) Read(buffer []byte) (int, error) {
 	if err != io.EOF {
 		return count, err
 	}
-	if _, _, refusal := b.authenticator.authenticate(b.request, b.required); refusal != nil {
+	if _, _, refusal := b.authenticator.authenticateRequest(b.request, b.required); refusal != nil {
 		count, err = 0, encodeAuthenticationError(b.response, refusal)
 	}
 	b.finalErr = err
 	return count, err
 }
 
-func (a *authenticator) authenticate(request *http.Request, required access) (*caller, *token.Claims, *reprisev1.Error) {
+func (a *authenticator) authenticateRequest(request *http.Request, required access) (*caller, *token.Claims, *reprisev1.Error) {
 	scheme, text, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, `the cluster requires a token, in the header "Authorization: Bearer TOKEN"`)

@@ -17,7 +17,7 @@ type directoryOperation struct {
 	inode          *inode
 }
 
-func (o directoryOperation) apply(getEntries func(directory *inode) map[string]*inode) {
+func (o directoryOperation) applyToEntries(getEntries func(directory *inode) map[string]*inode) {
 	if o.removed.directory != nil {
 		delete(getEntries(o.removed.directory), o.removed.name)
 	}
@@ -32,15 +32,15 @@ func getDurableEntries(directory *inode) map[string]*inode { return directory.du
 // entrySet holds the entries that some operations have touched.
 type entrySet map[entryName]bool
 
-func (s entrySet) add(o directoryOperation) {
+func (s entrySet) addOperation(o directoryOperation) {
 	s[o.removed], s[o.added] = true, true
 	delete(s, entryName{})
 }
 
-func (s entrySet) overlaps(o directoryOperation) bool { return s[o.removed] || s[o.added] }
+func (s entrySet) overlapsOperation(o directoryOperation) bool { return s[o.removed] || s[o.added] }
 
 func (d *Disk) changeDirectoryLocked(operation directoryOperation) {
-	operation.apply(getCachedEntries)
+	operation.applyToEntries(getCachedEntries)
 	if !d.isVolatile {
 		d.pendingOperations = append(d.pendingOperations, operation)
 	}
@@ -52,18 +52,18 @@ func (d *Disk) syncDirectoryLocked(directory *inode) {
 	directories, entries := map[*inode]bool{directory: true}, entrySet{}
 	var synced, remaining []directoryOperation
 	for _, operation := range slices.Backward(d.pendingOperations) {
-		if !directories[operation.removed.directory] && !directories[operation.added.directory] && !entries.overlaps(operation) {
+		if !directories[operation.removed.directory] && !directories[operation.added.directory] && !entries.overlapsOperation(operation) {
 			remaining = append(remaining, operation)
 			continue
 		}
 		synced = append(synced, operation)
-		entries.add(operation)
+		entries.addOperation(operation)
 		if operation.added.directory == nil && operation.inode.isDirectory() {
 			directories[operation.inode] = true
 		}
 	}
 	for _, operation := range slices.Backward(synced) {
-		operation.apply(getDurableEntries)
+		operation.applyToEntries(getDurableEntries)
 	}
 	slices.Reverse(remaining)
 	d.pendingOperations = remaining
@@ -72,10 +72,10 @@ func (d *Disk) syncDirectoryLocked(directory *inode) {
 func applySurvivingOperations(operations []directoryOperation, survives func() bool) {
 	lost := entrySet{}
 	for _, operation := range operations {
-		if lost.overlaps(operation) || !survives() {
-			lost.add(operation)
+		if lost.overlapsOperation(operation) || !survives() {
+			lost.addOperation(operation)
 		} else {
-			operation.apply(getDurableEntries)
+			operation.applyToEntries(getDurableEntries)
 		}
 	}
 }

@@ -21,7 +21,7 @@ type eventQueue struct {
 	lastSequence uint64
 }
 
-func (q *eventQueue) push(at time.Duration, process *process, callback func()) {
+func (q *eventQueue) pushEvent(at time.Duration, process *process, callback func()) {
 	q.lastSequence++
 	added := event{time: at, sequence: q.lastSequence, process: process, callback: callback}
 	q.heap = append(q.heap, added)

@@ -17,9 +17,9 @@ type file struct {
 	isClosed   bool
 }
 
-// access is mount.access for a file that must still be open.
-func (f *file) access(operation string, action func(disk *Disk) error) error {
-	return f.mount.access(operation, f.path, func() error {
+// accessDisk is mount.access for a file that must still be open.
+func (f *file) accessDisk(operation string, action func(disk *Disk) error) error {
+	return f.mount.accessDisk(operation, f.path, func() error {
 		if f.isClosed {
 			return fs.ErrClosed
 		}
@@ -28,7 +28,7 @@ func (f *file) access(operation string, action func(disk *Disk) error) error {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
-	err = f.access("read", func(*Disk) error {
+	err = f.accessDisk("read", func(*Disk) error {
 		switch {
 		case f.inode.isDirectory():
 			return syscall.EISDIR
@@ -46,7 +46,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
-	err = f.access("write", func(disk *Disk) (err error) {
+	err = f.accessDisk("write", func(disk *Disk) (err error) {
 		switch {
 		case !f.isWritable:
 			return syscall.EBADF
@@ -61,8 +61,8 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 			end := int(offset) + disk.random.IntN(len(data))
 			byteCount = max(end/SectorBytes*SectorBytes-int(offset), 0)
 		}
-		f.inode.write(data[:byteCount], int(offset), disk.isVolatile)
-		disk.digest.add(xxh3.Hash(data[:byteCount]) + uint64(offset))
+		f.inode.writeData(data[:byteCount], int(offset), disk.isVolatile)
+		disk.digest.addValue(xxh3.Hash(data[:byteCount]) + uint64(offset))
 		if err = disk.countOperationLocked(); err == nil && disk.isFull {
 			return syscall.ENOSPC
 		}
@@ -72,7 +72,7 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.access("truncate", func(disk *Disk) error {
+	return f.accessDisk("truncate", func(disk *Disk) error {
 		if !f.isWritable || size < 0 {
 			return syscall.EINVAL
 		}
@@ -82,13 +82,13 @@ func (f *file) Truncate(size int64) error {
 		if disk.isFull && size > int64(len(f.inode.data)) {
 			return syscall.ENOSPC
 		}
-		f.inode.truncate(int(size), disk.isVolatile)
+		f.inode.truncateData(int(size), disk.isVolatile)
 		return nil
 	})
 }
 
 func (f *file) Sync() error {
-	return f.access("sync", func(disk *Disk) error {
+	return f.accessDisk("sync", func(disk *Disk) error {
 		if err := disk.countOperationLocked(); err != nil {
 			return err
 		}
@@ -96,13 +96,13 @@ func (f *file) Sync() error {
 			f.inode.syncPartially(disk.drawSurvival(), false)
 			return syscall.EIO
 		}
-		f.inode.sync()
+		f.inode.syncData()
 		return nil
 	})
 }
 
 func (f *file) Size() (size int64, err error) {
-	err = f.access("stat", func(*Disk) error {
+	err = f.accessDisk("stat", func(*Disk) error {
 		size = int64(len(f.inode.data))
 		return nil
 	})
@@ -110,7 +110,7 @@ func (f *file) Size() (size int64, err error) {
 }
 
 func (f *file) Close() error {
-	return f.access("close", func(*Disk) error {
+	return f.accessDisk("close", func(*Disk) error {
 		f.isClosed = true
 		return nil
 	})

@@ -74,7 +74,7 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 	return clone
 }
 
-func (n *inode) write(data []byte, offset int, isVolatile bool) {
+func (n *inode) writeData(data []byte, offset int, isVolatile bool) {
 	if len(data) == 0 {
 		return
 	}
@@ -88,22 +88,22 @@ func (n *inode) write(data []byte, offset int, isVolatile bool) {
 	n.pendingChanges = append(n.pendingChanges, fileChange{offset: from, start: start, end: len(n.pendingBytes)})
 }
 
-func (n *inode) truncate(size int, isVolatile bool) {
+func (n *inode) truncateData(size int, isVolatile bool) {
 	if size != len(n.data) && !isVolatile {
 		n.pendingChanges = append(n.pendingChanges, fileChange{isTruncation: true, offset: size})
 	}
-	n.data = resize(n.data, size)
+	n.data = resizeBuffer(n.data, size)
 }
 
-func (n *inode) sync() {
+func (n *inode) syncData() {
 	for _, change := range n.pendingChanges {
 		if change.isTruncation {
-			n.durableData = resize(n.durableData, change.offset)
+			n.durableData = resizeBuffer(n.durableData, change.offset)
 		} else {
 			n.durableData = copyAt(n.durableData, n.pendingBytes[change.start:change.end], change.offset)
 		}
 	}
-	n.durableData = resize(n.durableData, len(n.data))
+	n.durableData = resizeBuffer(n.durableData, len(n.data))
 	n.clearPendingChanges()
 }
 
@@ -112,14 +112,14 @@ func (n *inode) sync() {
 func (n *inode) syncPartially(survives func() bool, isPowerLoss bool) {
 	for _, change := range n.pendingChanges {
 		if change.isTruncation && (!isPowerLoss || survives()) {
-			n.durableData = resize(n.durableData, change.offset)
+			n.durableData = resizeBuffer(n.durableData, change.offset)
 		}
 		for start := change.start; start < change.end; start += SectorBytes {
 			sector, offset := n.pendingBytes[start:min(start+SectorBytes, change.end)], change.offset+start-change.start
 			if survives() {
 				n.durableData = copyAt(n.durableData, sector, offset)
 			} else if end := offset + len(sector); end > len(n.durableData) && survives() {
-				n.durableData = resize(n.durableData, end)
+				n.durableData = resizeBuffer(n.durableData, end)
 			}
 		}
 		n.hasDroppedChanges = true
@@ -161,8 +161,8 @@ func (n *inode) flipByte(offset int) {
 	}
 }
 
-// resize truncates buffer, or extends it with zeros.
-func resize(buffer []byte, size int) []byte {
+// resizeBuffer truncates buffer, or extends it with zeros.
+func resizeBuffer(buffer []byte, size int) []byte {
 	if size <= len(buffer) {
 		return buffer[:size]
 	}
@@ -171,6 +171,6 @@ func resize(buffer []byte, size int) []byte {
 
 // copyAt copies data to offset in buffer, which grows if necessary.
 func copyAt(buffer, data []byte, offset int) []byte {
-	buffer = resize(buffer, max(len(buffer), offset))
+	buffer = resizeBuffer(buffer, max(len(buffer), offset))
 	return append(buffer, data[copy(buffer[offset:], data):]...)
 }

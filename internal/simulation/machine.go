@@ -152,7 +152,7 @@ func (m *Machine) Pause() {
 // Resume ends a pause.
 func (m *Machine) Resume() {
 	if m.process != nil {
-		m.process.resume()
+		m.process.resumeCallbacks()
 	}
 }
 

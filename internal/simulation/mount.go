@@ -31,8 +31,8 @@ func wrapError(operation, path string, err error) error {
 	return &fs.PathError{Op: operation, Path: path, Err: err}
 }
 
-// access runs action under the disk's mutex, unless the mount is no longer valid.
-func (m *mount) access(operation, path string, action func() error) error {
+// accessDisk runs action under the disk's mutex, unless the mount is no longer valid.
+func (m *mount) accessDisk(operation, path string, action func() error) error {
 	m.disk.mutex.Lock()
 	defer m.disk.mutex.Unlock()
 	if m.generation != m.disk.generation {
@@ -41,9 +41,9 @@ func (m *mount) access(operation, path string, action func() error) error {
 	return wrapError(operation, path, action())
 }
 
-// modify is access for an operation that counts toward a scheduled fault.
-func (m *mount) modify(operation, path string, action func() error) error {
-	return m.access(operation, path, func() error {
+// modifyDisk is accessDisk for an operation that counts toward a scheduled fault.
+func (m *mount) modifyDisk(operation, path string, action func() error) error {
+	return m.accessDisk(operation, path, func() error {
 		if err := m.disk.countOperationLocked(); err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (m *mount) addEntry(entry entryName, added *inode) error {
 
 func (m *mount) Create(path string) (platform.File, error) {
 	var created *inode
-	err := m.modify("create", path, func() error {
+	err := m.modifyDisk("create", path, func() error {
 		entry, err := m.findEntry(path)
 		if err != nil {
 			return err
@@ -94,7 +94,7 @@ func (m *mount) Create(path string) (platform.File, error) {
 		if created.isDirectory() {
 			return syscall.EISDIR
 		}
-		created.truncate(0, m.disk.isVolatile)
+		created.truncateData(0, m.disk.isVolatile)
 		return nil
 	})
 	if err != nil {
@@ -108,7 +108,7 @@ func (m *mount) OpenReadOnly(path string) (platform.File, error) { return m.open
 
 func (m *mount) openFile(path string, isWritable bool) (platform.File, error) {
 	var opened *inode
-	err := m.access("open", path, func() (err error) {
+	err := m.accessDisk("open", path, func() (err error) {
 		opened, err = m.disk.root.findPath(splitPath(path))
 		if err == nil && isWritable && opened.isDirectory() {
 			return syscall.EISDIR
@@ -123,14 +123,14 @@ func (m *mount) openFile(path string, isWritable bool) (platform.File, error) {
 
 // MakeExecutable only checks that path exists, because the simulated disk has no permissions.
 func (m *mount) MakeExecutable(path string) error {
-	return m.modify("chmod", path, func() error {
+	return m.modifyDisk("chmod", path, func() error {
 		_, err := m.disk.root.findPath(splitPath(path))
 		return err
 	})
 }
 
 func (m *mount) MakeDirectories(path string) error {
-	return m.modify("mkdir", path, func() error {
+	return m.modifyDisk("mkdir", path, func() error {
 		directory := m.disk.root
 		for _, name := range splitPath(path) {
 			if directory.children[name] == nil {
@@ -147,7 +147,7 @@ func (m *mount) MakeDirectories(path string) error {
 }
 
 func (m *mount) List(path string) (entries []platform.DirectoryEntry, err error) {
-	err = m.access("list", path, func() error {
+	err = m.accessDisk("list", path, func() error {
 		directory, err := m.findDirectory(path)
 		if err != nil {
 			return err
@@ -174,7 +174,7 @@ func (m *mount) findEntries(oldPath, newPath string) (source, destination entryN
 
 // Rename follows os.Rename, which never replaces a directory.
 func (m *mount) Rename(oldPath, newPath string) error {
-	return m.modify("rename", oldPath, func() error {
+	return m.modifyDisk("rename", oldPath, func() error {
 		source, destination, err := m.findEntries(oldPath, newPath)
 		if err != nil {
 			return err
@@ -197,7 +197,7 @@ func (m *mount) Rename(oldPath, newPath string) error {
 }
 
 func (m *mount) Link(oldPath, newPath string) error {
-	return m.modify("link", oldPath, func() error {
+	return m.modifyDisk("link", oldPath, func() error {
 		source, destination, err := m.findEntries(oldPath, newPath)
 		switch {
 		case err != nil:
@@ -212,7 +212,7 @@ func (m *mount) Link(oldPath, newPath string) error {
 }
 
 func (m *mount) RemoveAll(path string) error {
-	return m.access("remove", path, func() error {
+	return m.accessDisk("remove", path, func() error {
 		entry, err := m.findEntry(path)
 		if err == syscall.ENOENT || err == nil && entry.getInode() == nil {
 			return nil
@@ -240,7 +240,7 @@ func (m *mount) removeTree(entry entryName) error {
 }
 
 func (m *mount) SyncDirectory(path string) error {
-	return m.modify("sync", path, func() error {
+	return m.modifyDisk("sync", path, func() error {
 		directory, err := m.findDirectory(path)
 		if err != nil {
 			return err

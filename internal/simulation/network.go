@@ -95,18 +95,18 @@ func (w *World) SetMessageFilter(filter func(Message) bool) { w.filter = filter 
 
 // Deliver makes message arrive as the next event, regardless of the filter, conditions and partitions.
 func (w *World) Deliver(message Message) {
-	w.After(0, func() { w.GetMachine(message.To).receive(message) })
+	w.After(0, func() { w.GetMachine(message.To).receiveMessage(message) })
 }
 
-func (w *World) send(source *Machine, message Message) {
+func (w *World) sendMessage(source *Machine, message Message) {
 	if message.To == message.From || len(message.Payload) > platform.MaxMessageBytes {
 		panic(fmt.Sprintf("simulation: invalid message of %d bytes (limit %d) from node %v to node %v",
 			len(message.Payload), platform.MaxMessageBytes, message.From, message.To))
 	}
 	destination := w.GetMachine(message.To)
 	checksum := xxh3.Hash(message.Payload)
-	w.digest.add(uint64(source.index)<<32 | uint64(destination.index)<<8 | uint64(message.Channel))
-	w.digest.add(checksum)
+	w.digest.addValue(uint64(source.index)<<32 | uint64(destination.index)<<8 | uint64(message.Channel))
+	w.digest.addValue(checksum)
 	if w.filter != nil && !w.filter(message) {
 		return
 	}
@@ -119,17 +119,17 @@ func (w *World) send(source *Machine, message Message) {
 			panic(fmt.Sprintf("simulation: node %v modified a payload on channel %d after Send", message.From, message.Channel))
 		}
 		if !source.getLink(destination).isBlocked {
-			destination.receive(message)
+			destination.receiveMessage(message)
 		}
 	}
 	arrival := w.drawArrivalTime(link, message)
 	if w.drawChance(w.conditions.DuplicateProbability) {
-		w.events.push(arrival+w.drawDelay(w.conditions.MaxReorderDelay), nil, arrive)
+		w.events.pushEvent(arrival+w.drawDelay(w.conditions.MaxReorderDelay), nil, arrive)
 	}
 	if w.drawChance(w.conditions.ReorderProbability) {
 		arrival += w.drawDelay(w.conditions.MaxReorderDelay)
 	}
-	w.events.push(arrival, nil, arrive)
+	w.events.pushEvent(arrival, nil, arrive)
 }
 
 func (w *World) drawArrivalTime(link *link, message Message) time.Duration {
@@ -155,9 +155,9 @@ func (m *Machine) getLink(destination *Machine) *link {
 	return &m.links[destination.index]
 }
 
-func (m *Machine) receive(message Message) {
+func (m *Machine) receiveMessage(message Message) {
 	if p := m.process; p != nil {
-		p.dispatch(func() {
+		p.dispatchCallback(func() {
 			p.handleEvent(func() { p.handler.Receive(message.From, message.Channel, bytes.Clone(message.Payload)) })
 		})
 	}

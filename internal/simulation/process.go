@@ -36,7 +36,7 @@ func (p *process) WallTime() time.Time { return p.machine.GetWallTime() }
 func (p *process) Random() *rand.Rand  { return p.random }
 
 func (p *process) After(delay time.Duration, callback func()) {
-	p.schedule(max(delay, 0), func() { p.handleEvent(callback) })
+	p.scheduleCallback(max(delay, 0), func() { p.handleEvent(callback) })
 }
 
 func (p *process) Submit(queue platform.Queue, job func() func()) {
@@ -55,16 +55,16 @@ func (p *process) Restart(cause error) {
 
 func (p *process) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
 	if !p.isStopped {
-		p.world.send(p.machine, Message{From: p.machine.id, To: to, Channel: channel, Payload: payload})
+		p.world.sendMessage(p.machine, Message{From: p.machine.id, To: to, Channel: channel, Payload: payload})
 	}
 }
 
-func (p *process) schedule(delay time.Duration, callback func()) {
-	p.world.events.push(p.world.now+delay, p, callback)
+func (p *process) scheduleCallback(delay time.Duration, callback func()) {
+	p.world.events.pushEvent(p.world.now+delay, p, callback)
 }
 
-// dispatch runs, postpones or drops a callback that is due.
-func (p *process) dispatch(callback func()) {
+// dispatchCallback runs, postpones or drops a callback that is due.
+func (p *process) dispatchCallback(callback func()) {
 	switch {
 	case p.isStopped:
 	case p.isPaused:
@@ -74,10 +74,10 @@ func (p *process) dispatch(callback func()) {
 	}
 }
 
-func (p *process) resume() {
+func (p *process) resumeCallbacks() {
 	p.isPaused = false
 	for _, callback := range p.pausedCallbacks {
-		p.schedule(0, callback)
+		p.scheduleCallback(0, callback)
 	}
 	p.pausedCallbacks = nil
 }
@@ -88,15 +88,15 @@ func (p *process) handleEvent(callback func()) {
 	if !p.isStopped && !p.isFlushScheduled {
 		p.isFlushScheduled = true
 		if p.isPaused || p.world.drawChance(0.5) {
-			p.schedule(p.world.drawDelay(p.world.timing.MaxFlushDelay), p.flush)
+			p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxFlushDelay), p.flushHandler)
 		} else {
-			p.flush()
+			p.flushHandler()
 		}
 	}
 	p.restartIfRequested()
 }
 
-func (p *process) flush() {
+func (p *process) flushHandler() {
 	p.isFlushScheduled = false
 	p.handler.Flush()
 	p.restartIfRequested()
@@ -117,7 +117,7 @@ func (p *process) scheduleJob(q *jobQueue) {
 	if p.world.drawChance(1.0 / 64) {
 		limit *= 16
 	}
-	p.schedule(p.world.drawDelay(limit), func() { p.runJob(q) })
+	p.scheduleCallback(p.world.drawDelay(limit), func() { p.runJob(q) })
 }
 
 func (p *process) runJob(q *jobQueue) {
@@ -127,7 +127,7 @@ func (p *process) runJob(q *jobQueue) {
 	}
 	if completion := popFirst(&q.jobs)(); completion != nil {
 		q.completions = append(q.completions, completion)
-		p.schedule(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { p.handleEvent(popFirst(&q.completions)) })
+		p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { p.handleEvent(popFirst(&q.completions)) })
 	}
 	p.scheduleJob(q)
 }

@@ -72,7 +72,7 @@ func (w *World) SetTiming(timing Timing) { w.timing = timing }
 
 // After runs callback once delay has passed, outside of any process.
 func (w *World) After(delay time.Duration, callback func()) {
-	w.events.push(w.now+max(delay, 0), nil, callback)
+	w.events.pushEvent(w.now+max(delay, 0), nil, callback)
 }
 
 // RunFor runs all events of the next duration.
@@ -92,12 +92,12 @@ func (w *World) RunUntil(condition func() bool, timeout time.Duration) bool {
 		}
 		w.now = next.time
 		w.eventCount++
-		w.digest.add(uint64(next.time))
-		w.digest.add(next.sequence)
+		w.digest.addValue(uint64(next.time))
+		w.digest.addValue(next.sequence)
 		if next.process == nil {
 			next.callback()
 		} else {
-			next.process.dispatch(next.callback)
+			next.process.dispatchCallback(next.callback)
 		}
 	}
 	return true
@@ -126,6 +126,6 @@ func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, seed*
 // digest is an order-dependent running hash.
 type digest uint64
 
-func (d *digest) add(value uint64) {
+func (d *digest) addValue(value uint64) {
 	*d = digest((bits.RotateLeft64(uint64(*d), 23) ^ value) * goldenRatio)
 }

@@ -47,8 +47,8 @@ type Config struct {
 // Queue runs tasks. A batch that cannot run is retried until the queue is closed.
 type Queue struct {
 	config Config
-	// lanes has one element per deployment that has had a task.
-	lanes                []*lane
+	// queues has one element per deployment that has had a task.
+	queues               []*deploymentQueue
 	taskCount, byteCount int
 	closed               bool
 }
@@ -60,7 +60,7 @@ type batch struct {
 	hasDelivered bool
 }
 
-type lane struct {
+type deploymentQueue struct {
 	deployment uint32
 	// failure is the last error, unless a batch has succeeded since. The first one was at failingSince.
 	failure      error
@@ -81,30 +81,30 @@ func New(config Config) *Queue { return &Queue{config: config} }
 
 // Add queues a copy of task. done runs on the loop, unless the queue is closed first.
 func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
-	l := q.findLane(deployment)
-	if l == nil {
-		l = &lane{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
-		q.lanes = append(slices.DeleteFunc(q.lanes, func(l *lane) bool { return l.taskCount == 0 && q.config.IsRemoved(l.deployment) }), l)
+	d := q.findDeploymentQueue(deployment)
+	if d == nil {
+		d = &deploymentQueue{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
+		q.queues = append(slices.DeleteFunc(q.queues, func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }), d)
 	}
-	l.taskCount++
-	previousSize := len(l.open.encoded)
+	d.taskCount++
+	previousSize := len(d.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
 	size := task.SizeVT()
-	encoded := protowire.AppendVarint(protowire.AppendTag(l.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
-	l.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
-	_, _ = task.MarshalToSizedBufferVT(l.open.encoded[len(encoded):])
-	l.open.callbacks = append(l.open.callbacks, done)
+	encoded := protowire.AppendVarint(protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
+	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
+	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
+	d.open.callbacks = append(d.open.callbacks, done)
 	q.taskCount++
-	q.byteCount += len(l.open.encoded) - previousSize
-	if len(l.open.callbacks) == maxBatchTasks || len(l.open.encoded) >= maxBatchBytes {
-		l.seal()
+	q.byteCount += len(d.open.encoded) - previousSize
+	if len(d.open.callbacks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
+		d.sealBatch()
 	}
 }
 
-func (q *Queue) findLane(deployment uint32) *lane {
-	for _, l := range q.lanes {
-		if l.deployment == deployment {
-			return l
+func (q *Queue) findDeploymentQueue(deployment uint32) *deploymentQueue {
+	for _, d := range q.queues {
+		if d.deployment == deployment {
+			return d
 		}
 	}
 	return nil
@@ -112,14 +112,14 @@ func (q *Queue) findLane(deployment uint32) *lane {
 
 // HasTasks reports whether a deployment has unfinished tasks.
 func (q *Queue) HasTasks(deployment uint32) bool {
-	l := q.findLane(deployment)
-	return l != nil && l.taskCount > 0
+	d := q.findDeploymentQueue(deployment)
+	return d != nil && d.taskCount > 0
 }
 
-// seal continues with the buffers of a finished batch, which are still in the processor's cache.
-func (l *lane) seal() {
-	l.sealed.Push(new(l.open))
-	l.open, l.spare = l.spare, batch{}
+// sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
+func (d *deploymentQueue) sealBatch() {
+	d.sealed.Push(new(d.open))
+	d.open, d.spare = d.spare, batch{}
 }
 
 // Flush starts the batches that are due.
@@ -127,81 +127,81 @@ func (q *Queue) Flush() {
 	if q.taskCount == 0 {
 		return
 	}
-	for _, l := range q.lanes {
-		if len(l.open.callbacks) > 0 && l.sealed.Len() == 0 && q.isPartialBatchDue(l) {
-			l.seal()
+	for _, d := range q.queues {
+		if len(d.open.callbacks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
+			d.sealBatch()
 		}
-		for l.sealed.Len() > 0 && l.runningCount < maxRunningBatches {
-			l.runningCount++
-			l.lastStartTime = q.config.Loop.Now()
-			q.run(l, l.sealed.Pop())
+		for d.sealed.Len() > 0 && d.runningCount < maxRunningBatches {
+			d.runningCount++
+			d.lastStartTime = q.config.Loop.Now()
+			q.runBatch(d, d.sealed.Pop())
 		}
 	}
 }
 
-func (q *Queue) isPartialBatchDue(l *lane) bool {
-	if l.runningCount == 0 {
-		return l.pacer.TryAcquire(len(l.open.callbacks))
+func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
+	if d.runningCount == 0 {
+		return d.pacer.TryAcquire(len(d.open.callbacks))
 	}
-	delay := l.lastStartTime + overlapDelay - q.config.Loop.Now()
-	if delay > 0 && !l.timerIsSet {
-		l.timerIsSet = true
-		q.config.Loop.After(delay, func() { l.timerIsSet = false })
+	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
+	if delay > 0 && !d.timerIsSet {
+		d.timerIsSet = true
+		q.config.Loop.After(delay, func() { d.timerIsSet = false })
 	}
 	return delay <= 0
 }
 
-func (q *Queue) run(l *lane, b *batch) {
+func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
 	if q.closed {
 		return
 	}
-	if q.config.IsRemoved(l.deployment) {
+	if q.config.IsRemoved(d.deployment) {
 		failure := &programpb.TaskResult{FailureCode: CodeDeploymentRemoved, FailureMessage: "the deployment was removed"}
-		q.config.Loop.After(0, func() { q.deliver(l, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks))) })
+		q.config.Loop.After(0, func() { q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks))) })
 		return
 	}
-	path, isStored := q.config.FindExecutable(l.deployment)
+	path, isStored := q.config.FindExecutable(d.deployment)
 	if !isStored {
-		q.retry(l, b, errNotStored)
+		q.retryBatch(d, b, errNotStored)
 		return
 	}
 	q.config.Executor.Execute(path, b.encoded, func(results []*programpb.TaskResult, err error) {
 		if err != nil {
-			q.retry(l, b, err)
+			q.retryBatch(d, b, err)
 			return
 		}
-		q.deliver(l, b, results)
+		q.deliverResults(d, b, results)
 	})
 }
 
-func (q *Queue) deliver(l *lane, b *batch, results []*programpb.TaskResult) {
-	l.failure = nil
+func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programpb.TaskResult) {
+	d.failure = nil
 	// The tasks that remain after the first delivery run apart from the other batches.
 	isFirstDelivery := !b.hasDelivered
 	if isFirstDelivery {
 		b.hasDelivered = true
-		l.runningCount--
+		d.runningCount--
 		q.byteCount -= len(b.encoded)
 	}
 	for i, result := range results {
 		if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
 			b.callbacks[i] = nil
 			q.taskCount--
-			l.taskCount--
+			d.taskCount--
 			done(result)
 		}
 	}
 	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxSpareBytes {
-		l.spare = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
+		d.spare = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
 	}
 }
 
-func (q *Queue) retry(l *lane, b *batch, cause error) {
-	if l.failure == nil {
-		l.failingSince = q.config.Loop.Now()
+func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
+	if d.failure == nil {
+		d.failingSince = q.config.Loop.Now()
 	}
-	l.failure = cause
-	q.config.Loop.After(retryDelay, func() { q.run(l, b) })
+	d.failure = cause
+	q.config.Loop.After(retryDelay, func() { q.runBatch(d, b) })
 }
 
 // GetBacklog returns the number and the size of the unfinished tasks.
@@ -209,9 +209,9 @@ func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.
 
 // GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance.
 func (q *Queue) GetFailure(tolerance time.Duration) error {
-	for _, l := range q.lanes {
-		if l.failure != nil && q.config.Loop.Now()-l.failingSince > tolerance {
-			return l.failure
+	for _, d := range q.queues {
+		if d.failure != nil && q.config.Loop.Now()-d.failingSince > tolerance {
+			return d.failure
 		}
 	}
 	return nil

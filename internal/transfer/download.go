@@ -76,7 +76,7 @@ func (s *Service) Download(from platform.NodeID, remotePath, localPath string, d
 		fileSize:   unknownSize,
 	}
 	if s.isDownloadingTo(d.output.path) {
-		loop.After(0, func() { d.report(fmt.Errorf("another download is writing localPath %s", localPath)) })
+		loop.After(0, func() { d.reportResult(fmt.Errorf("another download is writing localPath %s", localPath)) })
 	} else {
 		s.downloads[d.id] = d
 		d.requestChunks()
@@ -84,7 +84,7 @@ func (s *Service) Download(from platform.NodeID, remotePath, localPath string, d
 	}
 	return func() {
 		d.done = nil
-		d.fail(nil)
+		d.failWithError(nil)
 	}
 }
 
@@ -135,12 +135,12 @@ func (d *download) receiveChunk(reply *transferpb.Chunk) {
 		return
 	}
 	if d.fileSize != unknownSize && reply.FileSize != d.fileSize {
-		d.fail(fmt.Errorf("file size changed from %d to %d bytes", d.fileSize, reply.FileSize))
+		d.failWithError(fmt.Errorf("file size changed from %d to %d bytes", d.fileSize, reply.FileSize))
 		return
 	}
 	chunk := &d.chunks[index]
 	if expected := computeChunkLength(chunk.offset, chunk.length, reply.FileSize); int64(len(reply.Data)) != expected {
-		d.fail(fmt.Errorf("chunk at offset %d has %d bytes, expected %d", chunk.offset, len(reply.Data), expected))
+		d.failWithError(fmt.Errorf("chunk at offset %d has %d bytes, expected %d", chunk.offset, len(reply.Data), expected))
 		return
 	}
 	chunk.isReceived, chunk.data = true, reply.Data
@@ -153,7 +153,7 @@ func (d *download) receiveChunk(reply *transferpb.Chunk) {
 		d.chunks = slices.Delete(d.chunks, 0, 1)
 	}
 	if len(d.chunks) == 0 && d.requestedBytes >= d.fileSize {
-		d.finish(d.output.commit)
+		d.finishWithJob(d.output.commitFile)
 	} else {
 		d.requestChunks()
 	}
@@ -161,11 +161,11 @@ func (d *download) receiveChunk(reply *transferpb.Chunk) {
 
 func (d *download) writeChunk(data []byte) {
 	d.service.config.Loop.Submit(platform.QueueTransfer, func() func() {
-		err := d.output.write(data)
+		err := d.output.writeData(data)
 		return func() {
 			d.writtenBytes += int64(len(data))
 			if err != nil {
-				d.fail(err)
+				d.failWithError(err)
 			} else if d.isActive() {
 				d.requestChunks()
 			}
@@ -182,7 +182,7 @@ func (d *download) handleTick() {
 	loop := d.service.config.Loop
 	now, timeout := loop.Now(), d.window.retransmissionTimeout
 	if len(d.chunks) > 0 && now-d.progressTime > stallTimeout {
-		d.fail(fmt.Errorf("%w for %v at offset %d", ErrStalled, stallTimeout, d.chunks[0].offset))
+		d.failWithError(fmt.Errorf("%w for %v at offset %d", ErrStalled, stallTimeout, d.chunks[0].offset))
 		return
 	}
 	var retransmittedBytes int64
@@ -203,15 +203,15 @@ func (d *download) handleTick() {
 	loop.After(tickInterval, d.handleTick)
 }
 
-func (d *download) fail(err error) {
-	d.finish(func() error {
-		d.output.discard()
+func (d *download) failWithError(err error) {
+	d.finishWithJob(func() error {
+		d.output.discardFile()
 		return err
 	})
 }
 
-// finish ends an active download with a last job. A later download to the same path is queued after it.
-func (d *download) finish(job func() error) {
+// finishWithJob ends an active download with a last job. A later download to the same path is queued after it.
+func (d *download) finishWithJob(job func() error) {
 	if !d.isActive() {
 		return
 	}
@@ -219,11 +219,11 @@ func (d *download) finish(job func() error) {
 	d.chunks = nil
 	d.service.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		err := job()
-		return func() { d.report(err) }
+		return func() { d.reportResult(err) }
 	})
 }
 
-func (d *download) report(err error) {
+func (d *download) reportResult(err error) {
 	if err != nil {
 		err = fmt.Errorf("download %s from node %v: %w", d.remotePath, d.from, err)
 	}

@@ -16,8 +16,8 @@ type outputFile struct {
 	err        error
 }
 
-// write appends data. After an error it keeps returning that error.
-func (o *outputFile) write(data []byte) error {
+// writeData appends data. After an error it keeps returning that error.
+func (o *outputFile) writeData(data []byte) error {
 	if o.file == nil && o.err == nil {
 		if o.err = disk.MakeDirectoriesDurably(o.fileSystem, filepath.Dir(o.path)); o.err == nil {
 			o.file, o.err = disk.CreateAtomicFile(o.fileSystem, o.path)
@@ -29,16 +29,16 @@ func (o *outputFile) write(data []byte) error {
 	return o.err
 }
 
-// commit requires at least one call of write.
-func (o *outputFile) commit() error {
+// commitFile requires at least one call of write.
+func (o *outputFile) commitFile() error {
 	if o.err != nil {
-		o.discard()
+		o.discardFile()
 		return o.err
 	}
 	return o.file.Commit()
 }
 
-func (o *outputFile) discard() {
+func (o *outputFile) discardFile() {
 	if o.file != nil {
 		o.file.Discard()
 	}

@@ -53,9 +53,9 @@ func (s *Service) Receive(from platform.NodeID, payload []byte) {
 	switch {
 	case d == nil || d.from != from:
 	case message.GetFailure() != nil:
-		d.fail(&remoteError{message.GetFailure()})
+		d.failWithError(&remoteError{message.GetFailure()})
 	case message.Version != protocolVersion:
-		d.fail(newVersionError(message.Version))
+		d.failWithError(newVersionError(message.Version))
 	case message.GetChunk() != nil:
 		d.receiveChunk(message.GetChunk())
 	}

@@ -99,7 +99,7 @@ func (t *Transport) verifyPeer(stream net.Conn, peer platform.NodeID) error {
 	return nil
 }
 
-func (t *Transport) dial(peer platform.NodeID, isBulk bool) (*connection, error) {
+func (t *Transport) dialPeer(peer platform.NodeID, isBulk bool) (*connection, error) {
 	address := t.getNode(peer).Peer
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
 	if err != nil {
@@ -138,14 +138,14 @@ func (t *Transport) acceptConnections() {
 		t.goroutines.Go(func() {
 			defer func() { <-handshakeSlots }()
 			// A peer whose handshake timed out leaves a closed connection in the listen queue.
-			if err := t.accept(socket); err != nil && !errors.Is(err, io.EOF) {
+			if err := t.acceptConnection(socket); err != nil && !errors.Is(err, io.EOF) {
 				t.logWarning("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
 			}
 		})
 	}
 }
 
-func (t *Transport) accept(socket net.Conn) error {
+func (t *Transport) acceptConnection(socket net.Conn) error {
 	var remote hello
 	startTLS := func() *tls.Conn { return tls.Server(socket, t.config.TLS) }
 	accepted, err := t.openConnection(socket, startTLS, func(stream net.Conn) (_ hello, err error) {

@@ -35,7 +35,7 @@ func newTopology(t testing.TB, groupCount int) *topology.Topology {
 	return cluster
 }
 
-func listen(t testing.TB, cluster *topology.Topology, id platform.NodeID) net.Listener {
+func listenAsNode(t testing.TB, cluster *topology.Topology, id platform.NodeID) net.Listener {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // Multipath sockets, the default for listeners, have no packet filter.
 	listener, err := config.Listen(t.Context(), "tcp", cluster.GetNode(id).Peer)
@@ -59,7 +59,7 @@ type testNode struct {
 }
 
 func startNode(t testing.TB, cluster *topology.Topology, id platform.NodeID, tlsConfig *tls.Config) *testNode {
-	return startNodeOnListener(t, cluster, id, tlsConfig, listen(t, cluster, id))
+	return startNodeOnListener(t, cluster, id, tlsConfig, listenAsNode(t, cluster, id))
 }
 
 func startNodeOnListener(t testing.TB, cluster *topology.Topology, id platform.NodeID, tlsConfig *tls.Config, listener net.Listener) *testNode {

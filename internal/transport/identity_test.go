@@ -19,7 +19,7 @@ func TestPeerMustHoldTheCertificateOfTheNodeThatItClaimsToBe(t *testing.T) {
 	}
 	own, receiver := loadNode(firstID), &testNode{deliveries: make(chan delivery, 2)}
 	receiver.Transport = New(Config{
-		Self: firstID, Topology: cluster, Listener: listen(t, cluster, firstID), Logger: slog.New(slog.NewTextHandler(receiver, nil)),
+		Self: firstID, Topology: cluster, Listener: listenAsNode(t, cluster, firstID), Logger: slog.New(slog.NewTextHandler(receiver, nil)),
 		TLS: own.NewMutualTLSConfig(), VerifyPeer: own.VerifyPeer,
 		Deliver: func(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
 			receiver.deliveries <- delivery{from, message{channel, payload}, release}

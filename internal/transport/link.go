@@ -47,8 +47,8 @@ func getAccountedBytes(messages ...message) (byteCount int) {
 	return byteCount
 }
 
-// flush writes or queues the unflushed messages.
-func (l *link) flush(mayWriteDirectly bool) {
+// flushMessages writes or queues the unflushed messages.
+func (l *link) flushMessages(mayWriteDirectly bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
@@ -104,7 +104,7 @@ func (l *link) processQueueLocked() {
 	} else if !l.isDialing {
 		l.isDialing = true
 		earlierMessageCount := len(l.queue)
-		l.transport.goroutines.Go(func() { l.dial(earlierMessageCount) })
+		l.transport.goroutines.Go(func() { l.establishConnection(earlierMessageCount) })
 	}
 }
 
@@ -124,7 +124,7 @@ func writeFrames(target *connection, batch []message) error {
 
 func (l *link) finishWrite(target *connection, byteCount int, err error) {
 	if err != nil {
-		l.detach(target, err)
+		l.detachConnection(target, err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -133,10 +133,10 @@ func (l *link) finishWrite(target *connection, byteCount int, err error) {
 	l.processQueueLocked()
 }
 
-// dial makes one attempt. If it fails, the messages that were queued before it are dropped, and later
+// establishConnection makes one attempt. If it fails, the messages that were queued before it are dropped, and later
 // ones get an attempt of their own: the peer may have come back before they were sent.
-func (l *link) dial(earlierMessageCount int) {
-	dialed, err := l.transport.dial(l.peer, l.isBulk)
+func (l *link) establishConnection(earlierMessageCount int) {
+	dialed, err := l.transport.dialPeer(l.peer, l.isBulk)
 	if err != nil {
 		l.transport.logWarning("peer is unreachable", "peer", l.peer.String(), "error", err)
 		contexttime.Sleep(l.transport.ctx, redialInterval)
@@ -172,10 +172,10 @@ func (l *link) attachLocked(field **connection, added *connection) {
 		(*field).close()
 	}
 	*field, l.isDialedNewer = added, field == &l.dialed
-	l.transport.goroutines.Go(func() { l.detach(added, l.readFrames(added)) })
+	l.transport.goroutines.Go(func() { l.detachConnection(added, l.readFrames(added)) })
 }
 
-func (l *link) detach(failed *connection, cause error) {
+func (l *link) detachConnection(failed *connection, cause error) {
 	l.mutex.Lock()
 	if l.dialed == failed {
 		l.dialed = nil
@@ -202,7 +202,7 @@ func (l *link) readFrames(source *connection) error {
 		}
 		// The buffer of a closed connection may hold frames of a replaced machine.
 		if source.ctx.Err() == nil && !l.transport.isBlocked(l.peer) {
-			release := l.window.acquire(getAccountedBytes(received))
+			release := l.window.acquireBytes(getAccountedBytes(received))
 			l.transport.config.Deliver(l.peer, received.channel, received.payload, release)
 		}
 	}

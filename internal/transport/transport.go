@@ -130,7 +130,7 @@ func (t *Transport) Send(to platform.NodeID, channel platform.Channel, payload [
 func (t *Transport) Flush() {
 	mayWriteDirectly := len(t.unflushedLinks) <= maxDirectWriteCount
 	for _, link := range t.unflushedLinks {
-		link.flush(mayWriteDirectly)
+		link.flushMessages(mayWriteDirectly)
 	}
 	t.discardUnflushed()
 }
@@ -149,7 +149,7 @@ func (t *Transport) discardUnflushed() {
 func (t *Transport) Reset() {
 	t.discardUnflushed()
 	for index := range t.links {
-		t.links[index].window.reset()
+		t.links[index].window.startGeneration()
 	}
 }
 

@@ -272,7 +272,7 @@ func TestInvalidStreamsAreRefusedWithTheirCause(t *testing.T) {
 func TestDialerNamesTheNodeThatAnswered(t *testing.T) {
 	cluster := newTopology(t, 1)
 	sender := startNode(t, cluster, firstID, nil)
-	startNodeOnListener(t, cluster, platform.NodeID{Slot: 4}, nil, listen(t, cluster, secondID))
+	startNodeOnListener(t, cluster, platform.NodeID{Slot: 4}, nil, listenAsNode(t, cluster, secondID))
 	sender.sendText(secondID, "misdirected")
 	sender.waitForLog(t, "peer is node 0/4, expected 0/1")
 }

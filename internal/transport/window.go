@@ -37,7 +37,7 @@ func (w *receiveWindow) waitForSpace(ctx context.Context) bool {
 	}
 }
 
-func (w *receiveWindow) acquire(byteCount int) (release func()) {
+func (w *receiveWindow) acquireBytes(byteCount int) (release func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.usedBytes += byteCount
@@ -51,7 +51,7 @@ func (w *receiveWindow) acquire(byteCount int) (release func()) {
 	}
 }
 
-func (w *receiveWindow) reset() {
+func (w *receiveWindow) startGeneration() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.generation++

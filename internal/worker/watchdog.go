@@ -51,8 +51,8 @@ func newWatchdog(w *worker, settings protocol.Settings) *watchdog {
 	}}
 }
 
-// run sleeps without a timer while the worker is idle.
-func (d *watchdog) run() {
+// watchTasks sleeps without a timer while the worker is idle.
+func (d *watchdog) watchTasks() {
 	for range d.worker.batchStarted {
 		d.lastHeartbeat = time.Now()
 		for busy := true; busy; busy = d.inspectWorker() {

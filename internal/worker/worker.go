@@ -64,7 +64,7 @@ func Serve(programRuntime *execution.Runtime) int {
 	}
 	runtime.GOMAXPROCS(1) // The watchdog tells a blocked task from a busy one by the run queue of one P.
 	w := &worker{runtime: programRuntime, responses: os.NewFile(protocol.ResponseDescriptor, "responses"), batchStarted: make(chan struct{}, 1)}
-	go newWatchdog(w, *settings).run()
+	go newWatchdog(w, *settings).watchTasks()
 	// The caller may be locked to the main thread, where it cannot share coroutines.
 	ended := make(chan error)
 	go func() { ended <- w.serveBatches(bufio.NewReaderSize(openRequestPipe(), protocol.PipeBytes)) }()
