@@ -26,7 +26,8 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 func (p Endpoint[Request, Reply]) GetName() string { return p.name }
 
 // Fetch sends request and waits for the reply, which is recorded: replays do not send it again.
-// An abort does not undo the request. Unknown fields of the reply are ignored.
+// An abort does not undo the request. Unknown fields of the reply are ignored. While the operator has
+// not configured the endpoint, Fetch sends nothing and waits, at most until the transaction's deadline.
 //
 // Fetch returns [ErrOutcomeUnknown], [ErrInvalidSignature], [ErrFetchFailed] or [ErrUndecodableReply].
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/gendry-freight/reprise/internal/clusterid"
 	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/textfile"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -59,12 +62,18 @@ The nodes are placed on the machines in turn, so five consecutive machines form 
 
 func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) error {
 	directory := arguments[0]
+	if _, err := netip.ParseAddr(directory); err == nil {
+		return fmt.Errorf("DIRECTORY is %q, which looks like a host; name the output directory before the hosts", directory)
+	}
 	cluster, err := o.createTopology(arguments[1:])
 	if err != nil {
 		return err
 	}
 	for group := range cluster.Groups {
 		if err := cluster.CheckHosts(group); err != nil && !o.allowsSharedHosts {
+			if hostCount := len(arguments) - 1; hostCount > 0 && hostCount < platform.GroupSize {
+				err = fmt.Errorf("got %d machines after the DIRECTORY %q, expected at least %d: %w", hostCount, directory, platform.GroupSize, err)
+			}
 			return fmt.Errorf("%w; a group needs five machines, or --%s", err, sharedHostsFlag)
 		}
 	}
@@ -76,6 +85,11 @@ func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) err
 		return err
 	}
 	var instructions strings.Builder
+	var preamble string
+	if isRestoredCluster(cluster) {
+		preamble = fmt.Sprintf("A backup has no endpoints. First copy the [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
+	}
+	instructions.WriteString(preamble)
 	ids := cluster.ListNodeIDs()
 	for _, id := range ids {
 		printNodeInstructions(&instructions, cluster, id, topologyPath, credentialsDirectory, true)
@@ -85,17 +99,25 @@ func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) err
 		return err
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "Created cluster %s with %d nodes in %s. Keep ca.key and token.key off the nodes.\n\n", cluster.ClusterID, len(ids), directory)
+	fmt.Fprintf(output, "Created cluster %s with %d nodes in %s. Keep ca.key and token.key off the nodes.\n\n%s", cluster.ClusterID, len(ids), directory, preamble)
 	printNodeInstructions(output, cluster, ids[0], topologyPath, credentialsDirectory, true)
 	var addresses []string
 	for _, node := range cluster.Groups[0].Nodes {
 		addresses = append(addresses, node.Client)
 	}
-	fmt.Fprintf(output, "%s has these steps for every node. Once all nodes run:\n  export %s=%s\n  export %s=%s %s=%s\n  reprise cluster status --wait\n",
+	nextCommand := "reprise cluster status --wait"
+	if isRestoredCluster(cluster) {
+		nextCommand = "reprise restore status"
+	}
+	fmt.Fprintf(output, "%s has these steps for every node. Once all nodes run:\n  export %s=%s\n  export %s=%s %s=%s\n  %s\n",
 		instructionsPath, credentials.AddressVariable, strings.Join(addresses, ","),
 		credentials.CAVariable, quoteShellWord(filepath.Join(credentialsDirectory, credentials.CAFileName)),
-		credentials.TokenFileVariable, quoteShellWord(filepath.Join(credentialsDirectory, credentials.AdministratorTokenFileName)))
+		credentials.TokenFileVariable, quoteShellWord(filepath.Join(credentialsDirectory, credentials.AdministratorTokenFileName)), nextCommand)
 	return nil
+}
+
+func isRestoredCluster(cluster *topology.Topology) bool {
+	return clusterid.GetOrigin(cluster.ClusterID) != cluster.ClusterID
 }
 
 func quoteShellWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
@@ -108,11 +130,11 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 		return topology.Load(o.topologyPath)
 	}
 	if o.machinesPath != "" {
-		content, err := os.ReadFile(o.machinesPath)
+		content, err := textfile.Read(o.machinesPath)
 		if err != nil {
 			return nil, fmt.Errorf("read --machines: %w", err)
 		}
-		for line := range strings.Lines(strings.TrimPrefix(string(content), "\ufeff")) {
+		for line := range strings.Lines(string(content)) {
 			line, _, _ = strings.Cut(line, "#")
 			hosts = append(hosts, strings.Fields(line)...)
 		}
@@ -133,7 +155,7 @@ func (o *clusterInitOptions) writeTopology(cluster *topology.Topology, path stri
 	if o.topologyPath == "" {
 		return cluster.Save(path)
 	}
-	content, err := os.ReadFile(o.topologyPath)
+	content, err := textfile.Read(o.topologyPath)
 	if err != nil {
 		return err
 	}
@@ -151,10 +173,13 @@ func printNodeInstructions(output io.Writer, cluster *topology.Topology, id plat
 	flags := fmt.Sprintf("--topology /etc/reprise/topology.toml --group %d --slot %d --data-dir /var/lib/reprise%s", id.Group, id.Slot, suffix)
 	fmt.Fprintf(output, "Node %v on %s:\n  Copy %s to /etc/reprise/topology.toml\n  Copy the files in %s to /etc/reprise/credentials%s/\n",
 		id, host, topologyPath, credentials.GetNodeDirectory(credentialsDirectory, id), suffix)
-	if isNewCluster {
-		fmt.Fprintf(output, "  Run once: reprise node init %s\n", flags)
-	} else {
+	switch {
+	case !isNewCluster:
 		fmt.Fprintln(output, "  Leave the data directory empty, and do not run 'reprise node init'")
+	case isRestoredCluster(cluster):
+		fmt.Fprintf(output, "  Run once: reprise restore node BACKUP %s\n", flags)
+	default:
+		fmt.Fprintf(output, "  Run once: reprise node init %s\n", flags)
 	}
 	fmt.Fprintf(output, "  Run, or let systemd run: reprise node %s --credentials /etc/reprise/credentials%s\n\n", flags, suffix)
 }

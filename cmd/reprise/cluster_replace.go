@@ -80,6 +80,10 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 			return err
 		}
 		next, output := planned.GetNode(id), command.OutOrStdout()
+		// Only an entry of the registry has a generation. If the file agrees with it, an earlier run has announced the address.
+		if next.Generation != 0 && next.HasSameAddresses(file.GetNode(id)) && !o.skipsWait {
+			return waitForReplacement(ctx, command, cluster, id, next.Client)
+		}
 		fmt.Fprintf(command.ErrOrStderr(), "Announcing the address %s of node %v to all nodes.\n", next.Client, id)
 		if _, err := cluster.PutRegistryEntries(ctx, registry.NewAddressEntry(id, next)); err != nil {
 			return err
@@ -89,6 +93,7 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 		}
 		fmt.Fprintf(output, "The cluster and %s have node %v at %s.\n\n", o.topologyPath, id, next.Client)
 		printNodeInstructions(output, planned, id, o.topologyPath, filepath.Join(filepath.Dir(o.topologyPath), defaultCredentialsDirectory), false)
+		fmt.Fprintf(output, "With credentials, curl and browsers need a certificate that lists the new host: reprise credentials renew --topology %s %v\n\n", quoteShellWord(o.topologyPath), id)
 		if o.skipsWait {
 			return nil
 		}

@@ -31,7 +31,8 @@ func newClusterStatusCommand() *cobra.Command {
 		Long: `Show each group's leader, lag, state hash and problems. It needs one reachable node, and no leader.
 
 The exit status is 0 only if the cluster is healthy: every group has a leader, and every node is ready,
-has all history, has no alarm and has the same state hash as its peers.`,
+has all history, has no alarm and has the same state hash as its peers. A paused deployment and an
+endpoint that is missing, fails or signs with an unknown key are alarms too.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.showStatus(command) },
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 )
 
 const (
@@ -32,7 +34,7 @@ type upgradeOutput struct {
 
 func addUpgradeCommand(parent *cobra.Command) {
 	var flags clusterFlags
-	var version uint32
+	var versionText string
 	command := &cobra.Command{
 		Use:   "upgrade [--to VERSION]",
 		Short: "Show the nodes' releases, or raise the cluster's format version",
@@ -42,6 +44,11 @@ Restart the nodes with the new executable first, one per group at a time. Until 
 any node can go back to the previous executable. Raising it needs every node of every group, and cannot be undone.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			parsed, err := strconv.ParseUint(versionText, 10, 32)
+			if err != nil && command.Flags().Changed("to") {
+				return fmt.Errorf("--to is %q, expected a format version, such as %d, and not a release", versionText, formatversion.Latest)
+			}
+			version := uint32(parsed)
 			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
 				output := summarizeVersions(cluster.ListNodeVersions(ctx))
 				if command.Flags().Changed("to") {
@@ -61,7 +68,7 @@ any node can go back to the previous executable. Raising it needs every node of 
 		},
 	}
 	flags.register(command.Flags(), defaultUpgradeTimeout)
-	command.Flags().Uint32Var(&version, "to", 0, "raise the active format version to `VERSION`")
+	command.Flags().StringVar(&versionText, "to", "", "raise the active format version to `VERSION`")
 	parent.AddCommand(command)
 }
 

@@ -90,7 +90,7 @@ func uploadExecutable(ctx context.Context, command *cobra.Command, cluster *clie
 		return client.Deployment{}, fmt.Errorf("deploy: %w", err)
 	}
 	if !isDryRun {
-		warnIfPaused(ctx, command, cluster, deployment.ID)
+		warnAboutDeployments(ctx, command, cluster, deployment.ID)
 	}
 	return deployment, nil
 }

@@ -53,7 +53,7 @@ func newChangeCommand(flags *clusterFlags, usage, summary, result string, change
 					return fmt.Errorf("%s: %w", command.Name(), err)
 				}
 				if command.Name() == "rollback" {
-					warnIfPaused(ctx, command, cluster, deployment.ID)
+					warnAboutDeployments(ctx, command, cluster, deployment.ID)
 				}
 				if flags.printsJSON {
 					return printJSON(command, deploymentOutput(deployment))
@@ -62,20 +62,6 @@ func newChangeCommand(flags *clusterFlags, usage, summary, result string, change
 				return err
 			})
 		},
-	}
-}
-
-// warnIfPaused tells the operator that the deployment with the complete ID id, which has just been activated,
-// runs nothing. The activation has succeeded, so a failed query is only a warning too.
-func warnIfPaused(ctx context.Context, command *cobra.Command, cluster *client.Client, id string) {
-	deployments, err := cluster.ListDeployments(ctx)
-	if err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: cannot check whether deployment %.12s is paused: %v\n", id, err)
-	}
-	for _, status := range deployments {
-		if status.Id == id && status.State == release.StatePaused {
-			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s is paused, so its starts are refused and its transactions take no steps until 'reprise deployment resume %.12[1]s'.\n", id)
-		}
 	}
 }
 

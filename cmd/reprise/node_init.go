@@ -15,7 +15,8 @@ func newNodeInitCommand(options *nodeOptions) *cobra.Command {
 		Long: `Format an empty data directory for a node of a new cluster.
 
 Run it once per node, before the cluster's first start. Do not run it for a replaced or erased disk:
-start that node with an empty directory, and it is rebuilt from its peers.`,
+start that node with an empty directory, and it is rebuilt from its peers. An initialized disk votes,
+so three of them in a group that has run can lose commits. A restored cluster needs 'reprise restore node'.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := options.loadConfig(command)

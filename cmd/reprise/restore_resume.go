@@ -49,13 +49,30 @@ type restoredGroup struct {
 	OverdueTransactionIDs   []string  `json:"overdue_transaction_ids"`
 }
 
+// checkRestored returns an error unless every group was restored.
+func checkRestored(statuses []*reprisev1.RestoreStatus) error {
+	var groups []uint32
+	for _, status := range statuses {
+		if status.BackupId == "" {
+			groups = append(groups, status.Group)
+		}
+	}
+	switch len(groups) {
+	case 0:
+		return nil
+	case len(statuses):
+		return errors.New("the cluster was not restored from a backup")
+	}
+	return fmt.Errorf("the groups %v were not restored from the backup, but the others were; stop all nodes, empty their data directories, and run 'reprise restore node' for each", groups)
+}
+
 func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
 	output := restoreStatusOutput{NonIdempotentEndpoints: []string{}}
 	statuses, err := cluster.GetRestoreStatus(ctx)
+	if err == nil {
+		err = checkRestored(statuses)
+	}
 	for _, status := range statuses {
-		if status.BackupId == "" {
-			return output, errors.New("the cluster was not restored from a backup")
-		}
 		group := restoredGroup{
 			Group: status.Group, State: stateRunning, BackupTime: time.UnixMicro(status.BackupTimeMicros).UTC(), OpenTransactionCount: status.OpenTransactionCount,
 			OverdueTransactionCount: status.OverdueTransactionCount, OverdueTransactionIDs: append([]string{}, status.OverdueTransactionIds...),
@@ -102,7 +119,11 @@ func newRestoreStatusCommand() *cobra.Command {
 		Use: "status", Short: "Show the pause of a restored cluster, and the deadlines that have passed", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
-				return printRestoreStatus(ctx, command, cluster, flags.printsJSON)
+				if err := printRestoreStatus(ctx, command, cluster, flags.printsJSON); err != nil {
+					return err
+				}
+				warnAboutDeployments(ctx, command, cluster, "")
+				return nil
 			})
 		},
 	}
@@ -135,6 +156,7 @@ clients can repeat the writes that followed the backup, so that overdue transact
 				if err != nil {
 					return err
 				}
+				warnAboutDeployments(ctx, command, cluster, "")
 				if err := options.checkDecisions(status); err != nil {
 					return fmt.Errorf("nothing was changed:\n%w", err)
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -31,6 +32,7 @@ func newTokenCommand() *cobra.Command {
 func newTokenCreateCommand() *cobra.Command {
 	var directory, outputPath string
 	var scopeTexts []string
+	var overwrites bool
 	request := token.Request{Lifetime: token.DefaultLifetime}
 	command := &cobra.Command{
 		Use:   "create SUBJECT --scope SCOPE...",
@@ -57,12 +59,14 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 				request.Scopes = append(request.Scopes, scope)
 			}
 			text, claims, err := credentials.IssueToken(directory, request)
-			if err != nil {
+			if errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%w; --credentials is %q, expected the directory that holds ca.crt and token.key", err, directory)
+			} else if err != nil {
 				return err
 			}
 			if outputPath == "" {
 				_, err = fmt.Fprintln(command.OutOrStdout(), text)
-			} else {
+			} else if err = checkTokenOutput(outputPath, overwrites); err == nil {
 				err = disk.WriteFileAtomically(disk.OS{}, outputPath, []byte(text+"\n"))
 			}
 			if err == nil {
@@ -76,6 +80,7 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 	flags.Var((*lifetimeValue)(&request.Lifetime), "lifetime", "the time until the token expires, as in 90d or 12h")
 	flags.StringVar(&directory, "credentials", defaultCredentialsDirectory, "the `DIRECTORY` that holds ca.crt and token.key")
 	flags.StringVarP(&outputPath, "output", "o", "", "write to `FILE`, which only its owner can read (default: standard output)")
+	flags.BoolVar(&overwrites, "overwrite", false, "replace an unexpired token in the --output file; that token stays valid")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
 	return command
 }
@@ -159,6 +164,9 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 				if nodes := response.UnreachableNodes; len(nodes) > 0 {
 					fmt.Fprintf(command.ErrOrStderr(), "Nodes that did not answer, and synchronize before they accept tokens: %s\n", strings.Join(nodes, ", "))
 				}
+				if len(subjects) > 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "Nodes keep no list of issued tokens, so the subjects %q were not checked; 'reprise token inspect FILE' shows a token's subject.\n", subjects)
+				}
 				return printRevocations(command, entries, flags.printsJSON)
 			})
 		},
@@ -172,7 +180,9 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.RegistryEntry, err error) {
 	fromFile := func(path string, now time.Time) (*reprisev1.RegistryEntry, error) {
 		claims, err := readClaims(credentials.ClientSource{TokenFile: path})
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w; an argument is a token FILE, so pass a subject with --subject and an ID with --id", err)
+		} else if err != nil {
 			return nil, err
 		}
 		return claims.NewRevocation(now), nil

@@ -121,7 +121,11 @@ func (p descriptionPrinter) printFields() {
 		p.addField("Input", programtext.FormatPayload(p.Input.Cbor))
 	}
 	if p.Result != nil {
-		p.addField("Result", programtext.FormatPayload(p.Result.Cbor))
+		result := programtext.FormatPayload(p.Result.Cbor)
+		if summary.Status != reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED {
+			result += " (tentative, not committed)"
+		}
+		p.addField("Result", result)
 	}
 	if p.Timestamp != 0 {
 		p.addField("Timestamp", fmt.Sprint(p.Timestamp))

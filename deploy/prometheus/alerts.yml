@@ -45,8 +45,16 @@ groups:
         annotations:
           summary: "Node {{ $labels.group }}/{{ $labels.slot }} has another state than the majority."
 
+      - alert: RepriseInvalidSignatures
+        # The aborts are permanent, so there is no delay, and the alert outlasts the alarm.
+        expr: max by (job, group) (max_over_time(reprise_alarm{kind="signature"}[10m])) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} rejects the signatures of replies, which can abort transactions. Check public_keys."
+
       - alert: RepriseAlarm
-        expr: max by (job, group, kind) (reprise_alarm{kind!="diverged"}) == 1
+        # This includes a paused deployment, and a missing or failing endpoint.
+        expr: max by (job, group, kind) (reprise_alarm{kind!~"diverged|signature"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:

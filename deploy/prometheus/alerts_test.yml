@@ -253,3 +253,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: "reprise", group: "0", slot: "0", severity: "critical"}
             exp_annotations: {summary: "Node 0/0 has less than 15% of its disk free."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'reprise_alarm{job="reprise",group="0",slot="0",kind="signature"}', values: 0x34 1 0x5}
+      - {series: 'reprise_alarm{job="reprise",group="1",slot="0",kind="paused"}', values: 1x40}
+    alert_rule_test:
+      - alertname: RepriseInvalidSignatures
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: "reprise", group: "0", severity: "critical"}
+            exp_annotations: {summary: "Group 0 rejects the signatures of replies, which can abort transactions. Check public_keys."}
+      - alertname: RepriseAlarm
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {job: "reprise", group: "1", kind: "paused", severity: "warning"}
+            exp_annotations: {summary: "Group 1 has the alarm paused."}

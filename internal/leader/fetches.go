@@ -26,6 +26,7 @@ const (
 // A request to an idempotent endpoint is repeated with the same key until it gets a final reply. A request
 // to any other endpoint is claimed in the log first, and only the Leader that proposed the claim sends it.
 // A later Leader that finds a claim cannot know what happened, and records OUTCOME_UNKNOWN.
+// A request to an endpoint that is not configured is retried, unclaimed, like one that could not be sent.
 type fetchScheduler struct {
 	*Leader
 	endpoints []*endpointQueue
@@ -99,6 +100,7 @@ type endpointQueue struct {
 	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
 	backlogCredit int
 	usedSlotCount int
+	faults        [EndpointFaultCount]faultSeries
 }
 
 type fetchJob struct {
@@ -133,12 +135,7 @@ func (f *fetchScheduler) resume(t *engine.Transaction) {
 }
 
 func (f *fetchScheduler) enqueue(fetch engine.Fetch) {
-	job := fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id}
-	if _, isConfigured := f.Fetcher.GetEndpoint(fetch.Operation.Endpoint); isConfigured {
-		f.getQueue(fetch.Operation.Endpoint).fresh.Push(job)
-	} else {
-		f.proposeUnconfigured(job, fetch.Operation.Endpoint)
-	}
+	f.getQueue(fetch.Operation.Endpoint).fresh.Push(fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id})
 }
 
 func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
@@ -216,13 +213,15 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 			Detail: "the leader changed while the request may have been in flight",
 		})
+	case !isConfigured:
+		detail := fmt.Sprintf("the topology has no endpoint named %q", queue.name)
+		f.recordFault(queue, EndpointMissing, detail)
+		f.scheduleRetry(queue, job, platform.FetchResult{Status: platform.FetchNotSent, Detail: detail})
 	case job.mayHaveBeenSent && !endpoint.Idempotent:
 		f.proposeReply(job, &programpb.Choice{
 			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
-			Detail: "the endpoint was removed or is no longer idempotent, and an earlier attempt may have reached it",
+			Detail: "the endpoint is no longer idempotent, and an earlier attempt may have reached it",
 		})
-	case !isConfigured:
-		f.proposeUnconfigured(job, queue.name)
 	case !endpoint.Idempotent && !job.ownsClaim && f.drain != drainNotStarted:
 		f.endJob(job) // The next leader claims it.
 	case !endpoint.Idempotent && !job.ownsClaim:
@@ -247,16 +246,11 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 }
 
 func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result platform.FetchResult) {
-	isTransient := result.Status == platform.FetchLost || (result.Status == platform.FetchReplied &&
-		(result.HTTPStatus >= 500 || result.HTTPStatus == http.StatusTooManyRequests || result.HTTPStatus == http.StatusRequestTimeout))
+	f.recordResult(queue, result)
+	isTransient := result.Status == platform.FetchLost || (result.Status == platform.FetchReplied && isTransientStatus(result.HTTPStatus))
 	if result.Status == platform.FetchNotSent || (isTransient && !job.ownsClaim) {
-		f.recordFailure(job, result)
 		job.mayHaveBeenSent = job.mayHaveBeenSent || isTransient
-		delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
-		if delay < maxRetryDelay {
-			job.attemptCount++
-		}
-		f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
+		f.scheduleRetry(queue, job, result)
 		return
 	}
 	choice := f.newChoices.New()
@@ -272,11 +266,18 @@ func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result
 	f.proposeReply(job, choice)
 }
 
-func (f *fetchScheduler) proposeUnconfigured(job fetchJob, name string) {
-	f.proposeReply(job, &programpb.Choice{
-		Status: programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED,
-		Detail: fmt.Sprintf("the topology has no endpoint named %q", name),
-	})
+func isTransientStatus(httpStatus int) bool {
+	return httpStatus >= 500 || httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusRequestTimeout
+}
+
+// scheduleRetry returns job to the backlog after a delay that grows with its attempts.
+func (f *fetchScheduler) scheduleRetry(queue *endpointQueue, job fetchJob, result platform.FetchResult) {
+	f.recordFailure(job, result)
+	delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
+	if delay < maxRetryDelay {
+		job.attemptCount++
+	}
+	f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
 }
 
 func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {

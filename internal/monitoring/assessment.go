@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -102,9 +103,25 @@ func describeMissingLeader(group *reprisev1.GroupReport) string {
 	return fmt.Sprintf("group %d has no serving leader", group.Group)
 }
 
+// describeEmptyDisks returns the remedy for a group that has too few disks with data to elect a leader, or "".
+func describeEmptyDisks(group *reprisev1.GroupReport) string {
+	var slots []uint32
+	for _, replica := range group.Replicas {
+		if strings.HasPrefix(replica.State.GetReason(), consensus.EmptyDiskReason) {
+			slots = append(slots, replica.Slot)
+		}
+	}
+	if platform.GroupSize-len(slots) >= platform.Majority {
+		return ""
+	}
+	return fmt.Sprintf(", and cannot elect one because %d of %d disks are empty (slots %v): if the group has never had a leader, stop those nodes and run "+
+		"'reprise node init' for each; otherwise that can lose commits, so mount the original disks or restore a backup (see docs/recovery.md)",
+		len(slots), platform.GroupSize, slots)
+}
+
 func listProblems(group *reprisev1.GroupReport) (problems []string) {
 	if group.LeaderSlot == nil {
-		problems = append(problems, describeMissingLeader(group))
+		problems = append(problems, describeMissingLeader(group)+describeEmptyDisks(group))
 	}
 	var hashes, alarmTexts []string
 	for _, replica := range group.Replicas {

@@ -104,7 +104,7 @@ func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.D
 
 func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
 	status, err := call(ctx, s.node, notLeader, (*replica.Replica).GetRestoreStatus)
-	if endpoints := s.config.Topology.Endpoints; err == nil {
+	if endpoints := s.configuration.Load().endpoints; err == nil {
 		status.NonIdempotentEndpoints = slices.DeleteFunc(slices.Sorted(maps.Keys(endpoints)), func(name string) bool { return endpoints[name].Idempotent })
 	}
 	return server.EncodeResult(status, err)

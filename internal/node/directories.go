@@ -8,12 +8,17 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/gendry-freight/reprise/internal/clusterid"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/disk"
 )
 
 // Initialize formats an empty data directory as an original member of its group.
 func Initialize(config Config) error {
+	if id := config.Topology.ClusterID; clusterid.GetOrigin(id) != id {
+		return fmt.Errorf("cluster_id %q is that of a restored cluster; run 'reprise restore node BACKUP' before its first start, "+
+			"and start a node whose disk was lost later with an empty directory", id)
+	}
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
 		return err

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/restore"
 )
 
@@ -13,5 +16,11 @@ func Restore(ctx context.Context, config Config, source *restore.Source) error {
 		return err
 	}
 	defer unlock()
-	return source.RestoreNode(ctx, config.Topology, config.Self, config.DataDirectory)
+	if err := source.RestoreNode(ctx, config.Topology, config.Self, config.DataDirectory); err != nil {
+		if ownerErr := consensus.CheckOwner(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); ownerErr != nil {
+			return fmt.Errorf("%w; %w", err, ownerErr)
+		}
+		return err
+	}
+	return nil
 }

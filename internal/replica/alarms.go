@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/leader"
 )
 
 type alarmKind int
@@ -16,15 +17,22 @@ const (
 	alarmDissent
 	alarmExecutor
 	alarmLostState
-	// These three are derived from the state instead of being raised.
+	// These are derived from the state instead of being raised.
 	alarmExclusion
 	alarmStorage
 	alarmRestore
+	alarmPaused
+	alarmEndpointMissing
+	alarmEndpointFailing
+	alarmSignature
 	alarmKindCount
 )
 
 // AlarmKinds holds the name of each kind of alarm.
-var AlarmKinds = [alarmKindCount]string{"diverged", "dissent", "executor", "lost_state", "exclusion", "storage", "restore"}
+var AlarmKinds = [alarmKindCount]string{
+	"diverged", "dissent", "executor", "lost_state", "exclusion", "storage", "restore",
+	"paused", "endpoint_missing", "endpoint_failing", "signature",
+}
 
 const (
 	permanent = time.Duration(math.MaxInt64 / 2)
@@ -73,11 +81,34 @@ func (r *Replica) listAlarms() (alarms []*reprisev1.ReplicaAlarm) {
 	if r.leader != nil && r.state.GetRestoration().GetHoldsTimers() {
 		add(alarmRestore, "the group was restored from a backup and is not yet running; see 'reprise restore status'")
 	}
+	if r.leader != nil {
+		r.addLeaderAlarms(add)
+	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status := r.consensus.GetStatus(); isVoter(status.Role) && !status.IsReceivingSnapshot {
 		add(alarmStorage, status.Reason)
 	}
 	return alarms
+}
+
+// addLeaderAlarms reports what keeps the group's transactions from committing although its replicas are sound.
+func (r *Replica) addLeaderAlarms(add func(alarmKind, string)) {
+	for _, deployment := range r.state.GetDeployments() {
+		if !deployment.Paused {
+			continue
+		}
+		if programs, _ := r.state.ListRoutes(deployment); len(programs) > 0 || deployment.OpenTransactionCount > 0 {
+			add(alarmPaused, fmt.Sprintf("deployment %.6x is paused with %d open transactions, whose deadlines still pass; see 'reprise deployment list'",
+				deployment.Digest, deployment.OpenTransactionCount))
+		}
+	}
+	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
+		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing, leader.EndpointSignatureInvalid: alarmSignature,
+	} {
+		for _, text := range r.leader.DescribeEndpointFaults(leader.EndpointFault(fault)) {
+			add(kind, text)
+		}
+	}
 }
 
 func isVoter(role consensus.Role) bool {

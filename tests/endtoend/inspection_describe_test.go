@@ -212,7 +212,7 @@ func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
 		}{
 			"wait": {6, []string{"tx", "describe", waiter}, []string{
 				fmt.Sprintf(`a message on channel signals[%q] from "trusted" with color="green"; unreachable: group 1`, key), "partial: group 1 is unavailable"}},
-			"prepare": {6, []string{"tx", "describe", deposit}, []string{"the prepare of group 1; unreachable: group 1", "group 0: prepared at", "Effects (not committed)"}},
+			"prepare": {6, []string{"tx", "describe", deposit}, []string{"the prepare of group 1; unreachable: group 1", "group 0: prepared at", "Effects (not committed)", "(tentative, not committed)"}},
 			"list":    {6, []string{"tx", "list"}, []string{waiter, "partial: group 1 is unavailable"}},
 			"home":    {5, []string{"tx", "describe", remote, "--timeout=2s"}, []string{"group 1 is unavailable"}},
 			"export":  {5, []string{"counter", "export", "--timeout=2s"}, []string{"the export is incomplete", "group 1 is unavailable"}},

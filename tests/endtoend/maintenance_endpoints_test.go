@@ -186,12 +186,7 @@ func TestRequestIsNotRepeatedOnceItsEndpointIsNoLongerIdempotent(t *testing.T) {
 	h.getProgramCluster().startAll(contract)
 	h.waitUntil("the request is repeated", func() bool { return oldCount.Load() > 1 })
 
-	changed := h.cluster.GetTopology().Clone()
-	changed.Endpoints = newFeedEndpoints(topology.Endpoint{URL: server.URL + "/new"})
-	h.requireNoError(changed.Save(h.cluster.GetTopologyPath()))
-	for _, id := range changed.ListNodeIDs() {
-		h.requireNoError(h.cluster.Reload(id))
-	}
+	h.reloadEndpoints(newFeedEndpoints(topology.Endpoint{URL: server.URL + "/new"}))
 	if outcome := h.getProgramCluster().waitForAll(contract)[0]; !strings.Contains(outcome.ErrorMessage, "no longer idempotent") || newCount.Load() != 0 {
 		t.Fatalf("the contract ended with %q after %d further requests, expected an unknown outcome and 0", outcome.ErrorMessage, newCount.Load())
 	}

@@ -2,8 +2,11 @@ package endtoend
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,7 +45,7 @@ func (h *replacementHarness) reserveAddresses() topology.Node {
 	return topology.Node{Client: clientAddress, Peer: peerAddress}
 }
 
-func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string, id platform.NodeID, next topology.Node) {
+func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string, id platform.NodeID, next topology.Node) string {
 	h.Helper()
 	var arguments []string
 	host, clientPort, _ := net.SplitHostPort(next.Client)
@@ -52,7 +55,7 @@ func (h *replacementHarness) runReplace(expectsSuccess bool, expectedText string
 	for _, node := range file.Groups[0].Nodes {
 		arguments = append(arguments, "--address", node.Client)
 	}
-	requireCommand(h.T, expectsSuccess, expectedText, append([]string{
+	return requireCommand(h.T, expectsSuccess, expectedText, append([]string{
 		"cluster", "replace", id.String(), host, "--client-port", clientPort, "--peer-port", peerPort, "--topology", h.topologyPath,
 		"--allow-shared-hosts", "--timeout", "1m", "--ca", h.cluster.GetCredentials().CAFile, "--token", h.cluster.GetCredentials().Token,
 	}, arguments...)...)
@@ -108,12 +111,24 @@ func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
 
 	h.requireNoError(h.cluster.Kill(replaced))
 	h.requireNoError(h.cluster.Kill(absent))
-	h.runReplace(true, "votes and has its history", replaced, next)
+	if output := h.runReplace(true, "votes and has its history", replaced, next); !strings.Contains(output, "reprise credentials renew") {
+		t.Errorf("the output does not mention the renewal of the certificate:\n%s", output)
+	}
+	if output := h.runReplace(true, "votes and has its history", replaced, next); strings.Contains(output, "Announcing") || strings.Contains(output, "Copy") {
+		t.Errorf("the repeated command printed more than its progress:\n%s", output)
+	}
 
 	// All three processes start with the outdated file.
 	h.requireNoError(h.cluster.Restart(replaced))
 	h.requireNoError(h.cluster.Restart(absent))
 	h.waitForLogText(h.cluster.GetPaths(replaced).LogFile, "but the cluster has node 1/2 at "+next.Client)
+	response, err := h.cluster.GetHTTPClient().Get(h.cluster.GetBaseURL(replaced) + "/livez")
+	h.requireNoError(err)
+	body, err := io.ReadAll(response.Body)
+	h.requireNoError(errors.Join(err, response.Body.Close()))
+	if response.StatusCode != http.StatusServiceUnavailable || !strings.HasPrefix(string(body), "this process listens on") || strings.Count(string(body), "\n") != 1 {
+		t.Errorf("/livez of the old machine has status %d and %q, expected 503 and one line", response.StatusCode, body)
+	}
 	killMachine()
 	h.startMachine(replaced, h.cluster.GetTopologyPath(), directory)
 	for _, observer := range []platform.NodeID{{}, absent} {

@@ -83,6 +83,7 @@ func checkRestoreRefusals(t *testing.T, directory, sourceTopologyPath string) {
 	}
 	requireRestore(true, "for node 0/3", directory)
 	requireRestore(false, "is not empty", directory)
+	requireCommand(t, false, "it belongs to node 0/3", "restore", "node", directory, "--topology", topologyPath, "--group=0", "--slot=2", "--data-dir", dataDirectory)
 	_, err = os.Stat(filepath.Join(dataDirectory, "consensus", "identity"))
 	testkit.RequireNoError(t, err)
 }

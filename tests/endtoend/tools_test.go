@@ -20,12 +20,13 @@ import (
 )
 
 // requireCommand runs reprise, and expects its exit status and a text in its output.
-func requireCommand(t *testing.T, expectsSuccess bool, expectedText string, arguments ...string) {
+func requireCommand(t *testing.T, expectsSuccess bool, expectedText string, arguments ...string) string {
 	t.Helper()
 	output, err := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, "reprise"), arguments...).CombinedOutput()
 	if (err == nil) != expectsSuccess || !strings.Contains(string(output), expectedText) {
 		t.Fatalf("reprise %q: error %v, expected success %v and %q in:\n%s", arguments, err, expectsSuccess, expectedText, output)
 	}
+	return string(output)
 }
 
 func startQuoteFeed(t *testing.T) topology.Endpoint {
