@@ -47,11 +47,19 @@ func ReadFile(fileSystem platform.FileSystem, path string) ([]byte, error) {
 // WriteFileAtomically durably replaces the file at path. After a crash or an error, path has either
 // its previous contents or data. Calls for one path must not overlap.
 func WriteFileAtomically(fileSystem platform.FileSystem, path string, data []byte) error {
+	return StreamFileAtomically(fileSystem, path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// StreamFileAtomically is WriteFileAtomically for what produce writes. An error of produce is returned unchanged.
+func StreamFileAtomically(fileSystem platform.FileSystem, path string, produce func(io.Writer) error) error {
 	file, err := CreateAtomicFile(fileSystem, path)
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(data); err != nil {
+	if err := produce(file); err != nil {
 		file.Discard()
 		return err
 	}

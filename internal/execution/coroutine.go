@@ -20,7 +20,7 @@ type coroutine struct {
 	exited bool
 }
 
-// suspendJob returns control to the caller of resume. Only the job may call it.
+// suspendJob returns control to the caller of resumeCoroutine. Only the job may call it.
 func (c *coroutine) suspendJob() { c.yield(struct{}{}) }
 
 func (c *coroutine) runJobs(yield func(struct{}) bool) {

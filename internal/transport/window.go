@@ -10,7 +10,7 @@ import (
 type receiveWindow struct {
 	mutex     sync.Mutex
 	usedBytes int
-	// generation is incremented by reset, which makes earlier release functions do nothing.
+	// generation is incremented by startGeneration, which makes earlier release functions do nothing.
 	generation int
 	// spaceSignal exists while a reader waits, and is closed when there is space again.
 	spaceSignal chan struct{}

@@ -108,7 +108,7 @@ var operationWaitKinds = map[programpb.OperationKind]reprisev1.WaitKind{
 	programpb.OperationKind_OPERATION_KIND_READ:    reprisev1.WaitKind_WAIT_KIND_READ,
 }
 
-// visitWaits calls visit for each thing that t waits for. pending is nil for the engine's own waits.
+// visitWaits calls visit for each wait of t. pending is nil for the engine's own waits.
 func visitWaits(t *enginepb.Transaction, isPaused bool, visit func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation)) {
 	switch {
 	case t.Phase == enginepb.Phase_PHASE_HELD:
