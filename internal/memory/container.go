@@ -2,7 +2,6 @@ package memory
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -28,13 +27,15 @@ type View interface {
 }
 
 // readUvarint is binary.ReadUvarint, except that an overflow matches ErrMalformed.
-func readUvarint(reader *bufio.Reader) (uint64, error) {
-	encoded, err := reader.Peek(binary.MaxVarintLen64)
-	value, length := binary.Uvarint(encoded)
-	if length > 0 {
-		_, err = reader.Discard(length)
-	} else if err == nil {
-		err = fmt.Errorf("%w: the varint %x overflows 64 bits", ErrMalformed, encoded)
+func readUvarint(reader *bufio.Reader) (value uint64, err error) {
+	for shift := 0; shift < 64; shift += 7 {
+		next, err := reader.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		if value |= uint64(next&0x7f) << shift; next < 0x80 && (shift < 63 || next <= 1) {
+			return value, nil
+		}
 	}
-	return value, err
+	return 0, fmt.Errorf("%w: a varint overflows 64 bits", ErrMalformed)
 }
