@@ -65,3 +65,84 @@ Two small errors were found by reading. `TestStoppedReplicaDoesNotFlushLeader` a
 - `Flush` ran the leader's first flush on a stopped replica. After a failed read of the data store, its outbox can hold a wrong answer,
   and a frame of 1 MiB leaves without waiting for the end of the batch.
 - `getBlock` decoded the nil block of a lost leadership as block 0, which follows the cursor 2^64-1.
+
+# Second review: margins, the engine's views, pacing, backups and versions
+
+Commit `848406d` changed the timers and the checks that judge them together. This review too was made by someone who wrote neither.
+
+## The time checks of `848406d`
+
+| Change | Verdict |
+|---|---|
+| The gain counts from an entry's latest time, no longer from its time plus the allowed lag | Stricter. Nothing excuses an early timer. |
+| The latest time may be at most 1.5 s behind | Stricter, and new. |
+| The latest time may lead by a fast clock's error, on any leader that has ever restarted | Wider than the guarantee, and harmless only if the monotonic timer is checked, which it was not. It now is. |
+| A timer with a margin may end before its log time once its duration has truly passed | As strict. |
+| "No deadline is skipped" and "no commit after the deadline" count the margin | Weaker, by up to 400 h. Both now also use the monotonic time. |
+| "No message is received after its TTL" counts the margin | Weaker in the same way, and corrected in the same way. |
+| A message ID stays a duplicate for its TTL plus the margin | Stricter. |
+| No check of `elapsed_time` | A gap. It must now equal the true interval within a term, less the drift, and never exceed it. |
+
+No random seed had a margin, so none of this had run outside the scripted schedules. Seeds above 600 that end in 3 now restart a group with
+wrong clocks, and 53% of them commit a margin. The table gives how many of the 300 such seeds from 603 to 3,593 fail, before the clock's fixes below.
+
+| Planted bug | Checks of `848406d` | Present checks |
+|---|---|---|
+| The leader writes no margin | 77 | 77 |
+| `Apply` ignores the margin | 16 | 16 |
+| The margin is 2 s too long | 119 | 119 |
+| Monotonic timers end after 90% of their duration | 61 | 61 |
+| The monotonic time is 1% fast | 28 | 300 |
+| No monotonic timer | 29 | 89 |
+| No monotonic timer for messages | 0 | 21 |
+| Monotonic timers take twice their duration | 0 | 39 |
+| The monotonic time runs at half speed | 0 | 300 |
+| A commit overtakes a due monotonic deadline | 0 | 2 |
+| Monotonic TTLs end after half their duration | 0 | 0 |
+| The highest clock bounds the margin, not the third lowest | 0 | 0 |
+
+`TestTimersSetAfterOutageAreExact` catches the early TTL; no random check has ever noticed a message that expires too soon. No test catches the
+last row, which lengthens a margin within the allowance and leaves the monotonic timer in place.
+
+## Bugs
+
+| Finding | Found by | Fix |
+|---|---|---|
+| With a margin, a transaction could commit after its deadline, and receive a message after its TTL. Commands precede the timers of their entry, and compared only the time with the margin. | The stricter check, seeds 1623 and 2673 | Commands also ask the monotonic timer. |
+| With a margin, a step that repeats an operation ID left a count without a timer, and `Apply` panicked on every replica. A timeout of 146,000 years fell among the monotonic timers and ended at once. The SDK produces neither. | Random steps | The second timer replaces the first, and version 2 caps durations at `MaxDuration`. |
+| A clock sample is up to 1 s old, but bounded the true time from above. It shortened margins, or agreed with a slow clock and became the confirmed time. Timers ended up to 1.2 s early. | 18 of the seeds 500,001 to 530,000, with the next row | Bounds and confirmations allow for the delay that the echo admits. |
+| Monotonic time restarts at zero with each process, so a status for the previous process could pass as recent. Log time lagged by 1.8 s with five correct clocks. This predates the margins. | Seed 529309, which has no outage of the new kind | Each process adds its own origin to the times that peers echo. |
+| A lag of 0.48 s got no margin, and the leader's clock then led by 0.3 s. | Seed 503143, after those fixes | Margins begin at 0.3 s. |
+| A paced dump noticed a shutdown only while it slept, which it never does on a slow disk. | Reading | Each write checks. |
+
+No limit of a check was changed for these. A margin adds at most 0.44 s for a delay of up to 1 s, so a first sample that is that late can still
+end a timer about 0.6 s early. Adding all of it would have been safe too, but needed a wider limit on the lead.
+
+## The engine against that of `200e6a8`
+
+Two executables replayed the same logs under version 1. After each entry they compared the attested hash, the history block and what the
+leader reads of the result. They compared the full hash after each entry of every second log, and after every 29th of the others.
+
+| Logs | Entries | Differences |
+|---|---|---|
+| The simulator's seeds 700,001 to 703,000 | 505,868 | none |
+| Random steps: up to 44 operations, cases or effects, 5 groups, addresses of up to 306 bytes | 107,566 | none |
+| The same with repeated IDs, wrong kinds of address and numbers out of range | 106,614 | none |
+| Both kinds, up to each group's upgrade, while others already send margins | 91,451 | none |
+| Steps with flipped bits | 242 logs | 193 logs |
+
+The last row is a real limit. The generated code kept unknown fields and refused a wrong wire type, and the views drop both. A worker whose
+output is not what the SDK encodes can therefore make the first release differ from this one during an upgrade. It was not changed: that needs the
+old decoder beside the views. Within this release, 1,500 runs with flipped bits and 4,000 without had no panic, and no result that depended on a
+cache or a reload. `TestRandomStepsDoNotDependOnCaches` keeps 20 of the latter.
+
+Reading found no view that outlives its buffer, in the engine, in the leader's use of a result or in the task queue.
+
+## Files, backups and versions
+
+A removed file is shortened only after its directory entry's removal is synced, at a link count of zero, and if a write lease is granted. Tests on ext4 show
+that a link, a reader, a writer and a mapping each prevent it. Power loss and a full disk were judged by reading: any error closes the file, which frees the rest.
+
+I found no cut that creates or loses money. The manifest refuses any cut in which a chunk is neither applied nor in its outbox, whatever the
+epochs did, and chunks are the only way in which money crosses groups. One gap remains, from reading: `restore status` counts overdue transactions by their time
+with the margin, so it omits one that only its monotonic timer ends after the resumption.
