@@ -2,6 +2,7 @@ package endtoend
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/localcluster"
@@ -24,4 +25,25 @@ func TestStatusGivesTheRemedyForThreeEmptyDisks(t *testing.T) {
 	h.waitForProblem(fmt.Sprintf("cannot elect one because 3 of %d disks are empty (slots [0 1 2])", platform.GroupSize))
 	h.requireCommand(false, "restore a backup (see docs/recovery.md)", "cluster", "status")
 	h.requireCommand(false, "group 0 is unavailable: it had no leader", "tx", "describe", "deposit-account", "--timeout=3s")
+}
+
+func TestGroupWithoutNodeInitRecoversByTheRemedy(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, localcluster.Config{})
+	ids := h.cluster.GetTopology().ListNodeIDs()
+	for _, id := range ids {
+		h.requireNoError(h.cluster.Erase(id))
+		h.requireNoError(os.RemoveAll(h.cluster.GetPaths(id).RuntimeDirectory))
+	}
+	for _, id := range ids {
+		h.requireNoError(h.cluster.Restart(id))
+	}
+	h.waitForProblem("5 of 5 disks are empty")
+	for _, id := range ids {
+		h.requireNoError(h.cluster.Terminate(id))
+		requireCommand(t, true, "Initialized", "node", "init", "--topology", h.cluster.GetTopologyPath(),
+			"--group=0", fmt.Sprint("--slot=", id.Slot), "--data-dir", h.cluster.GetPaths(id).DataDirectory)
+		h.requireNoError(h.cluster.Restart(id))
+	}
+	h.requireCommand(true, "is healthy", "cluster", "status", "--wait", "--timeout=1m")
 }

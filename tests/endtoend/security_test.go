@@ -191,7 +191,9 @@ func TestRevocationEndsCallsAndReachesANodeWithAnEmptyDisk(t *testing.T) {
 
 	erased, paused := platform.NodeID{Group: 1, Slot: 0}, platform.NodeID{Group: 1, Slot: 1}
 	h.requireNoError(errors.Join(h.cluster.Kill(erased), h.cluster.Erase(erased), h.cluster.Pause(paused)))
-	requireCommand(t, true, "1/0, 1/1", "token", "revoke", tokenPath, "--subject=carrier-7")
+	if output := requireCommand(t, true, "1/0, 1/1", "token", "revoke", tokenPath, "--subject=carrier-7"); !strings.Contains(output, `["carrier-7"] were not checked`) {
+		t.Errorf("the output does not say that subjects are not checked:\n%s", output)
+	}
 	for range 2 {
 		h.requireErrorCode(<-results, client.ErrUnauthenticated, "is revoked")
 	}
