@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
+	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/workload"
 )
@@ -28,8 +29,11 @@ type injector struct {
 	cluster  *cluster.Cluster
 	workload *workload.Workload
 	writer   *record.Writer
-	output   io.Writer
-	random   *rand.Rand
+	feed     *feed.Feed
+	// directory receives the backups.
+	directory string
+	output    io.Writer
+	random    *rand.Rand
 
 	// name and group are those of the current scenario, and err collects its errors.
 	name  string
@@ -37,6 +41,7 @@ type injector struct {
 	err   error
 	// optionalClaims are the claims whose scenario was skipped.
 	optionalClaims []string
+	backups        []workload.Backup
 }
 
 // runScenarios runs each scenario on the next group in turn, and lets the cluster recover after each.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/checker"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
+	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
@@ -81,6 +82,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.binary, "reprise", "", "the reprise `EXECUTABLE` (default: built from this module)")
+	flags.StringVar(&options.previousBinary, "previous-release", "", "the `EXECUTABLE` from which the cluster is upgraded (default: built from this module, limited to format version 1)")
 	flags.IntVar(&options.rate, "rate", defaultRate, "operations per second")
 	flags.Uint64Var(&options.seed, "seed", rand.Uint64(), "selects the followers that faults affect")
 	flags.StringVar(&pattern, "scenarios", "", "run only the scenarios whose name matches this `REGEXP`")
@@ -109,7 +111,7 @@ func newTopologyCommand() *cobra.Command {
 					Client: net.JoinHostPort(host, strconv.Itoa(port)), Peer: net.JoinHostPort(host, strconv.Itoa(port+1)),
 				})
 			}
-			_, err := fmt.Print(cluster.FormatTopology("promise-check", nodes, feedAddress))
+			_, err := fmt.Print(cluster.FormatTopology("promise-check", nodes, feedAddress, feed.FirstKey))
 			return err
 		},
 	}
@@ -123,8 +125,13 @@ func newDriveCommand() *cobra.Command {
 	var options externalOptions
 	command := &cobra.Command{
 		Use: "drive RECORD", Short: "Serve the feed, load a new cluster that is already running, and write the record",
-		Args:    cobra.ExactArgs(1),
-		PreRunE: func(*cobra.Command, []string) error { return validateRate(options.rate) },
+		Args: cobra.ExactArgs(1),
+		PreRunE: func(*cobra.Command, []string) error {
+			if options.backupCount < 0 {
+				return fmt.Errorf("--backups: %d is below the minimum of 0", options.backupCount)
+			}
+			return validateRate(options.rate)
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.recordPath = arguments[0]
 			return driveExternalCluster(command.Context(), options, os.Stdout)
@@ -135,6 +142,9 @@ func newDriveCommand() *cobra.Command {
 	flags.StringVar(&options.feedAddress, "feed", "", "the `HOST:PORT` on which the feed listens")
 	flags.StringVar(&options.programPath, "program", "", "the `EXECUTABLE` built from tests/promisecheck/program")
 	flags.IntVar(&options.rate, "rate", defaultRate, "operations per second")
+	flags.StringVar(&options.binary, "reprise", "reprise", "the reprise `EXECUTABLE`, for tokens and backups")
+	flags.StringVar(&options.credentialsDirectory, "credentials", "", "the `DIRECTORY` with the cluster's ca.crt, token.key and admin.token (default: no TLS and no tokens)")
+	flags.IntVar(&options.backupCount, "backups", 0, "the number of backups, which are written to RECORD.backups and restored on this machine")
 	flags.DurationVar(&options.duration, "duration", 3*time.Minute, "the time within which faults may be injected")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("address"), command.MarkFlagRequired("feed"), command.MarkFlagRequired("program")))
 	return command
@@ -147,6 +157,6 @@ func newCheckCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error { return judgeRecord(paths, optionalClaims) },
 	}
-	command.Flags().StringSliceVar(&optionalClaims, "optional", nil, "the `CLAIMS` that may lack evidence")
+	command.Flags().StringSliceVar(&optionalClaims, "optional", nil, "the `CLAIMS` that may lack evidence; * matches any text")
 	return command
 }

@@ -10,10 +10,15 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
+// longScenarioClaims get their evidence only from scenarios that the short check leaves out.
+var longScenarioClaims = []string{
+	fullDiskClaim, "operations.upgrade", "operations.replace", "operations.old-machine-refuses", "operations.reload", "operations.retired-key-rejected",
+}
+
 // TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not judge them.
 func TestShortCheck(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the check starts ten node processes and takes about a minute")
+		t.Skip("the check starts ten node processes and takes about two minutes")
 	}
 	directory, err := os.MkdirTemp("", "promise-check-")
 	if err != nil {
@@ -36,7 +41,7 @@ func TestShortCheck(t *testing.T) {
 	}
 	report := checker.CheckHistory(history)
 	report.Print(t.Output())
-	if failures := checker.GetFailures(report.Claims, []string{fullDiskClaim}); len(failures) > 0 {
+	if failures := checker.GetFailures(report.Claims, longScenarioClaims); len(failures) > 0 {
 		t.Errorf("violated or without evidence: %v", failures)
 	}
 }

@@ -6,17 +6,19 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 	"github.com/gendry-freight/reprise/tests/promisecheck/workload"
 )
 
@@ -28,39 +30,37 @@ const (
 
 // session is the part of a run that does not depend on who runs the nodes.
 type session struct {
-	writer *record.Writer
-	feed   *http.Server
-	// feedAddress is the address on which the feed listens.
-	feedAddress string
+	writer     *record.Writer
+	feed       *feed.Feed
+	feedServer *http.Server
 }
 
 func openSession(recordPath, feedAddress string) (*session, error) {
-	listener, err := net.Listen("tcp", feedAddress)
+	writer, err := record.Create(recordPath)
 	if err != nil {
 		return nil, err
 	}
-	writer, err := record.Create(recordPath)
+	priceFeed, server, err := serveFeed(feedAddress, writer)
 	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, errors.Join(err, writer.Close(), os.Remove(recordPath))
 	}
-	server := &http.Server{Handler: feed.New(writer)}
-	go server.Serve(listener)
-	return &session{writer: writer, feed: server, feedAddress: listener.Addr().String()}, nil
+	return &session{writer: writer, feed: priceFeed, feedServer: server}, nil
 }
 
-func (s *session) close() error { return errors.Join(s.feed.Close(), s.writer.Close()) }
+func (s *session) close() error { return errors.Join(s.feedServer.Close(), s.writer.Close()) }
 
-// driveLoad deploys the program, generates load while injectFaults runs, and records the final state.
-func (s *session) driveLoad(ctx context.Context, addresses []string, programPath string, rate int, injectFaults func(*workload.Workload) error) error {
+// driveLoad deploys the program, generates load while injectFaults runs, and records the final state. It returns
+// the closed workload.
+func (s *session) driveLoad(ctx context.Context, clusterOperator *operator.Operator, programPath string, rate int, injectFaults func(*workload.Workload) error) (*workload.Workload, error) {
 	executable, err := os.ReadFile(programPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	setupContext, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	load, err := workload.New(setupContext, addresses, executable, s.writer)
+	load, err := workload.New(setupContext, clusterOperator, executable, s.writer)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	loadContext, stopLoad := context.WithCancel(ctx)
 	var generator sync.WaitGroup
@@ -73,22 +73,22 @@ func (s *session) driveLoad(ctx context.Context, addresses []string, programPath
 	}
 	err = errors.Join(err, load.Close())
 	generator.Wait()
-	return err
+	return load, err
 }
 
 // localOptions configure a run on local nodes.
 type localOptions struct {
 	// directory receives the executables, the record, and the nodes' data and logs.
 	directory string
-	// binary is the reprise executable. If it is empty, it is built.
-	binary    string
-	rate      int
-	seed      uint64
-	scenarios []scenario
+	// binary is the reprise executable, and previousBinary the release before it. One that is empty is built.
+	binary, previousBinary string
+	rate                   int
+	seed                   uint64
+	scenarios              []scenario
 }
 
-func buildExecutable(packagePath, outputPath string) error {
-	command := exec.Command("go", "build", "-o", outputPath, modulePath+packagePath)
+func buildExecutable(packagePath, outputPath string, flags ...string) error {
+	command := exec.Command("go", slices.Concat([]string{"build", "-o", outputPath}, flags, []string{modulePath + packagePath})...)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w: %s", packagePath, err, output)
@@ -109,48 +109,84 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 			return nil, err
 		}
 	}
+	nodeBinary := options.binary
+	if slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario }) {
+		if nodeBinary = options.previousBinary; nodeBinary == "" {
+			nodeBinary = filepath.Join(options.directory, "reprise-previous")
+			limit := fmt.Sprintf("-ldflags=-X %s/internal/formatversion.limit=%d", modulePath, previousFormatVersion)
+			if err := buildExecutable("/cmd/reprise", nodeBinary, limit); err != nil {
+				return nil, err
+			}
+		}
+	}
 	session, err := openSession(filepath.Join(options.directory, recordFileName), "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, session.close()) }()
-	nodes, err := cluster.Create(options.directory, options.binary, groupCount, session.feedAddress)
+	nodes, err := cluster.Create(cluster.Options{
+		Directory: options.directory, Binary: options.binary, NodeBinary: nodeBinary,
+		ID: fmt.Sprintf("promise-check-%x", rand.Uint64()), GroupCount: groupCount, FeedAddress: session.feedServer.Addr,
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, nodes.Close()) }()
-
-	faults := &injector{cluster: nodes, writer: session.writer, output: output, random: rand.New(rand.NewPCG(options.seed, 0))}
-	if faults.applyToNodes(nodes.GetNodes(), start); faults.err != nil {
-		return nil, faults.err
+	faults := &injector{
+		cluster: nodes, writer: session.writer, feed: session.feed, directory: options.directory, output: output,
+		random: rand.New(rand.NewPCG(options.seed, 0)),
 	}
-	err = session.driveLoad(ctx, []string{nodes.Groups[0][0].ClientAddress}, programPath, options.rate, func(load *workload.Workload) error {
+	if faults.applyToNodes(nodes.GetNodes(), start); faults.err != nil {
+		return nil, errors.Join(faults.err, nodes.Close())
+	}
+	load, err := session.driveLoad(ctx, nodes.Operator, programPath, options.rate, func(load *workload.Workload) error {
 		faults.workload = load
 		return faults.runScenarios(ctx, options.scenarios)
 	})
-	return faults.optionalClaims, err
+	if err := errors.Join(err, nodes.Close()); err != nil {
+		return nil, err
+	}
+	faults.recordCommand(record.ScanLogs, "logs", record.Success, func() error { return nodes.ScanLogs(schema.FeedSecret, nodes.Operator.AdminToken) })
+	session.restoreBackups(ctx, load, nodes.Operator, faults.backups, output)
+	return faults.optionalClaims, ctx.Err()
 }
 
 // externalOptions configure a run on a new cluster that someone else runs and injects faults into.
 type externalOptions struct {
 	addresses                            []string
 	feedAddress, programPath, recordPath string
-	rate                                 int
-	duration                             time.Duration
+	// binary is the reprise executable. credentialsDirectory is empty for a cluster without credentials.
+	binary, credentialsDirectory string
+	rate, backupCount            int
+	duration                     time.Duration
 }
 
-// driveExternalCluster generates load for the duration, then runs the faulty programs, and writes the record.
+// driveExternalCluster generates load for the duration with evenly spaced backups, runs the faulty programs, restores
+// the backups to local nodes, and writes the record.
 func driveExternalCluster(ctx context.Context, options externalOptions, output io.Writer) error {
+	clusterOperator, err := operator.New(options.binary, options.addresses, options.credentialsDirectory)
+	if err != nil {
+		return err
+	}
 	session, err := openSession(options.recordPath, options.feedAddress)
 	if err != nil {
 		return err
 	}
-	err = session.driveLoad(ctx, options.addresses, options.programPath, options.rate, func(load *workload.Workload) error {
+	var backups []workload.Backup
+	load, err := session.driveLoad(ctx, clusterOperator, options.programPath, options.rate, func(load *workload.Workload) error {
 		fmt.Fprintf(output, "%v the load runs for %v\n", record.GetTime(), options.duration)
-		select {
-		case <-time.After(options.duration):
-		case <-ctx.Done():
-			return ctx.Err()
+		began := time.Now()
+		for index := range options.backupCount + 1 {
+			select {
+			case <-time.After(time.Until(began.Add(options.duration * time.Duration(index+1) / time.Duration(options.backupCount+1)))):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if index == options.backupCount {
+				break
+			}
+			if backup, err := load.CreateBackup(options.recordPath+".backups", record.AnyResult); err == nil {
+				backups = append(backups, backup)
+			}
 		}
 		if err := recordRecovery(ctx, load, session.writer, "external faults", nil); err != nil {
 			return err
@@ -159,5 +195,8 @@ func driveExternalCluster(ctx context.Context, options externalOptions, output i
 		programs.recordFault(record.Other, nil, load.RunMisbehavingPrograms, load.RunDivergingPrograms)
 		return recordRecovery(ctx, load, session.writer, programs.name, nil)
 	})
+	if err == nil {
+		session.restoreBackups(ctx, load, clusterOperator, backups, output)
+	}
 	return errors.Join(err, session.close())
 }

@@ -21,10 +21,25 @@ type scenario struct {
 	run     func(*injector)
 }
 
+// upgradeScenario has to run first, because the nodes start with the previous release if it is selected.
+const upgradeScenario = "upgrade"
+
 // listScenarios returns all scenarios. The crashes of pairs come late, so that nodes that were rebuilt
 // from snapshots become leaders and have to answer from their copy of the history.
 func listScenarios() []scenario {
 	scenarios := []scenario{
+		{upgradeScenario, false, upgradeCluster},
+		{"restart-leaders", true, restartLeaders},
+		{"replace-leader", false, replaceLeader},
+		{"rotate-keys", false, rotateKeys},
+		{"backup", true, func(j *injector) { j.recordMaintenance(j.createBackup) }},
+		{"backup-while-crashing", false, backUpWhileCrashing},
+		{"replace-crashed-leader", false, replaceCrashedLeader},
+		{"revoke-while-crashed", true, revokeWhileCrashed},
+		{"revoke-while-paused", false, revokeWhilePaused},
+		{"revoke-and-restore-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore) }},
+		{"revoke-and-restore-two-of-three-holders-with-reboot", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore, reboot) }},
+		{"revoke-and-erase-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, erase) }},
 		{"no-fault", false, func(*injector) { time.Sleep(faultDuration) }},
 		{"crash-follower", false, func(j *injector) { j.crashNodes(j.getSlots()[1:2], faultDuration) }},
 		{"pause-follower", false, func(j *injector) { j.pauseNodes(j.getSlots()[1:2]) }},
@@ -54,6 +69,7 @@ func listScenarios() []scenario {
 		{"reboot-cluster", true, func(j *injector) { crashCluster(j, true) }},
 		{"reboot-group-with-two-old-disks", false, rebootWithTwoOldDisks},
 		{"reboot-group-with-two-empty-disks", false, rebootWithTwoEmptyDisks},
+		{"backup-of-rebuilt-nodes", false, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.createBackup) }},
 		{"fill-disks", false, fillDisks},
 	}
 	for first := range record.GroupSize {
@@ -138,18 +154,22 @@ func corruptFiles(j *injector, prefix string, truncate bool) {
 }
 
 func crashCluster(j *injector, withReboot bool) {
-	nodes := j.cluster.GetNodes()
+	crashClusterWhile(j, sleepFor(2*time.Second))
+	if withReboot {
+		j.applyToNodes(j.cluster.GetNodes(), reboot)
+	}
+}
+
+// crashClusterWhile kills all nodes, and records that no group has a majority during hold.
+func crashClusterWhile(j *injector, hold func()) {
 	began := record.GetTime()
-	j.applyToNodes(nodes, (*cluster.Node).Pause, kill)
+	j.applyToNodes(j.cluster.GetNodes(), (*cluster.Node).Pause, kill)
 	from := record.GetTime()
-	time.Sleep(2 * time.Second)
+	hold()
 	for group := range j.cluster.Groups {
 		j.writer.Append(record.Event{Fault: &record.Fault{
 			Name: j.name, Kind: record.Crash, Group: group, Slots: allSlots, Began: began, From: from, To: record.GetTime(),
 		}})
-	}
-	if withReboot {
-		j.applyToNodes(nodes, reboot)
 	}
 }
 

@@ -5,6 +5,7 @@ package checker
 import (
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"text/tabwriter"
 
@@ -60,6 +61,40 @@ var claims = []claim{
 	{"malformed-refused", checkMalformedMessages},
 	{"programs-abort-alone", checkMisbehavingPrograms},
 	{"full-disk-named", checkFullDisks},
+	{"security.valid-admitted", checkValidTokens},
+	{"security.scopes-enforced", checkScopes},
+	{"security.invalid-denied", checkInvalidTokens},
+	{"security.revocation-succeeds", checkCommands(record.Revoke)},
+	{"security.revoked-denied", checkRevokedTokens},
+	{"security.returning-nodes-deny", checkReturningNodes},
+	{"security.denials-have-no-effect", checkForbiddenWrites},
+	{"security.streams-end", checkStreamsEnd},
+	{"security.secrets-hidden", checkSecrets},
+	{"operations.restart", checkCommands(record.Stop, record.WaitForHealth)},
+	{"operations.upgrade", checkCommands(record.Upgrade)},
+	{"operations.replace", checkCommands(record.Replace)},
+	{"operations.old-machine-refuses", checkReplacedMachines},
+	{"operations.reload", checkCommands(record.Reload)},
+	{"operations.retired-key-rejected", checkRetiredKeys},
+	{"export.is-snapshot", checkExportSnapshots},
+	{"export.is-fresh", checkExportFreshness},
+	{"export.needs-majority", checkExportsInOutages},
+	{"describe.agrees", checkDescriptions},
+	{"describe.explains-wait", checkStuckContracts},
+	{"list.agrees", checkListings},
+	{"monitoring.faults-shown", checkFaultsShown},
+	{"monitoring.counts-grow", checkActivity},
+	{"monitoring.counted-once", checkMetrics},
+	{"backup.succeeds", checkCommands(record.CreateBackup, record.VerifyBackup)},
+	{"backup.is-complete", checkJoinedHistories(checkStartsSurvive, checkOutcomesStable, checkMessagesSurvive, checkCancellationsSurvive,
+		checkLookupsLinearizable, checkChoicesStable, checkRecordsGrow)},
+	{"backup.is-consistent", checkJoinedHistories(checkExportSnapshots, checkExportFreshness, checkSnapshots, checkLocks, checkMessagesConsumedOnce)},
+	{"restore.succeeds", checkJoinedHistories(checkRecoveries, checkCommands(record.Resume))},
+	{"restore.pauses", checkRestorations(checkPause)},
+	{"restore.money-conserved", checkRestorations(checkRestoredMoney)},
+	{"restore.executes-once", checkRestorations(checkRestoredExecutions)},
+	{"restore.contracts-settle", checkRestorations(checkRestoredSettlements)},
+	{"restore.requests-safe", checkRestorations(checkRestoredRequests)},
 }
 
 // Verdict is the result for one claim or one measurement.
@@ -112,12 +147,16 @@ func evaluateClaims(x *index, list []claim) []*Verdict {
 	return verdicts
 }
 
-// GetFailures returns the names of the verdicts that have a violation or, unless their name is in
-// optionalNames, no evidence.
-func GetFailures(verdicts []*Verdict, optionalNames []string) []string {
+// GetFailures returns the names of the verdicts that have a violation or, unless their name matches
+// one of optionalPatterns as in path.Match, no evidence.
+func GetFailures(verdicts []*Verdict, optionalPatterns []string) []string {
 	var names []string
 	for _, verdict := range verdicts {
-		if verdict.ViolationCount > 0 || verdict.EvidenceCount == 0 && !slices.Contains(optionalNames, verdict.Name) {
+		isOptional := slices.ContainsFunc(optionalPatterns, func(pattern string) bool {
+			isMatch, _ := path.Match(pattern, verdict.Name) // A malformed pattern matches nothing.
+			return isMatch
+		})
+		if verdict.ViolationCount > 0 || verdict.EvidenceCount == 0 && !isOptional {
 			names = append(names, verdict.Name)
 		}
 	}

@@ -37,11 +37,13 @@ func delayReport(id string, millis int64) func(*fixture) {
 	return func(f *fixture) { f.getObservation(id, record.Stream).Received = toTime(millis) }
 }
 
-// defects lists changes to the correct history, each with a claim that must detect it.
-var defects = []struct {
+// defect is a change to the correct history, with a claim that must detect it.
+type defect struct {
 	claim, name string
 	apply       func(*fixture)
-}{
+}
+
+var defects = []defect{
 	{"1.starts-survive", "lost start", func(f *fixture) { f.getWrite("refused").Answer = record.Accepted }},
 	{"1.starts-survive", "stuck after its fetch", func(f *fixture) { f.getObservation("forged", record.Drained).Status = record.Open }},
 	{"1.outcomes-stable", "lost commit", func(f *fixture) { f.getObservation("paid", record.Final).Status = record.NotFound }},
@@ -138,7 +140,7 @@ var defects = []struct {
 
 func TestDefectsAreDetected(t *testing.T) {
 	testedClaims := map[string]bool{}
-	for _, defect := range defects {
+	for _, defect := range slices.Concat(defects, operationDefects) {
 		testedClaims[defect.claim] = true
 		t.Run(defect.claim+"/"+defect.name, func(t *testing.T) {
 			f := newFixture()

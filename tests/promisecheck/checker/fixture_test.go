@@ -9,8 +9,12 @@ import (
 )
 
 // fixture is a small correct history that gives evidence for every claim. All times in this file and in
-// checker_test.go are milliseconds since the start of the history.
-type fixture struct{ record.History }
+// the other test files are milliseconds since the start of the history.
+type fixture struct {
+	record.History
+	// restored is the history of the cluster that was restored from the backup.
+	restored *fixture
+}
 
 func toTime(millis int64) record.Time { return record.Time(1e15).AddMillis(millis) }
 
@@ -133,7 +137,11 @@ func newFixture() *fixture {
 	f.addContracts()
 	f.addOtherPrograms()
 	f.addOutage()
+	f.addTokens()
+	f.addMaintenance()
+	f.addInspections()
 	f.addMinorFaults()
+	f.addRestoration()
 
 	keys := []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid"), markKey("delayed"), markKey("expired"), markKey("refused"), markKey("elsewhere")}
 	paid := int64(500 * (2 + plainContractCount))

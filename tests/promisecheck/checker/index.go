@@ -147,6 +147,9 @@ type index struct {
 	// reads are the successful ones.
 	reads  []*record.Read
 	owners map[schema.Key]int
+	// tokens has the empty name for the workload's own tokens.
+	tokens       map[string]*validity
+	restorations []*restoration
 }
 
 func buildIndex(history *record.History) *index {
@@ -171,6 +174,8 @@ func buildIndex(history *record.History) *index {
 	}
 	x.indexMessages()
 	x.indexVersions()
+	x.indexTokens()
+	x.indexRestorations()
 	return x
 }
 

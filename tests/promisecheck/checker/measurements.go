@@ -21,6 +21,9 @@ var measurements = []claim{
 	{"failover-after-silence", func(x *index, v *Verdict) { measureFailover(x, v, record.Silence, 3*time.Second) }},
 	{"p99-one-follower", measureFollowerLatency},
 	{"deadline-lateness", measureDeadlineLateness},
+	// The steps of a graceful stop have time limits, and so have elections and locks.
+	{"operations.no-abort", checkMaintenanceAborts},
+	{"operations.no-failed-call", checkMaintenanceCalls},
 }
 
 // sample is a measured duration, with a description for the case that it exceeds its limit.

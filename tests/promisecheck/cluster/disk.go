@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 )
 
 // The paths in a node's directory. The data directory is one level below a possible mount point.
@@ -16,15 +18,18 @@ const (
 	ballastFile      = "disk/ballast"
 	backupDirectory  = "backup"
 	runtimeDirectory = "runtime"
+	topologyFile     = "topology.toml"
+	logFile          = "node.log"
 )
 
 // Except for FillDisk and FreeDisk, the methods in this file require that the node is not running.
 
-func (n *Node) formatDisk() error {
-	if err := os.MkdirAll(n.getPath(dataDirectory), 0o755); err != nil {
-		return err
+func (n *Node) formatDisk(clusterBackupDirectory string) error {
+	if clusterBackupDirectory == "" {
+		return n.runCommand("node", "init")
 	}
-	return n.runCommand("node", "init")
+	_, err := operator.RunExecutable(n.Binary, n.addPositionFlags("restore", "node", clusterBackupDirectory)...)
+	return err
 }
 
 // Vouch declares that the disk has lost no data.

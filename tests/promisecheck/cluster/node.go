@@ -1,10 +1,9 @@
 package cluster
 
 import (
-	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
@@ -19,8 +19,13 @@ import (
 type Node struct {
 	record.Node
 	ClientAddress string
+	// Binary is the executable of the next start.
+	Binary string
 
-	binary, topologyPath, directory string
+	directory string
+	operator  *operator.Operator
+	// addresses are those in the node's own topology file.
+	addresses []Addresses
 	// process is nil unless the node was started and not killed. exited is closed when it has ended.
 	process   *exec.Cmd
 	exited    chan struct{}
@@ -29,17 +34,18 @@ type Node struct {
 
 func (n *Node) getPath(name string) string { return filepath.Join(n.directory, name) }
 
-func (n *Node) newCommand(arguments ...string) *exec.Cmd {
-	return exec.Command(n.binary, append(arguments,
-		"--topology", n.topologyPath, "--group", strconv.Itoa(n.Group), "--slot", strconv.Itoa(n.Slot),
-		"--data-dir", n.getPath(dataDirectory), "--runtime-dir", n.getPath(runtimeDirectory))...)
+func (n *Node) addPositionFlags(arguments ...string) []string {
+	return append(arguments, "--topology", n.getPath(topologyFile), "--group", strconv.Itoa(n.Group), "--slot", strconv.Itoa(n.Slot),
+		"--data-dir", n.getPath(dataDirectory))
+}
+
+func (n *Node) addNodeFlags(arguments ...string) []string {
+	return append(n.addPositionFlags(arguments...), "--runtime-dir", n.getPath(runtimeDirectory))
 }
 
 func (n *Node) runCommand(arguments ...string) error {
-	if output, err := n.newCommand(arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("node %v: reprise %v: %w: %s", n.Node, arguments, err, output)
-	}
-	return nil
+	_, err := operator.RunExecutable(n.Binary, n.addNodeFlags(arguments...)...)
+	return err
 }
 
 // Start starts the node unless it has been started.
@@ -47,12 +53,13 @@ func (n *Node) Start() error {
 	if n.process != nil {
 		return nil
 	}
-	log, err := os.OpenFile(n.getPath("node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(n.getPath(logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	process := n.newCommand("node", "--enable-fault-injection")
+	credentialsDirectory := filepath.Join(n.operator.CredentialsDirectory, "nodes", fmt.Sprintf("%d-%d", n.Group, n.Slot))
+	process := exec.Command(n.Binary, n.addNodeFlags("node", "--enable-fault-injection", "--credentials", credentialsDirectory)...)
 	process.Env = append(os.Environ(), "GOMAXPROCS=3")
 	process.Stdout, process.Stderr = log, log
 	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -100,6 +107,37 @@ func (n *Node) Kill() error {
 	return nil
 }
 
+// stopTimeout is the sum of the documented limits of a graceful stop, and one second.
+const stopTimeout = 21 * time.Second
+
+// Stop sends SIGTERM, and fails unless the node exits with status 0.
+func (n *Node) Stop() error {
+	if err := n.sendSignal(syscall.SIGTERM); err != nil || n.process == nil {
+		return err
+	}
+	return n.WaitForExit(0)
+}
+
+// WaitForExit fails unless the started node exits with expectedStatus within stopTimeout. It kills a node that does not exit.
+func (n *Node) WaitForExit(expectedStatus int) error {
+	select {
+	case <-n.exited:
+	case <-time.After(stopTimeout):
+		return errors.Join(fmt.Errorf("node %v has not exited within %v", n.Node, stopTimeout), n.Kill())
+	}
+	state := n.process.ProcessState
+	n.process = nil
+	if state.ExitCode() != expectedStatus {
+		return fmt.Errorf("node %v ended with %v, expected exit status %d", n.Node, state, expectedStatus)
+	}
+	return nil
+}
+
+// ReloadInvalidTopology sends SIGHUP with a topology file that cannot be parsed. Cluster.ReloadEndpoints repairs the file.
+func (n *Node) ReloadInvalidTopology() error {
+	return errors.Join(os.WriteFile(n.getPath(topologyFile), []byte("[endpoints"), 0o644), n.sendSignal(syscall.SIGHUP))
+}
+
 // Pause sends SIGSTOP.
 func (n *Node) Pause() error { return n.sendSignal(syscall.SIGSTOP) }
 
@@ -112,14 +150,6 @@ func (n *Node) BlockSlots(slots []int) error {
 	if err != nil {
 		return err
 	}
-	httpClient := http.Client{Timeout: time.Minute, Transport: &http.Transport{DisableKeepAlives: true}}
-	response, err := httpClient.Post("http://"+n.ClientAddress+"/debug/partition", "application/json", bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("node %v: block slots %v: status %s", n.Node, slots, response.Status)
-	}
-	return nil
+	_, err = n.operator.CallPath(n.ClientAddress, n.operator.AdminToken, "/debug/partition", body)
+	return err
 }

@@ -18,10 +18,16 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
+// The feed signs with FirstKey until SwitchKey is called.
+const (
+	FirstKey = iota
+	SecondKey
+)
+
 // The keys are fixed, so that a topology file can be written before the feed starts. They protect nothing.
 var (
-	signingKey = deriveKey("promise check feed")
-	forgedKey  = deriveKey("another signer")
+	signingKeys = [...]ed25519.PrivateKey{FirstKey: deriveKey("promise check feed"), SecondKey: deriveKey("rotated key")}
+	forgedKey   = deriveKey("another signer")
 )
 
 func deriveKey(name string) ed25519.PrivateKey {
@@ -29,9 +35,9 @@ func deriveKey(name string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// GetPublicKey returns the feed's key in the format of a topology file.
-func GetPublicKey() string {
-	return base64.StdEncoding.EncodeToString(signingKey.Public().(ed25519.PublicKey))
+// GetPublicKey returns FirstKey or SecondKey in the format of a topology file.
+func GetPublicKey(keyIndex int) string {
+	return base64.StdEncoding.EncodeToString(signingKeys[keyIndex].Public().(ed25519.PublicKey))
 }
 
 // reply is a response body with its Reprise-Signature header.
@@ -50,10 +56,28 @@ type Feed struct {
 	seenKeys map[string]bool
 	// lastReply is the latest correct reply, which the feed replays for another request.
 	lastReply reply
+	keyIndex  int
+	// retirement is zero until RetireFirstKey is called.
+	retirement record.Time
 }
 
 // New returns a feed that appends its requests to writer.
 func New(writer *record.Writer) *Feed { return &Feed{writer: writer, seenKeys: map[string]bool{}} }
+
+// SwitchKey makes the feed sign with SecondKey.
+func (f *Feed) SwitchKey() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.keyIndex = SecondKey
+}
+
+// RetireFirstKey declares that no node has FirstKey any more. For contracts that resume a second later or
+// afterwards, which excludes the requests in flight, the feed signs half of its forged replies with that key.
+func (f *Feed) RetireFirstKey() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.retirement = record.GetTime().Add(time.Second)
+}
 
 // ServeHTTP implements http.Handler.
 func (f *Feed) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -73,18 +97,22 @@ func (f *Feed) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	isFirst := !f.seenKeys[fetch.IdempotencyKey]
 	f.seenKeys[fetch.IdempotencyKey] = true
 	f.serial++
-	quote, answer := schema.Quote{Price: 100 + rand.Int64N(101), Serial: f.serial}, f.lastReply
+	quote, answer := schema.Quote{Price: schema.MaxPrice - rand.Int64N(schema.MaxPrice/2+1), Serial: f.serial}, f.lastReply
+	signingKey := signingKeys[f.keyIndex]
+	fetch.HasRetiredKey = behavior == schema.Forged && f.retirement != 0 && record.Time(fetch.Request.NowMicros) > f.retirement && f.serial%2 == 0
 	f.mutex.Unlock()
 
 	if !isFirst || behavior != schema.Unavailable && behavior != schema.Disconnected {
 		fetch.Quote = &quote
 	}
+	authorization := request.Header.Get("Authorization")
+	fetch.QuotesSecret = fetch.Quote == nil && behavior == schema.Unavailable && authorization == schema.FeedSecret
 	f.writer.Append(record.Event{Fetch: fetch})
 	if fetch.Quote == nil {
 		if behavior == schema.Disconnected {
 			panic(http.ErrAbortHandler)
 		}
-		response.WriteHeader(http.StatusServiceUnavailable)
+		http.Error(response, "no quote for "+authorization, http.StatusServiceUnavailable)
 		return
 	}
 
@@ -97,6 +125,9 @@ func (f *Feed) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		latency = 400 * time.Millisecond
 	case schema.Forged:
 		answer = signQuote(forgedKey, fetch.IdempotencyKey, body, quote)
+		if fetch.HasRetiredKey {
+			answer = signQuote(signingKeys[FirstKey], fetch.IdempotencyKey, body, quote)
+		}
 	case schema.Altered:
 		answer.body = encodeQuote(schema.Quote{Price: 1, Serial: quote.Serial})
 	case schema.Unsigned:

@@ -52,6 +52,12 @@ type Call struct {
 	// Node is the receiver of a single raw API call. It is nil for a call through the Go client.
 	Node      *Node `json:"node,omitempty"`
 	NoForward bool  `json:"no_forward,omitempty"`
+	// OutlastsFaults marks a call through the Go client whose timeout exceeds every fault.
+	OutlastsFaults bool `json:"outlasts_faults,omitempty"`
+	// Token names the caller's Token. It is empty for a token that is valid for everything that the workload does.
+	Token string `json:"token,omitempty"`
+	// OutOfScope means that no scope of the token allows the call.
+	OutOfScope bool `json:"out_of_scope,omitempty"`
 }
 
 // WriteKind is the method of a write.
@@ -122,6 +128,8 @@ const (
 	Query Source = "query"
 	// Stream is the single stream of all outcomes.
 	Stream Source = "stream"
+	// Paused is a Lookup of each ID in a restored cluster, before it is resumed.
+	Paused Source = "paused"
 	// Drained is a Lookup of each ID after all faults and all load have ended, and the cluster is idle.
 	Drained Source = "drained"
 	// Final is a Lookup of each ID, with audit, after the remaining transactions were cancelled.
@@ -176,6 +184,10 @@ type Fetch struct {
 	Request        schema.QuoteRequest `json:"request"`
 	// Quote is the reply, or nil if the feed failed the request.
 	Quote *schema.Quote `json:"quote,omitempty"`
+	// HasRetiredKey means that the reply was signed with a key that a rotation had removed.
+	HasRetiredKey bool `json:"retired_key,omitempty"`
+	// QuotesSecret means that the failure's body contained schema.FeedSecret.
+	QuotesSecret bool `json:"quotes_secret,omitempty"`
 }
 
 // Status is an answer to GetNodeStatus. Call.Node is set.
@@ -206,6 +218,8 @@ const (
 	FullDisk FaultKind = "full_disk"
 	// ClockJump means that the clocks of Slots are wrong.
 	ClockJump FaultKind = "clock_jump"
+	// Maintenance is a documented procedure on a healthy cluster, which must fail no transaction in any group.
+	Maintenance FaultKind = "maintenance"
 	// Other is any other disturbance. No claim depends on its details.
 	Other FaultKind = "other"
 )

@@ -10,9 +10,9 @@ import (
 	"sync"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
-// Event is one line of a record. Exactly one field is set.
+// Event is one line of a record. Apart from Backup, exactly one field is set.
 type Event struct {
 	Version     int          `json:"version,omitempty"`
 	Write       *Write       `json:"write,omitempty"`
@@ -22,10 +22,26 @@ type Event struct {
 	Status      *Status      `json:"status,omitempty"`
 	Fault       *Fault       `json:"fault,omitempty"`
 	Recovery    *Recovery    `json:"recovery,omitempty"`
+	Command     *Command     `json:"command,omitempty"`
+	Token       *Token       `json:"token,omitempty"`
+	Access      *Access      `json:"access,omitempty"`
+	Export      *Export      `json:"export,omitempty"`
+	Description *Description `json:"description,omitempty"`
+	Listing     *Listing     `json:"listing,omitempty"`
+	Health      *Health      `json:"health,omitempty"`
+	Scrape      *Scrape      `json:"scrape,omitempty"`
+	// Backup, if not empty, means that the event belongs to the cluster that was restored from that backup.
+	Backup string `json:"backup,omitempty"`
 }
 
 // Writer appends events to a file. It is safe for concurrent use.
 type Writer struct {
+	*output
+	backup string
+}
+
+// output is the file that the writers of a cluster and of its restored copies share.
+type output struct {
 	mutex  sync.Mutex
 	file   *os.File
 	buffer *bufio.Writer
@@ -38,13 +54,29 @@ func Create(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{file: file, buffer: bufio.NewWriterSize(file, 1<<16)}
+	writer := &Writer{output: &output{file: file, buffer: bufio.NewWriterSize(file, 1<<16)}}
 	writer.Append(Event{Version: formatVersion})
 	return writer, nil
 }
 
+// NewRestoreWriter returns a writer to the same file for the cluster that is restored from backup.
+func (w *Writer) NewRestoreWriter(backup string) *Writer { return &Writer{w.output, backup} }
+
+// RecordCommand calls run, appends it as a Command, and returns its error.
+func (w *Writer) RecordCommand(kind CommandKind, subject string, expected Expectation, run func() error) error {
+	command := &Command{Kind: kind, Subject: subject, Expected: expected, Began: GetTime()}
+	err := run()
+	command.Ended = GetTime()
+	if err != nil {
+		command.Error = err.Error()
+	}
+	w.Append(Event{Command: command})
+	return err
+}
+
 // Append writes event. Close reports the first error.
 func (w *Writer) Append(event Event) {
+	event.Backup = w.backup
 	line, err := json.Marshal(event)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -72,11 +104,21 @@ type History struct {
 	Statuses     []*Status
 	Faults       []*Fault
 	Recoveries   []*Recovery
+	Commands     []*Command
+	Tokens       []*Token
+	Accesses     []*Access
+	Exports      []*Export
+	Descriptions []*Description
+	Listings     []*Listing
+	Healths      []*Health
+	Scrapes      []*Scrape
+	// Restores holds the histories of the restored clusters by the name of their backup.
+	Restores map[string]*History
 }
 
 // Load reads the events of all files in paths.
 func Load(paths ...string) (*History, error) {
-	history := &History{}
+	history := &History{Restores: map[string]*History{}}
 	for _, path := range paths {
 		if err := history.loadFile(path); err != nil {
 			return nil, err
@@ -103,14 +145,33 @@ func (h *History) loadFile(path string) error {
 		if event.Version > formatVersion {
 			return fmt.Errorf("%s: version %d is above the supported version %d", path, event.Version, formatVersion)
 		}
-		appendIfSet(&h.Writes, event.Write)
-		appendIfSet(&h.Observations, event.Observation)
-		appendIfSet(&h.Reads, event.Read)
-		appendIfSet(&h.Fetches, event.Fetch)
-		appendIfSet(&h.Statuses, event.Status)
-		appendIfSet(&h.Faults, event.Fault)
-		appendIfSet(&h.Recoveries, event.Recovery)
+		if event.Backup == "" {
+			h.addEvent(event)
+			continue
+		}
+		if h.Restores[event.Backup] == nil {
+			h.Restores[event.Backup] = &History{}
+		}
+		h.Restores[event.Backup].addEvent(event)
 	}
+}
+
+func (h *History) addEvent(event Event) {
+	appendIfSet(&h.Writes, event.Write)
+	appendIfSet(&h.Observations, event.Observation)
+	appendIfSet(&h.Reads, event.Read)
+	appendIfSet(&h.Fetches, event.Fetch)
+	appendIfSet(&h.Statuses, event.Status)
+	appendIfSet(&h.Faults, event.Fault)
+	appendIfSet(&h.Recoveries, event.Recovery)
+	appendIfSet(&h.Commands, event.Command)
+	appendIfSet(&h.Tokens, event.Token)
+	appendIfSet(&h.Accesses, event.Access)
+	appendIfSet(&h.Exports, event.Export)
+	appendIfSet(&h.Descriptions, event.Description)
+	appendIfSet(&h.Listings, event.Listing)
+	appendIfSet(&h.Healths, event.Health)
+	appendIfSet(&h.Scrapes, event.Scrape)
 }
 
 func appendIfSet[T any](list *[]*T, element *T) {

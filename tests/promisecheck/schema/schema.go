@@ -43,13 +43,19 @@ const (
 	DivergentChoice = "divergent"
 )
 
+// MaxPrice is the highest price that the feed quotes, and twice the lowest.
+const MaxPrice = 200
+
+// FeedSecret is the Authorization header of every endpoint. It protects nothing.
+const FeedSecret = "promise-check-endpoint-secret"
+
 // Behavior selects how the feed answers a request.
 type Behavior string
 
 // The behaviors of the feed. The zero value is a correct reply after 5 ms.
 const (
 	Slow         Behavior = "slow"         // A correct reply after 400 ms.
-	Unavailable  Behavior = "unavailable"  // Status 503 for the first request.
+	Unavailable  Behavior = "unavailable"  // Status 503 for the first request, with a body that quotes FeedSecret.
 	Disconnected Behavior = "disconnected" // The connection of the first request is closed without a reply.
 	Forged       Behavior = "forged"       // Signed with another key.
 	Replayed     Behavior = "replayed"     // The body and the valid signature of another request's reply.

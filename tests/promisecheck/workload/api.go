@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -30,10 +31,38 @@ type api interface {
 
 // nodeAPI makes exactly one attempt per call, at one node. Its errors are *client.Error values.
 type nodeAPI struct {
-	service reprisev1connect.RepriseServiceClient
+	service    reprisev1connect.RepriseServiceClient
+	inspection reprisev1connect.InspectionServiceClient
+	admin      reprisev1connect.AdminServiceClient
+	monitoring reprisev1connect.MonitoringServiceClient
+	backup     reprisev1connect.BackupServiceClient
+	registry   reprisev1connect.RegistryServiceClient
 }
 
-func newNodeAPI(httpClient *http.Client, address string, noForward bool) nodeAPI {
+// nodeTransport sends each request to the present address of a node, with a token unless that is empty.
+type nodeTransport struct {
+	httpClient *http.Client
+	getAddress func() string
+	token      string
+}
+
+// Do implements connect.HTTPClient.
+func (t nodeTransport) Do(request *http.Request) (*http.Response, error) {
+	request.URL.Host, request.Host = t.getAddress(), ""
+	operator.SetToken(request, t.token)
+	return t.httpClient.Do(request)
+}
+
+// getAddress returns the node's address as the Go client knows it, so raw calls follow a replaced machine only if that client does.
+func (w *Workload) getAddress(node record.Node) string {
+	return w.client.GetTopology().Groups[node.Group].Addresses[node.Slot]
+}
+
+func (w *Workload) newNodeAPI(node record.Node, token string, noForward bool) nodeAPI {
+	return w.newAddressAPI(func() string { return w.getAddress(node) }, token, noForward)
+}
+
+func (w *Workload) newAddressAPI(getAddress func() string, token string, noForward bool) nodeAPI {
 	intercept := func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			if noForward {
@@ -46,13 +75,24 @@ func newNodeAPI(httpClient *http.Client, address string, noForward bool) nodeAPI
 			return response, nil
 		}
 	}
-	return nodeAPI{reprisev1connect.NewRepriseServiceClient(httpClient, "http://"+address,
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept)))}
+	transport, url := nodeTransport{w.operator.HTTPClient, getAddress, token}, w.operator.GetURL(getAddress())
+	option := connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept))
+	return nodeAPI{
+		service:    reprisev1connect.NewRepriseServiceClient(transport, url, option),
+		inspection: reprisev1connect.NewInspectionServiceClient(transport, url, option),
+		admin:      reprisev1connect.NewAdminServiceClient(transport, url, option),
+		monitoring: reprisev1connect.NewMonitoringServiceClient(transport, url, option),
+		backup:     reprisev1connect.NewBackupServiceClient(transport, url, option),
+		registry:   reprisev1connect.NewRegistryServiceClient(transport, url, option),
+	}
 }
 
 // classifyError returns the code in the error's detail. An error without one, such as a timeout or a
 // broken connection, leaves the outcome unknown.
 func classifyError(err error) *client.Error {
+	if clientError, ok := errors.AsType[*client.Error](err); ok {
+		return clientError
+	}
 	if connectError, ok := errors.AsType[*connect.Error](err); ok {
 		for _, detail := range connectError.Details() {
 			value, _ := detail.Value()
@@ -159,6 +199,9 @@ type route struct {
 	node      *record.Node
 	noForward bool
 	timeout   time.Duration
+	// tokenName and isOutOfScope are set for the tokens whose rights the workload tests.
+	tokenName    string
+	isOutOfScope bool
 }
 
 // measureCall runs call with the route's timeout, and returns the times before and after it.
@@ -167,7 +210,10 @@ func (r route) measureCall(call func(context.Context)) record.Call {
 	defer cancel()
 	sent := record.GetTime()
 	call(ctx)
-	return record.Call{Sent: sent, Received: record.GetTime(), Node: r.node, NoForward: r.noForward}
+	return record.Call{
+		Sent: sent, Received: record.GetTime(), Node: r.node, NoForward: r.noForward,
+		OutlastsFaults: r.timeout == clientCallTimeout, Token: r.tokenName, OutOfScope: r.isOutOfScope,
+	}
 }
 
 func convertReadKey(key schema.Key) client.ReadKey {

@@ -17,7 +17,7 @@ import (
 const defaultLifetimeMillis = 50 * 60 * 1000
 
 // getClientRoute returns the route through the Go client, with a timeout that outlasts every fault.
-func (w *Workload) getClientRoute() route { return route{api: w.client, timeout: time.Minute} }
+func (w *Workload) getClientRoute() route { return route{api: w.client, timeout: clientCallTimeout} }
 
 // chooseRoute returns the Go client, sometimes with a short timeout, or a random node. The timeout of a
 // raw call outlasts a pause, so that a node that wakes answers requests from during its pause.
@@ -45,6 +45,7 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 	}
 	if write.Kind == record.Start {
 		write.Input.Attempt = w.sequence.Add(1)
+		w.rememberStart(write)
 	}
 	var result client.WriteResult
 	var err error
@@ -104,8 +105,12 @@ func (w *Workload) newID(prefix string) string {
 
 // newStart returns the start of a new transaction, and registers its ID.
 func (w *Workload) newStart(program string, input schema.Input) record.Write {
+	return w.newStartWithPrefix(program, program, input)
+}
+
+func (w *Workload) newStartWithPrefix(idPrefix, program string, input schema.Input) record.Write {
 	write := record.Write{
-		Kind: record.Start, ID: w.newID(program), Program: program, Input: input, DeadlineMillis: defaultLifetimeMillis,
+		Kind: record.Start, ID: w.newID(idPrefix), Program: program, Input: input, DeadlineMillis: defaultLifetimeMillis,
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
@@ -21,8 +20,8 @@ type nodeStatus struct {
 
 // pollStatus records the node's status until ctx ends. All pollers ask at the same instants, so that
 // nodes often report the state hash of the same index.
-func (w *Workload) pollStatus(ctx context.Context, node record.Node, address string) {
-	service := reprisev1connect.NewAdminServiceClient(w.httpClient, "http://"+address)
+func (w *Workload) pollStatus(ctx context.Context, node record.Node) {
+	service := w.newNodeAPI(node, w.operator.AdminToken, false).admin
 	via := route{node: &node, timeout: time.Second}
 	for ctx.Err() == nil {
 		time.Sleep(time.Until(time.Now().Truncate(statusInterval).Add(statusInterval)))

@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -21,6 +21,7 @@ const (
 	// maxConcurrentOperations bounds the operations in flight. Further ones are skipped.
 	maxConcurrentOperations = 10_000
 	rawCallTimeout          = 8 * time.Second
+	clientCallTimeout       = time.Minute
 	// idleDuration exceeds the longest timeout, sleep or short deadline of any transaction.
 	idleDuration = 5 * time.Second
 	drainTimeout = time.Minute
@@ -28,10 +29,13 @@ const (
 
 // Workload is the load of one run on a new cluster.
 type Workload struct {
-	writer     *record.Writer
-	client     *client.Client
-	httpClient *http.Client
-	nodeRoutes []route
+	writer   *record.Writer
+	client   *client.Client
+	operator *operator.Operator
+	// applicationToken is empty without credentials.
+	applicationToken string
+	nodes            []record.Node
+	nodeRoutes       []route
 	// sharedKeys are the keys that many transactions change.
 	sharedKeys []schema.Key
 	sequence   atomic.Int64
@@ -43,40 +47,65 @@ type Workload struct {
 	mutex       sync.Mutex
 	ids         []string
 	finishedIDs []string
+	// starts holds the first start request for each ID.
+	starts      map[string]record.Write
+	tokens      []operator.Token
 	privateKeys []schema.Key
 	lastOutcome time.Time
 	statuses    map[record.Node]nodeStatus
 	err         error
 }
 
-// New connects to the cluster at addresses, deploys executable and funds the accounts.
-func New(ctx context.Context, addresses []string, executable []byte, writer *record.Writer) (*Workload, error) {
-	clusterClient, err := client.New(ctx, addresses)
+// New connects to the operator's new cluster, deploys executable and funds the accounts.
+func New(ctx context.Context, clusterOperator *operator.Operator, executable []byte, writer *record.Writer) (*Workload, error) {
+	w, err := connectToCluster(ctx, clusterOperator, writer)
 	if err != nil {
-		return nil, fmt.Errorf("connect to %v: %w", addresses, err)
+		return nil, err
 	}
-	observerContext, stopObservers := context.WithCancel(context.Background())
-	w := &Workload{
-		writer: writer, client: clusterClient, stopObservers: stopObservers, statuses: map[record.Node]nodeStatus{},
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 5 * time.Second}},
-	}
-	for group, members := range clusterClient.GetTopology().Groups {
-		for slot, address := range members.Addresses {
-			node := record.Node{Group: group, Slot: slot}
-			for _, noForward := range []bool{false, false, true} {
-				w.nodeRoutes = append(w.nodeRoutes, route{
-					api: newNodeAPI(w.httpClient, address, noForward), node: &node, noForward: noForward, timeout: rawCallTimeout,
-				})
-			}
-			w.observers.Go(func() { w.pollStatus(observerContext, node, address) })
-		}
-	}
-	w.observers.Go(func() { w.watchOutcomes(observerContext) })
-	if err := w.prepareCluster(ctx, executable); err != nil {
+	if err := errors.Join(w.prepareCluster(ctx, executable), w.prepareTokens()); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
 }
+
+// connectToCluster starts the observers. The Go client is an administrator, and raw calls have an application's token.
+func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, writer *record.Writer) (*Workload, error) {
+	var applicationToken operator.Token
+	var options []client.Option
+	var err error
+	if clusterOperator.HasCredentials() {
+		options = []client.Option{client.WithCAFile(clusterOperator.GetCAPath()), client.WithToken(clusterOperator.AdminToken)}
+		if applicationToken, err = clusterOperator.CreateToken("application", tokenLifetime, "start", "send:sender=*", "read", "cancel", "metrics"); err != nil {
+			return nil, err
+		}
+	}
+	clusterClient, err := client.New(ctx, clusterOperator.Addresses, options...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %v: %w", clusterOperator.Addresses, err)
+	}
+	observerContext, stopObservers := context.WithCancel(context.Background())
+	w := &Workload{
+		writer: writer, client: clusterClient, operator: clusterOperator, applicationToken: applicationToken.Text,
+		stopObservers: stopObservers, statuses: map[record.Node]nodeStatus{}, starts: map[string]record.Write{},
+	}
+	for group := range clusterClient.GetGroupCount() {
+		for slot := range record.GroupSize {
+			node := record.Node{Group: group, Slot: slot}
+			w.nodes = append(w.nodes, node)
+			for _, noForward := range []bool{false, false, true} {
+				w.nodeRoutes = append(w.nodeRoutes, route{
+					api: w.newNodeAPI(node, w.applicationToken, noForward), node: &node, noForward: noForward, timeout: rawCallTimeout,
+				})
+			}
+			w.observers.Go(func() { w.pollStatus(observerContext, node) })
+		}
+	}
+	w.observers.Go(func() { w.watchOutcomes(observerContext) })
+	return w, nil
+}
+
+// GetGroupCount returns the number of groups in the cluster.
+func (w *Workload) GetGroupCount() int { return w.client.GetGroupCount() }
 
 func (w *Workload) prepareCluster(ctx context.Context, executable []byte) error {
 	if err := w.WaitForRecovery(ctx); err != nil {
@@ -142,23 +171,47 @@ func (w *Workload) reportError(err error) {
 	}
 }
 
-// GenerateLoad starts rate operations per second, whatever their latency, until ctx ends. It returns
-// once all operations have ended.
+// GenerateLoad starts rate operations per second, whatever their latency, until ctx ends. The operator's queries
+// and the tests of tokens come on top. It returns once all operations have ended.
 func (w *Workload) GenerateLoad(ctx context.Context, rate int) {
+	var generators sync.WaitGroup
+	generate := func(interval time.Duration, operation func()) {
+		generators.Go(func() { w.repeatOperation(ctx, interval, operation) })
+	}
+	interval := time.Second / time.Duration(rate)
+	generate(interval, w.runRandomOperation)
+	generate(50*interval, w.describeTransactions)
+	generate(900*time.Millisecond, func() { w.exportCounters(schema.AccountsCounter) })
+	generate(17*time.Second, func() { w.exportCounters("") })
+	generate(2300*time.Millisecond, w.listTransactions)
+	generate(100*time.Millisecond, w.recordHealth)
+	generate(1900*time.Millisecond, w.scrapeMetrics)
+	if w.operator.HasCredentials() {
+		generate(25*interval, w.probeRandomToken)
+		generate(1300*time.Millisecond, w.runTokenLifecycle)
+	}
+	generators.Wait()
+	w.operations.Wait()
+}
+
+// repeatOperation starts operation once per interval until ctx ends.
+func (w *Workload) repeatOperation(ctx context.Context, interval time.Duration, operation func()) {
 	permits := make(chan struct{}, maxConcurrentOperations)
-	start := time.Now()
-	for count := 0; ctx.Err() == nil; count++ {
-		time.Sleep(time.Until(start.Add(time.Duration(count) * time.Second / time.Duration(rate))))
+	for next := time.Now(); ctx.Err() == nil; next = next.Add(interval) {
+		select {
+		case <-time.After(time.Until(next)):
+		case <-ctx.Done():
+			return
+		}
 		select {
 		case permits <- struct{}{}:
 			w.operations.Go(func() {
-				w.runRandomOperation()
+				operation()
 				<-permits
 			})
 		default:
 		}
 	}
-	w.operations.Wait()
 }
 
 // waitUntilIdle returns when no transaction has finished for duration, or after drainTimeout.
@@ -176,16 +229,33 @@ func (w *Workload) waitUntilIdle(duration time.Duration) {
 // RecordFinalState lets the cluster drain, records every transaction, cancels the open ones, and
 // records every transaction and key again. Call it after GenerateLoad has returned and all faults have ended.
 func (w *Workload) RecordFinalState() error {
-	via := w.getClientRoute()
 	w.waitUntilIdle(idleDuration)
-	transactions, err := w.lookUpTransactions(via, record.Drained, w.ids...)
+	openIDs, err := w.lookUpAllTransactions(record.Drained)
 	if err != nil {
-		return fmt.Errorf("look up %d transactions: %w", len(w.ids), err)
+		return err
+	}
+	return w.finishTransactions(openIDs)
+}
+
+// lookUpAllTransactions records the state of every ID, and returns those that are open.
+func (w *Workload) lookUpAllTransactions(source record.Source) (openIDs []string, err error) {
+	transactions, err := w.lookUpTransactions(w.getClientRoute(), source, w.ids...)
+	if err != nil {
+		return nil, fmt.Errorf("look up %d transactions: %w", len(w.ids), err)
 	}
 	for _, transaction := range transactions {
 		if transaction.Status == client.StatusOpen {
-			w.operations.Go(func() { w.submitWrite(via, record.Write{Kind: record.Cancel, ID: transaction.ID}) })
+			openIDs = append(openIDs, transaction.ID)
 		}
+	}
+	return openIDs, nil
+}
+
+// finishTransactions cancels openIDs, and records every transaction and key.
+func (w *Workload) finishTransactions(openIDs []string) error {
+	via := w.getClientRoute()
+	for _, id := range openIDs {
+		w.operations.Go(func() { w.submitWrite(via, record.Write{Kind: record.Cancel, ID: id}) })
 	}
 	w.operations.Wait()
 	w.waitUntilIdle(time.Second)
@@ -200,8 +270,8 @@ func (w *Workload) RecordFinalState() error {
 	w.operations.Wait()
 	w.waitUntilIdle(time.Second)
 
-	if _, err := w.lookUpTransactions(via, record.Final, w.ids...); err != nil {
-		return fmt.Errorf("look up %d transactions: %w", len(w.ids), err)
+	if _, err := w.lookUpAllTransactions(record.Final); err != nil {
+		return err
 	}
 	keys := slices.Concat(w.sharedKeys, w.privateKeys)
 	for _, id := range w.ids {
@@ -212,6 +282,9 @@ func (w *Workload) RecordFinalState() error {
 			return fmt.Errorf("read %d keys: %s", len(chunk), read.Error)
 		}
 	}
+	if export := w.exportCounters(""); export.Error != "" {
+		return fmt.Errorf("export all counters: %s", export.Error)
+	}
 	return nil
 }
 
@@ -219,6 +292,6 @@ func (w *Workload) RecordFinalState() error {
 func (w *Workload) Close() error {
 	w.stopObservers()
 	w.observers.Wait()
-	w.httpClient.CloseIdleConnections()
+	w.operator.HTTPClient.CloseIdleConnections()
 	return errors.Join(w.client.Close(), w.err)
 }

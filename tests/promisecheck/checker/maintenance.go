@@ -1,0 +1,75 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// checkCommands returns a check that the commands of the given kinds have the prescribed result.
+func checkCommands(kinds ...record.CommandKind) func(*index, *Verdict) {
+	return func(x *index, v *Verdict) {
+		for _, command := range x.Commands {
+			if slices.Contains(kinds, command.Kind) && command.Expected != record.AnyResult {
+				v.require((command.Error == "") == (command.Expected == record.Success), "unexpected result of %+v", command)
+			}
+		}
+	}
+}
+
+func checkReplacedMachines(x *index, v *Verdict) {
+	for _, access := range x.Accesses {
+		if access.Method == record.ReplacedMachineMethod && access.Code != "outcome_unknown" {
+			v.require(access.Code == "unavailable", "a replaced machine answered a read at %v with the code %q: %s", access.Received, access.Code, access.Error)
+		}
+	}
+}
+
+func checkRetiredKeys(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.HasRetiredKey }) {
+			v.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was signed with a retired key", t.id)
+		}
+	}
+}
+
+// getMaintenance returns the maintenance that was in progress at time, or nil.
+func (x *index) getMaintenance(time record.Time) *record.Fault {
+	for _, fault := range x.Faults {
+		if fault.Kind == record.Maintenance && fault.Contains(time, time) {
+			return fault
+		}
+	}
+	return nil
+}
+
+// checkMaintenanceAborts requires that no transaction that ends during maintenance aborts for a reason that
+// checkAborts excuses only because leaders can fail: a lost reply, or a long wait for a lock.
+func checkMaintenanceAborts(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if t.outcome == nil {
+			continue
+		}
+		if maintenance := x.getMaintenance(t.outcome.Received); maintenance != nil {
+			code, behavior := t.getCode(), t.start.Input.Behavior
+			hasFailed := code == "lock_timeout" || code == "outcome_unknown" && (behavior != schema.Disconnected || len(t.fetches) == 0) ||
+				code == "fetch_failed" && len(t.fetches) == 0 || code != "" && !x.isAbortJustified(t)
+			v.require(!hasFailed, "%s aborted at %v with %s during %s, after %d requests: %s", t.id, t.outcome.Received, code, maintenance.Name, len(t.fetches), t.outcome.Error)
+		}
+	}
+}
+
+// checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.
+func checkMaintenanceCalls(x *index, v *Verdict) {
+	for _, write := range x.Writes {
+		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && x.getMaintenance(write.Sent) != nil {
+			v.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
+		}
+	}
+	for _, read := range x.Reads {
+		if read.OutlastsFaults && x.getMaintenance(read.Sent) != nil {
+			v.require(read.Error == "", "a read failed from %v to %v: %s", read.Sent, read.Received, read.Error)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package checker
+
+import (
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+func setAccessCode(millis int64, code string) func(*fixture) {
+	return func(f *fixture) { f.getAccess(millis).Code = code }
+}
+
+func failCommand(subject string) func(*fixture) {
+	return func(f *fixture) { f.getCommand(subject).Error = "exit status 1" }
+}
+
+func abortMaintainedContract(code string) func(*fixture) {
+	return func(f *fixture) { f.changeOutcome("maintained", setStatus(record.Aborted, code)) }
+}
+
+// operationDefects are the defects for the claims on security, operations, inspection, monitoring and backups.
+var operationDefects = []defect{
+	{"security.valid-admitted", "valid token denied", setAccessCode(2300, "unauthenticated")},
+	{"security.valid-admitted", "early expiry", setAccessCode(100, "unauthenticated")},
+	{"security.valid-admitted", "application denied", func(f *fixture) { f.getWrite("refused").Code = "permission_denied" }},
+	{"security.scopes-enforced", "query served", setAccessCode(2200, "")},
+	{"security.scopes-enforced", "existence disclosed", setAccessCode(2200, "not_found")},
+	{"security.scopes-enforced", "write accepted", func(f *fixture) { f.getWrite("forbidden-proof").Code = "" }},
+	{"security.invalid-denied", "expired token", setAccessCode(2000, "")},
+	{"security.invalid-denied", "absent token", setAccessCode(2100, "")},
+	{"security.revocation-succeeds", "failed command", failCommand("revoked")},
+	{"security.revoked-denied", "read served", setAccessCode(23_100, "")},
+	{"security.returning-nodes-deny", "read served", setAccessCode(23_100, "")},
+	{"security.denials-have-no-effect", "forbidden proof matches", func(f *fixture) { f.getFetch(405).Request.Choice = "forbidden-proof" }},
+	{"security.denials-have-no-effect", "start with a revoked token", func(f *fixture) { f.getWrite("after-crash").Token = "revoked" }},
+	{"security.denials-have-no-effect", "cancellation without a token", func(f *fixture) {
+		findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel }).Token = "absent"
+	}},
+	{"security.streams-end", "outcome after the revocation", func(f *fixture) { f.getAccess(12_500).LastIDs = []string{"after-crash"} }},
+	{"security.streams-end", "outcome after the expiry", func(f *fixture) { f.getAccess(12_500).Token = "expiring" }},
+	{"security.secrets-hidden", "in a record", func(f *fixture) { f.getObservation("paid", record.Final).Audit.Record = []byte(schema.FeedSecret) }},
+	{"security.secrets-hidden", "in a log", failCommand("logs")},
+	{"operations.restart", "exit status 1", failCommand(string(record.Stop))},
+	{"operations.upgrade", "raised despite an old node", func(f *fixture) { f.getCommand("early upgrade").Error = "" }},
+	{"operations.replace", "node never votes", failCommand(string(record.Replace))},
+	{"operations.old-machine-refuses", "read served", setAccessCode(43_200, "")},
+	{"operations.reload", "endpoints unchanged", failCommand(string(record.Reload))},
+	{"operations.retired-key-rejected", "reply used", func(f *fixture) { f.getFetch(410).HasRetiredKey = true }},
+	{"operations.no-abort", "lost reply", abortMaintainedContract("outcome_unknown")},
+	{"operations.no-abort", "lock timeout", abortMaintainedContract("lock_timeout")},
+	{"operations.no-abort", "killed worker", abortMaintainedContract("worker_crash")},
+	{"operations.no-failed-call", "failed start", func(f *fixture) { f.getWrite("maintained").Answer = record.Unknown }},
+	{"operations.no-failed-call", "failed read", func(f *fixture) {
+		read := f.addRead(44_500, nil)
+		read.OutlastsFaults, read.Error = true, "unavailable"
+	}},
+	{"export.is-snapshot", "half of a transfer", func(f *fixture) { delete(f.Exports[0].Values[schema.AccountsCounter], "carrier") }},
+	{"export.is-snapshot", "unknown key", func(f *fixture) { f.Exports[0].Values[schema.AccountsCounter]["other"] = 1 }},
+	{"export.is-snapshot", "repeated key", func(f *fixture) { f.Exports[0].RepeatedKeyCount = 1 }},
+	{"export.is-snapshot", "two timestamps", func(f *fixture) { f.Exports[0].OtherTimestampCount = 1 }},
+	{"export.is-fresh", "old snapshot", func(f *fixture) {
+		f.addExport(440, schema.AccountsCounter, map[string]map[string]int64{schema.AccountsCounter: {"shipper": 1e9}}).Timestamp = 300
+	}},
+	{"export.needs-majority", "export in an outage", func(f *fixture) { f.addExport(7000, schema.AccountsCounter, newBalances(500)) }},
+	{"describe.agrees", "other result", func(f *fixture) { f.Descriptions[1].Result.Payout++ }},
+	{"describe.agrees", "other message", func(f *fixture) { f.Descriptions[1].MessageID = "unmatched-proof" }},
+	{"describe.agrees", "stale state", func(f *fixture) { f.Descriptions[1].Status = record.Open }},
+	{"describe.agrees", "not found", func(f *fixture) { f.Descriptions[0].Status = record.NotFound }},
+	{"describe.explains-wait", "no unmatched message", func(f *fixture) { f.Descriptions[0].UnmatchedIDs = nil }},
+	{"describe.explains-wait", "no reservation", func(f *fixture) { f.Descriptions[0].ReservedAmount = 0 }},
+	{"list.agrees", "omitted transaction", func(f *fixture) { f.Listings[0].Entries = nil }},
+	{"list.agrees", "repeated entry", func(f *fixture) { f.Listings[0].Entries[0].Status = record.Committed }},
+	{"list.agrees", "other outcome", func(f *fixture) { f.Listings[0].Entries[1].Status = record.Aborted }},
+	{"list.agrees", "filter ignored", func(f *fixture) { f.Listings[0].Prefix = "other" }},
+	{"monitoring.faults-shown", "healthy", func(f *fixture) { f.Healths[1].HealthyGroups[0] = true }},
+	{"monitoring.faults-shown", "safe to stop", func(f *fixture) { f.Healths[1].IsSafeToStop = true }},
+	{"monitoring.counts-grow", "reset by a failover", func(f *fixture) { f.Healths[1].Counts[1] = 0 }},
+	{"monitoring.counted-once", "followers count", func(f *fixture) { f.Scrapes[0].OutcomeCount *= 5 }},
+	{"backup.succeeds", "failed command", failCommand("backup")},
+	{"backup.is-complete", "not restored", func(f *fixture) { f.Restores = nil }},
+	{"backup.is-complete", "lost start", func(f *fixture) { f.restored.removeTransaction("delayed") }},
+	{"backup.is-complete", "commit is open again", func(f *fixture) { f.restored.getObservation("paid", record.Paused).Status = record.Open }},
+	{"backup.is-complete", "lost message", func(f *fixture) {
+		f.addProof(4200, record.Accepted, "buffered-proof", "delayed")
+		f.restored.Fetches, f.restored.getObservation("delayed", record.Drained).Status = nil, record.Open
+	}},
+	{"backup.is-complete", "stuck after its request", func(f *fixture) { f.restored.getObservation("delayed", record.Drained).Status = record.Open }},
+	{"backup.is-consistent", "debit without credit", func(f *fixture) { delete(f.restored.Exports[0].Values[schema.AccountsCounter], "carrier") }},
+	{"restore.succeeds", "node does not start", func(f *fixture) { f.restored.Recoveries[0].Error = "node 0/1 does not answer" }},
+	{"restore.pauses", "start accepted", func(f *fixture) { f.restored.getWrite("in-pause").Answer = record.Accepted }},
+	{"restore.pauses", "request sent", func(f *fixture) { f.restored.Fetches[0].Received = toTime(resumeMillis - 1) }},
+	{"restore.pauses", "deadline ended", func(f *fixture) {
+		setStatus(record.Aborted, "deadline")(f.restored.getObservation("expired", record.Paused))
+	}},
+	{"restore.money-conserved", "created cent", func(f *fixture) { f.restored.getRead(72_000).Values[1]++ }},
+	{"restore.money-conserved", "leaked reservation", func(f *fixture) {
+		f.restored.addTransaction(70_500, "last-probe", schema.ReserveProgram, schema.Input{ExpectedCode: schema.CodeRequested}, schema.Result{})
+		f.restored.changeOutcome("last-probe", setStatus(record.Aborted, "insufficient_funds"))
+	}},
+	{"restore.executes-once", "start accepted again", func(f *fixture) { f.restored.getWrite("paid").Answer = record.Accepted }},
+	{"restore.executes-once", "second mark", func(f *fixture) { f.restored.getRead(72_000).Values[2] = 2 }},
+	{"restore.contracts-settle", "contract stays suspended", func(f *fixture) { f.restored.changeOutcome("delayed", setStatus(record.Aborted, "cancelled")) }},
+	{"restore.requests-safe", "other idempotency key", func(f *fixture) { f.restored.Fetches[0].IdempotencyKey = "new" }},
+	{"restore.requests-safe", "request that is not idempotent", func(f *fixture) { f.restored.addFetch(61_400, "delayed", schema.AtMostOnceFeed, "new-proof", 0) }},
+}

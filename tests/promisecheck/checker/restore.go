@@ -1,0 +1,189 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// restoration is a backup with the cluster that was restored from it.
+type restoration struct {
+	backup *record.Command
+	// own is the history of the restored cluster, and source that of the cluster from which the backup was taken.
+	own, source *record.History
+	// index is that of the history from joinHistories, which has to satisfy the claims like any other.
+	*index
+	// resumed is when the command began that ended the pause.
+	resumed record.Time
+}
+
+// joinHistories returns the source's history until the backup began, continued by that of the restored cluster. A write
+// that overlaps the backup may or may not be in it. The proofs that the restored cluster got after its Drained lookups
+// are left out, because they would hide a lost message, and so are the requests that follow from them.
+func joinHistories(source, restored *record.History, backup *record.Command) *record.History {
+	joined := *restored
+	joined.Writes = slices.DeleteFunc(slices.Clone(restored.Writes), func(write *record.Write) bool { return write.Kind == record.Send })
+	joined.Observations = slices.Clone(restored.Observations)
+	drained := never
+	for _, observation := range restored.Observations {
+		if observation.Source == record.Drained {
+			drained = min(drained, observation.Received)
+		}
+	}
+	joined.Fetches = slices.DeleteFunc(slices.Clone(restored.Fetches), func(fetch *record.Fetch) bool { return fetch.Received > drained })
+	for _, write := range source.Writes {
+		if write.Sent > backup.Ended {
+			continue
+		}
+		if write.Received >= backup.Began && write.MayHaveEffect() {
+			overlapping := *write
+			overlapping.Answer = record.Unknown
+			write = &overlapping
+		}
+		joined.Writes = append(joined.Writes, write)
+	}
+	for _, observation := range source.Observations {
+		if observation.Received < backup.Began {
+			query := *observation
+			query.Source = record.Query // The restored cluster's stream starts from the beginning again.
+			joined.Observations = append(joined.Observations, &query)
+		}
+	}
+	for _, fetch := range source.Fetches {
+		if fetch.Received < backup.Began {
+			joined.Fetches = append(joined.Fetches, fetch)
+		}
+	}
+	return &joined
+}
+
+// indexRestorations adds a restoration for each backup that was created. Its own history is empty if it was not restored.
+func (x *index) indexRestorations() {
+	for _, backup := range x.Commands {
+		if backup.Kind != record.CreateBackup || backup.Error != "" {
+			continue
+		}
+		r := &restoration{backup: backup, own: x.Restores[backup.Subject], source: x.History, resumed: never}
+		if r.own == nil {
+			r.own = &record.History{}
+		}
+		for _, command := range r.own.Commands {
+			if command.Kind == record.Resume && command.Error == "" {
+				r.resumed = min(r.resumed, command.Began)
+			}
+		}
+		r.index = buildIndex(joinHistories(x.History, r.own, backup))
+		x.restorations = append(x.restorations, r)
+	}
+}
+
+// checkRestorations returns a check that applies check to each restoration, and names the backup in the examples.
+func checkRestorations(check func(*restoration, *Verdict)) func(*index, *Verdict) {
+	return func(x *index, v *Verdict) {
+		for _, r := range x.restorations {
+			exampleCount := len(v.Examples)
+			check(r, v)
+			for position := exampleCount; position < len(v.Examples); position++ {
+				v.Examples[position] = r.backup.Subject + ": " + v.Examples[position]
+			}
+		}
+	}
+}
+
+// checkJoinedHistories returns a check that applies checks to the joined history of each restoration.
+func checkJoinedHistories(checks ...func(*index, *Verdict)) func(*index, *Verdict) {
+	return checkRestorations(func(r *restoration, v *Verdict) {
+		for _, check := range checks {
+			check(r.index, v)
+		}
+	})
+}
+
+// getPausedState returns the transaction's state in the paused cluster, or nil if the backup does not have it.
+func (t *transaction) getPausedState() *record.Observation {
+	for _, observation := range t.observations {
+		if observation.Source == record.Paused && observation.Status != record.NotFound {
+			return observation
+		}
+	}
+	return nil
+}
+
+// checkRestoredMoney requires that the balances add up to the deposits, and that no reservation has leaked. A probe
+// that was started during the backup is not judged, because the backup need not have the outcomes that preceded it.
+func checkRestoredMoney(r *restoration, v *Verdict) {
+	checkConservation(r.index, v)
+	checkReservations(&index{transactions: slices.DeleteFunc(slices.Clone(r.transactions), func(t *transaction) bool {
+		return r.backup.Began <= t.start.Sent && t.start.Sent <= r.backup.Ended
+	})}, v)
+}
+
+// checkRestoredExecutions requires that no start of a transaction in the backup is accepted again, and that each has
+// one outcome and at most one mark.
+func checkRestoredExecutions(r *restoration, v *Verdict) {
+	checkIDsDeduplicated(r.index, v)
+	checkStream(r.index, v)
+	for _, write := range r.own.Writes {
+		if write.Kind == record.Start && r.byID[write.ID].getPausedState() != nil {
+			v.require(write.Answer == record.Duplicate, "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
+		}
+	}
+	r.forEachValue(func(_ *record.Read, key schema.Key, value int64) {
+		if key.Object == schema.MarksCounter && value > 1 {
+			v.addViolation("%s has executed %d times", key.Name, value)
+		}
+	})
+}
+
+// checkRestoredSettlements requires that each contract without hazards that is open in the backup commits once it has
+// a proof.
+func checkRestoredSettlements(r *restoration, v *Verdict) {
+	for _, t := range r.transactions {
+		input := t.start.Input
+		if paused := t.getPausedState(); paused == nil || paused.Status != record.Open || t.start.Program != schema.SettleProgram {
+			continue
+		}
+		earliestDeadline, _ := t.getDeadlineRange()
+		hasHazard := input.Behavior != "" || input.Endpoint != schema.IdempotentFeed || t.cancels.getEarliestEffect() < r.backup.Ended ||
+			input.Litres*schema.MaxPrice > input.Amount || r.mayLackFunds(t) || t.final != nil && earliestDeadline < t.final.Sent
+		if !hasHazard {
+			v.require(t.isCommitted(), "%s is suspended in the backup, and ended as %+v", t.id, t.outcome)
+		}
+	}
+}
+
+// checkPause requires that a paused cluster accepts no start, sends no request, and ends no deadline that lies after
+// the backup.
+func checkPause(r *restoration, v *Verdict) {
+	for _, write := range r.own.Writes {
+		if write.Kind == record.Start && write.Received < r.resumed {
+			v.require(!write.IsAcknowledged(), "the start of %s was acknowledged during the pause", write.ID)
+		}
+	}
+	for _, fetch := range r.own.Fetches {
+		v.require(fetch.Received > r.resumed, "%s sent a request at %v, during the pause", fetch.Request.Contract, fetch.Received)
+	}
+	for _, t := range r.transactions {
+		earliest, _ := t.getDeadlineRange()
+		if paused := t.getPausedState(); paused != nil && r.backup.Ended.Add(clockTolerance) < earliest && earliest < paused.Sent {
+			v.require(paused.Code != "deadline", "the deadline of %s after %v ended during the pause", t.id, earliest)
+		}
+	}
+}
+
+// checkRestoredRequests requires that requests keep the idempotency keys of the source cluster, and that no transaction
+// in the backup sends a request to the endpoint that is not idempotent.
+func checkRestoredRequests(r *restoration, v *Verdict) {
+	sourceFetches := map[string]*record.Fetch{} // The source's own repetitions are no evidence.
+	for _, fetch := range r.source.Fetches {
+		sourceFetches[fetch.IdempotencyKey] = fetch
+	}
+	checkIdempotencyKeys(&index{History: &record.History{Fetches: append(slices.Collect(maps.Values(sourceFetches)), r.own.Fetches...)}}, v)
+	for _, fetch := range r.own.Fetches {
+		if t := r.byID[fetch.Request.Contract]; t == nil || fetch.Endpoint == schema.AtMostOnceFeed && t.getPausedState() != nil {
+			v.addViolation("%s sent a request to %s at %v", fetch.Request.Contract, fetch.Endpoint, fetch.Received)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
+	"github.com/gendry-freight/reprise/tests/promisecheck/record"
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+const (
+	// After a restore, clients repeat the starts from repeatedIDMargin IDs before the backup began until as many
+	// after it ended, and repeatedOldIDCount of any age.
+	repeatedIDMargin   = 500
+	repeatedOldIDCount = 500
+)
+
+// Backup is a backup that the workload has created.
+type Backup struct {
+	Name, Directory string
+	// idCountBefore and idCountAfter are the numbers of registered IDs when the command began and ended.
+	idCountBefore, idCountAfter int
+}
+
+func (w *Workload) rememberStart(start record.Write) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, found := w.starts[start.ID]; !found {
+		w.starts[start.ID] = start
+	}
+}
+
+func (w *Workload) countIDs() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.ids)
+}
+
+// CreateBackup writes a backup to a new directory in parentDirectory. If that fails, the error is also in the record.
+func (w *Workload) CreateBackup(parentDirectory string, expected record.Expectation) (Backup, error) {
+	name := w.newID("backup")
+	backup := Backup{Name: name, Directory: filepath.Join(parentDirectory, name), idCountBefore: w.countIDs()}
+	err := w.writer.RecordCommand(record.CreateBackup, name, expected, func() error { return w.operator.RunCommand("backup", "create", backup.Directory) })
+	backup.idCountAfter = w.countIDs()
+	return backup, err
+}
+
+// RecordRestoredCluster drives the paused cluster that was restored from a backup of w's cluster, whose load must
+// have ended. It calls restartNodes, records the paused state, resumes, repeats starts, sends a proof to each contract
+// that still waits, and records the final state.
+func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clusterOperator *operator.Operator, restartNodes func() error) (err error) {
+	restored, err := connectToCluster(ctx, clusterOperator, w.writer.NewRestoreWriter(backup.Name))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, restored.Close()) }()
+	restored.sequence.Store(w.sequence.Load())
+	restored.sharedKeys, restored.privateKeys, restored.starts = w.sharedKeys, w.privateKeys, maps.Clone(w.starts)
+	restored.ids = slices.Clone(w.ids[:min(len(w.ids), backup.idCountAfter+repeatedIDMargin)])
+	repeatedIDs := slices.Clone(restored.ids[max(0, backup.idCountBefore-repeatedIDMargin):])
+	for range repeatedOldIDCount {
+		repeatedIDs = append(repeatedIDs, chooseElement(restored.ids))
+	}
+	if err := errors.Join(restored.WaitForRecovery(ctx), restartNodes(), restored.WaitForRecovery(ctx)); err != nil {
+		return err
+	}
+	if err := restored.recordPause(); err != nil {
+		return err
+	}
+	for _, id := range repeatedIDs {
+		// Probes of one balance are valid only one after another.
+		if start, found := w.starts[id]; found && start.Program != schema.ReserveProgram {
+			restored.operations.Go(func() { restored.submitWrite(restored.getClientRoute(), start) })
+		}
+	}
+	restored.operations.Wait()
+	restored.waitUntilIdle(idleDuration)
+	openIDs, err := restored.lookUpAllTransactions(record.Drained)
+	if err != nil {
+		return err
+	}
+	for _, id := range openIDs {
+		if start := w.starts[id]; start.Program == schema.SettleProgram {
+			restored.operations.Go(func() {
+				restored.submitWrite(restored.getClientRoute(), restored.newMessage(schema.ProofsChannel, id, start.Input.Payee))
+				restored.waitForOutcome(restored.getClientRoute(), id)
+			})
+		}
+	}
+	restored.operations.Wait()
+	return restored.finishTransactions(openIDs)
+}
+
+// recordPause tries a start at each node, records all transactions and counters, and resumes the cluster.
+func (w *Workload) recordPause() error {
+	for _, via := range w.nodeRoutes {
+		w.submitWrite(via, w.newStart(schema.DepositProgram, schema.Input{Payee: scopedCarrier, Amount: 1}))
+	}
+	time.Sleep(time.Second)
+	if _, err := w.lookUpAllTransactions(record.Paused); err != nil {
+		return err
+	}
+	if export := w.exportCounters(""); export.Error != "" {
+		return fmt.Errorf("export all counters: %s", export.Error)
+	}
+	arguments := []string{"restore", "resume", "--abort-overdue", "--non-idempotent-requests=unknown"}
+	_ = w.writer.RecordCommand(record.Resume, "without --source-stopped", record.Failure, func() error { return w.operator.RunCommand(arguments...) })
+	return w.writer.RecordCommand(record.Resume, "all groups", record.Success, func() error {
+		return w.operator.RunCommand(append(arguments, "--source-stopped")...)
+	})
+}
