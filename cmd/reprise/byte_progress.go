@@ -3,14 +3,11 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 )
 
 const (
@@ -35,8 +32,8 @@ type byteProgress struct {
 // newByteProgress takes zero for a total that is not known yet.
 func newByteProgress(command *cobra.Command, description string, totalBytes int64) *byteProgress {
 	p := &byteProgress{output: command.ErrOrStderr(), description: description, totalBytes: totalBytes, lastLineTime: time.Now()}
-	if file, isFile := p.output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
-		p.bar = progressbar.NewOptions64(totalBytes+1, progressbar.OptionSetWriter(file), progressbar.OptionSetDescription(description),
+	if isTerminal(p.output) {
+		p.bar = progressbar.NewOptions64(totalBytes+1, progressbar.OptionSetWriter(p.output), progressbar.OptionSetDescription(description),
 			progressbar.OptionShowBytes(true), progressbar.OptionUseIECUnits(true), progressbar.OptionShowCount(), progressbar.OptionShowTotalBytes(true),
 			progressbar.OptionThrottle(barRefreshInterval), progressbar.OptionSetWidth(20), progressbar.OptionSetRenderBlankState(true))
 	}
@@ -81,5 +78,3 @@ func (p *byteProgress) printNotice(text string) {
 	p.clearBar()
 	fmt.Fprintln(p.output, text)
 }
-
-func formatByteCount(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -70,10 +69,4 @@ func (f clusterFlags) run(command *cobra.Command, action func(context.Context, *
 	}
 	defer cluster.Close()
 	return action(ctx, cluster)
-}
-
-func printJSON(command *cobra.Command, value any) error {
-	encoder := json.NewEncoder(command.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

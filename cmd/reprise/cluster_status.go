@@ -10,7 +10,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/server"
 )
 
 const (
@@ -105,9 +104,5 @@ func (o *clusterStatusOptions) printStatus(command *cobra.Command, status *repri
 	if !o.printsJSON {
 		return printClusterStatus(command.OutOrStdout(), status, o.listsNodes)
 	}
-	encoded, err := server.EncodeJSON(status)
-	if err != nil {
-		return err
-	}
-	return printJSON(command, encoded)
+	return printMessageJSON(command, status)
 }

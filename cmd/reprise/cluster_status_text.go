@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
-	"text/tabwriter"
-	"unicode"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 // These limits keep the outage of a large cluster readable.
@@ -48,7 +46,7 @@ func summarizeCluster(status *reprisev1.ClusterStatus) string {
 // printClusterStatus prints one row per group, then the nodes of the groups with problems, then the problems.
 // The summary comes last, where it stays on the screen.
 func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, listsAllNodes bool) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	table := newTable(output)
 	fmt.Fprintln(table, "GROUP\tHEALTH\tLEADER\tTERM\tREADY\tCOMMIT\tMAX LAG\tOPEN\tHELD\tSTATE HASH")
 	var listedGroups []*reprisev1.GroupReport
 	for _, group := range status.Groups {
@@ -115,10 +113,7 @@ func printProblems(output io.Writer, status *reprisev1.ClusterStatus) {
 	fmt.Fprintln(output, "\nProblems:")
 	for _, problem := range problems[:min(len(problems), maxPrintedProblems)] {
 		// An alarm can contain a program's error message.
-		if strings.ContainsFunc(problem, unicode.IsControl) {
-			problem = strconv.Quote(problem)
-		}
-		fmt.Fprintln(output, " ", problem)
+		fmt.Fprintln(output, " ", programtext.EscapeText(problem))
 	}
 	if len(problems) > maxPrintedProblems {
 		fmt.Fprintf(output, "  and %d more; --json lists all\n", len(problems)-maxPrintedProblems)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -96,7 +95,7 @@ func printVersions(destination io.Writer, output upgradeOutput) error {
 		}
 		nodesByRow[row] = append(nodesByRow[row], fmt.Sprintf("%d/%d", node.Group, node.Slot))
 	}
-	table := tabwriter.NewWriter(destination, 0, 0, 2, ' ', 0)
+	table := newTable(destination)
 	fmt.Fprintln(table, "RELEASE\tSUPPORTED\tACTIVE\tCOUNT\tNODES")
 	for _, row := range rows {
 		nodes := nodesByRow[row]

@@ -102,19 +102,10 @@ func (e *counterExport) writeOutput(command *cobra.Command, flags *clusterFlags,
 	return file.Commit()
 }
 
-func isCharacterDevice(output io.Writer) bool {
-	file, isFile := output.(*os.File)
-	if !isFile {
-		return false
-	}
-	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeCharDevice != 0
-}
-
 func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags, cluster *client.Client, destination io.Writer) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
 	defer progress.stop()
-	output, isTerminal := bufio.NewWriterSize(destination, exportBufferBytes), isCharacterDevice(destination)
+	output, escapesText := bufio.NewWriterSize(destination, exportBufferBytes), isTerminal(destination)
 	// A csv.Writer uses output itself as its buffer, and output keeps the first error for its Flush.
 	rows := csv.NewWriter(output)
 	if e.format == formatCSV {
@@ -125,7 +116,7 @@ func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags,
 		e.addBatch(batch)
 		timestamp := strconv.FormatInt(batch.Timestamp, 10)
 		for _, value := range batch.Values {
-			if isTerminal {
+			if escapesText {
 				value.Counter, value.Key = programtext.EscapeText(value.Counter), programtext.EscapeText(value.Key)
 			}
 			if e.format == formatCSV {

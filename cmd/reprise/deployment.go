@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/release"
-	"github.com/gendry-freight/reprise/internal/server"
 )
 
 const defaultChangeTimeout = 30 * time.Second
@@ -77,18 +75,14 @@ func newListCommand(flags *clusterFlags) *cobra.Command {
 				if !flags.printsJSON {
 					return printDeploymentTable(command, deployments)
 				}
-				encoded, err := server.EncodeJSON(&reprisev1.ListDeploymentsResponse{Deployments: deployments})
-				if err != nil {
-					return err
-				}
-				return printJSON(command, encoded)
+				return printMessageJSON(command, &reprisev1.ListDeploymentsResponse{Deployments: deployments})
 			})
 		},
 	}
 }
 
 func printDeploymentTable(command *cobra.Command, deployments []*reprisev1.DeploymentStatus) error {
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintln(table, "ID\tSTATE\tACTIVATED\tOPEN\tHELD\tPROGRAMS")
 	for _, status := range deployments {
 		activationTime := "never"

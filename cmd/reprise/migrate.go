@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -85,7 +84,7 @@ func (f *migrationFlags) run(command *cobra.Command, cluster *client.Client, id 
 }
 
 func (f *migrationFlags) printReport(command *cobra.Command, report client.MigrationReport) error {
-	table, format := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0), "Migrated: %d\nNot migrated: %d\n"
+	table, format := newTable(command.OutOrStdout()), "Migrated: %d\nNot migrated: %d\n"
 	if f.isDryRun {
 		format = "Dry run: nothing was activated or moved.\nWould migrate: %d\nWould not migrate: %d\n"
 	}

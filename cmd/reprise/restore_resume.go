@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -99,7 +98,7 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 	if printsJSON {
 		return printJSON(command, status)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintf(table, "Restored from backup %s.\n\nGROUP\tSTATE\tBACKUP TIME\tOPEN\tOVERDUE\n", status.BackupID)
 	var overdueIDs []string
 	for _, group := range status.Groups {

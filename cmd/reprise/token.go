@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -239,7 +238,7 @@ func printRevocations(command *cobra.Command, entries []*reprisev1.RegistryEntry
 	if printsJSON {
 		return printJSON(command, revocations)
 	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	table := newTable(command.OutOrStdout())
 	fmt.Fprintln(table, "REVOKED\tNAME\tTIME")
 	for _, revocation := range revocations {
 		fmt.Fprintf(table, "%s\t%q\t%s\n", revocation.Kind, revocation.Name, revocation.Time.Format(time.RFC3339))

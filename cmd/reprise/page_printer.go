@@ -4,56 +4,13 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
-	"io"
-	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/server"
 )
-
-// escapedTable aligns cells that may hold users' text.
-type escapedTable struct {
-	output  *bufio.Writer
-	columns *tabwriter.Writer
-}
-
-func newEscapedTable(output io.Writer) escapedTable {
-	buffered := bufio.NewWriter(output)
-	return escapedTable{buffered, tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)}
-}
-
-// addRow writes one line. A row with one cell ends the alignment of the rows above it.
-func (t escapedTable) addRow(cells ...any) {
-	texts := make([]string, len(cells))
-	for index, cell := range cells {
-		texts[index] = programtext.EscapeText(fmt.Sprint(cell))
-	}
-	_, _ = io.WriteString(t.columns, strings.Join(texts, "\t")+"\n") // flush returns the error.
-}
-
-func (t escapedTable) flush() error { return cmp.Or(t.columns.Flush(), t.output.Flush()) }
-
-// formatOptionalTime returns "-" for zero.
-func formatOptionalTime(microseconds int64) string {
-	if microseconds == 0 {
-		return "-"
-	}
-	return programtext.FormatTime(microseconds)
-}
-
-// printMessageJSON prints a message of the API as the HTTP API encodes it.
-func printMessageJSON(command *cobra.Command, message proto.Message) error {
-	encoded, err := server.EncodeJSON(message)
-	if err != nil {
-		return err
-	}
-	return printJSON(command, encoded)
-}
 
 // pagePrinter prints the items of a paged list as they arrive: as a table, or as the first field of a JSON object.
 type pagePrinter[Item proto.Message] struct {
