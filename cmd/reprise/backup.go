@@ -33,14 +33,6 @@ func addBackupCommands(root *cobra.Command) {
 	root.AddCommand(command, newRestoreCommand())
 }
 
-// newParentCommand returns a command that prints its help, and refuses an unknown subcommand.
-func newParentCommand(name, description string) *cobra.Command {
-	return &cobra.Command{
-		Use: name, Short: description, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-}
-
 func newBackupCreateCommand() *cobra.Command {
 	var flags clusterFlags
 	command := &cobra.Command{

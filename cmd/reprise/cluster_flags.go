@@ -15,6 +15,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/credentials"
 )
 
+const (
+	// defaultPort is where `reprise dev` listens and where other commands look for a node.
+	defaultPort    = 7400
+	connectTimeout = 5 * time.Second
+)
+
 // clusterFlags are the flags of a command that calls a running cluster.
 type clusterFlags struct {
 	addresses   []string

@@ -22,10 +22,7 @@ type credentialsOptions struct {
 
 func addCredentialCommands(root *cobra.Command) {
 	options := &credentialsOptions{nodes: credentials.NodeOptions{Lifetime: credentials.DefaultNodeLifetime}}
-	command := &cobra.Command{
-		Use: "credentials", Short: "Create and renew a cluster's certificates and keys", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("credentials", "Create and renew a cluster's certificates and keys")
 	create := &cobra.Command{
 		Use:   "create --topology FILE",
 		Short: "Create the authority, a certificate for each node, the token key and a first token",

@@ -12,12 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 )
 
-const (
-	// defaultPort is where `reprise dev` listens and where other commands look for a node.
-	defaultPort          = 7400
-	connectTimeout       = 5 * time.Second
-	defaultDeployTimeout = 2 * time.Minute
-)
+const defaultDeployTimeout = 2 * time.Minute
 
 func newDeployCommand() *cobra.Command {
 	var flags clusterFlags

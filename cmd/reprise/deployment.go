@@ -17,13 +17,8 @@ const defaultChangeTimeout = 30 * time.Second
 
 func newDeploymentCommand() *cobra.Command {
 	flags := &clusterFlags{}
-	command := &cobra.Command{
-		Use:   "deployment",
-		Short: "List, roll back, pause, migrate to and remove deployments",
-		Long:  "List and change the deployments of a running cluster. An ID may be any unique prefix.",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("deployment", "List, roll back, pause, migrate to and remove deployments")
+	command.Long = "List and change the deployments of a running cluster. An ID may be any unique prefix."
 	flags.register(command.PersistentFlags(), defaultChangeTimeout)
 	rollback := newChangeCommand(flags, "rollback [ID]", "Activate the previous deployment, or the named one, again", "Activated", (*client.Client).RollBack)
 	rollback.Args = cobra.MaximumNArgs(1)

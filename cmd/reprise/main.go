@@ -61,6 +61,14 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// newParentCommand returns a command that prints its help, and refuses an unknown subcommand.
+func newParentCommand(name, summary string) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+}
+
 // addUsageToArgumentErrors makes command and its subcommands show their usage when the positional arguments are invalid.
 func addUsageToArgumentErrors(command *cobra.Command) {
 	if validateArguments := command.Args; validateArguments != nil {

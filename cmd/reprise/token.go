@@ -20,10 +20,7 @@ import (
 const defaultRevocationTimeout = 30 * time.Second
 
 func newTokenCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "token", Short: "Create, inspect and revoke the tokens of clients", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newParentCommand("token", "Create, inspect and revoke the tokens of clients")
 	command.AddCommand(newTokenCreateCommand(), newTokenInspectCommand(), newTokenRevokeCommand(), newRevocationsCommand())
 	return command
 }

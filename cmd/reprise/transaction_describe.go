@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -41,14 +40,6 @@ func newDescribeCommand(flags *clusterFlags) *cobra.Command {
 			})
 		},
 	}
-}
-
-// newPartialFailure returns nil unless there are failures of groups.
-func newPartialFailure(failures []string) error {
-	if len(failures) == 0 {
-		return nil
-	}
-	return commandFailure{errors.New("the answer is partial: " + strings.Join(failures, "; ")), exitPartial}
 }
 
 type descriptionPrinter struct {
