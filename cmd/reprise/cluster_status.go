@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 const (
@@ -57,9 +58,9 @@ func (o *clusterStatusOptions) showStatus(command *cobra.Command) error {
 		return err
 	}
 	if o.waits {
-		return fmt.Errorf("the cluster is still %s; --timeout is %v", formatHealth(status.Health), o.timeout)
+		return fmt.Errorf("the cluster is still %s; --timeout is %v", programtext.FormatEnum(status.Health), o.timeout)
 	}
-	return fmt.Errorf("the cluster is %s", formatHealth(status.Health))
+	return fmt.Errorf("the cluster is %s", programtext.FormatEnum(status.Health))
 }
 
 func (o *clusterStatusOptions) requestStatus(command *cobra.Command) (status *reprisev1.ClusterStatus, err error) {

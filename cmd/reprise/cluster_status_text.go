@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/programtext"
@@ -18,10 +17,6 @@ const (
 )
 
 func isHealthy(health reprisev1.Health) bool { return health == reprisev1.Health_HEALTH_HEALTHY }
-
-func formatHealth(health reprisev1.Health) string {
-	return strings.ToLower(strings.TrimPrefix(health.String(), "HEALTH_"))
-}
 
 func countReadyNodes(group *reprisev1.GroupReport) (readyCount int) {
 	for _, replica := range group.Replicas {
@@ -62,7 +57,7 @@ func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, lists
 		}
 	}
 	printProblems(table, status)
-	fmt.Fprintf(table, "\nCluster %s is %s: %s\n", status.ClusterId, formatHealth(status.Health), summarizeCluster(status))
+	fmt.Fprintf(table, "\nCluster %s is %s: %s\n", status.ClusterId, programtext.FormatEnum(status.Health), summarizeCluster(status))
 	return table.Flush()
 }
 
@@ -84,7 +79,7 @@ func printGroupRow(table io.Writer, group *reprisev1.GroupReport) {
 	} else if hashCount > 0 {
 		hash = fmt.Sprintf("%s at %d on %d/%d", hashes[0], group.StateHashIndex, hashCount, len(group.Replicas))
 	}
-	fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%d\t%s\n", group.Group, formatHealth(group.Health), leader, group.Term,
+	fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%d\t%s\n", group.Group, programtext.FormatEnum(group.Health), leader, group.Term,
 		countReadyNodes(group), len(group.Replicas), group.CommitIndex, maxLag, group.OpenTransactionCount, group.HeldTransactionCount, hash)
 }
 

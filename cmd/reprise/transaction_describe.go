@@ -11,7 +11,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/inspection"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
@@ -97,7 +96,7 @@ func (p descriptionPrinter) formatTime(microseconds int64) string {
 func (p descriptionPrinter) printFields() {
 	summary := p.Summary
 	p.addField("ID", summary.Id)
-	p.addField("Status", inspection.FormatState(summary.Status))
+	p.addField("Status", programtext.FormatEnum(summary.Status))
 	p.addField("Home group", fmt.Sprint(summary.Group))
 	p.addField("Program", summary.Program)
 	if p.DeploymentPaused {
@@ -179,7 +178,7 @@ func (p descriptionPrinter) printAttestations() {
 	var lines []string
 	for _, attestation := range p.Attestations {
 		line := fmt.Sprintf("replica %d/%d: %s", p.Summary.Group, attestation.Slot,
-			strings.ToLower(strings.TrimPrefix(attestation.State.String(), "ATTESTATION_STATE_")))
+			programtext.FormatEnum(attestation.State))
 		if attestation.Detail != "" {
 			line += ": " + attestation.Detail
 		}

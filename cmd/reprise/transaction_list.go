@@ -11,22 +11,27 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/inspection"
+	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
 
 // The names of the enums' values from 1 on.
 var (
-	stateNames    = listEnumNames(len(reprisev1.TransactionState_name), inspection.FormatState)
-	waitKindNames = listEnumNames(len(reprisev1.WaitKind_name), inspection.FormatWaitKind)
+	stateNames    = listEnumNames[reprisev1.TransactionState](len(reprisev1.TransactionState_name))
+	waitKindNames = listEnumNames[reprisev1.WaitKind](len(reprisev1.WaitKind_name))
 )
 
-func listEnumNames[Enum ~int32](valueCount int, format func(Enum) string) (names []string) {
+func listEnumNames[Enum interface {
+	~int32
+	protoreflect.Enum
+}](valueCount int) (names []string) {
 	for value := 1; value < valueCount; value++ {
-		names = append(names, format(Enum(value)))
+		names = append(names, programtext.FormatEnum(Enum(value)))
 	}
 	return names
 }
@@ -112,10 +117,10 @@ func (f *transactionListFlags) completeFilter() (err error) {
 func getSummaryRow(summary *reprisev1.TransactionSummary) []any {
 	var kinds []string
 	for _, kind := range summary.WaitsFor {
-		kinds = append(kinds, inspection.FormatWaitKind(kind))
+		kinds = append(kinds, programtext.FormatEnum(kind))
 	}
 	return []any{
-		summary.Id, inspection.FormatState(summary.Status), cmp.Or(summary.Program, "-"), summary.Group, formatOptionalTime(summary.StartTimeMicros),
+		summary.Id, programtext.FormatEnum(summary.Status), cmp.Or(summary.Program, "-"), summary.Group, formatOptionalTime(summary.StartTimeMicros),
 		formatOptionalTime(cmp.Or(summary.EndTimeMicros, summary.DeadlineMicros)), cmp.Or(strings.Join(kinds, ","), summary.ErrorCode, "-"),
 	}
 }

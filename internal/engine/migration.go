@@ -122,17 +122,17 @@ func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 		})
 		switch {
 		case !exists:
-			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id, programtext.FormatKind(pending.Kind))
+			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id, programtext.FormatEnum(pending.Kind))
 		case issued[index].Kind != pending.Kind:
 			return fmt.Sprintf("the pending operation %d is %s, but the program issues %s",
-				pending.Id, programtext.FormatKind(pending.Kind), programtext.FormatKind(issued[index].Kind))
+				pending.Id, programtext.FormatEnum(pending.Kind), programtext.FormatEnum(issued[index].Kind))
 		case issued[index].Digest != pending.Digest && len(issued[index].Address)+len(issued[index].Cases)+len(issued[index].Endpoint)+int(issued[index].Timeout) > 0:
 			return fmt.Sprintf("the pending operation %d has other arguments than the program's request, which is %s",
 				pending.Id, programtext.FormatOperation(issued[index]))
 		// A replay with very many requests returns them without arguments.
 		case issued[index].Digest != pending.Digest:
 			return fmt.Sprintf("the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
-				pending.Id, programtext.FormatKind(pending.Kind), pending.Digest, issued[index].Digest)
+				pending.Id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
 		}
 	}
 	return ""

@@ -46,10 +46,10 @@ func (e *Execution) findRequest(id uint32) (request *programpb.Operation, hasArg
 // The record has only the kind and the digest of the latter.
 func (e *Execution) describeChangedRequest(choice *programpb.Choice) error {
 	request, hasArguments := e.findRequest(choice.Operation)
-	recordedKind := programtext.FormatKind(choice.Kind)
+	recordedKind := programtext.FormatEnum(choice.Kind)
 	text := fmt.Sprintf("operation %d (%s) was recorded with other arguments", choice.Operation, recordedKind)
 	if request.Kind != choice.Kind {
-		text = fmt.Sprintf("operation %d was recorded as %s, not as %s", choice.Operation, recordedKind, programtext.FormatKind(request.Kind))
+		text = fmt.Sprintf("operation %d was recorded as %s, not as %s", choice.Operation, recordedKind, programtext.FormatEnum(request.Kind))
 	}
 	if hasArguments {
 		text += "; the program now requests " + programtext.FormatOperation(request)

@@ -139,7 +139,7 @@ func (e *Execution) takeChoice() *operation {
 
 func (e *Execution) checkChoice(choice *programpb.Choice) error {
 	if int64(choice.Operation) >= int64(len(e.operations)) {
-		return fmt.Errorf("it answers operation %d (%s), but the program issued %d operations", choice.Operation, programtext.FormatKind(choice.Kind), len(e.operations))
+		return fmt.Errorf("it answers operation %d (%s), but the program issued %d operations", choice.Operation, programtext.FormatEnum(choice.Kind), len(e.operations))
 	}
 	switch issued := &e.operations[choice.Operation]; {
 	case issued.answered:

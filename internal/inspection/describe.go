@@ -94,7 +94,7 @@ func (d *description) mergeShares(ctx context.Context, request *reprisev1.Descri
 		if whole := replayed[wait.GetOperation()]; whole != nil {
 			alternatives, wait.Keys = []string{whole.Description}, whole.Keys
 		} else if d.lacksShare(wait) {
-			alternatives = append(alternatives, fmt.Sprintf("an answer to its %s request from %s", FormatWaitKind(wait.Kind), programtext.FormatGroups(wait.Groups)))
+			alternatives = append(alternatives, fmt.Sprintf("an answer to its %s request from %s", programtext.FormatEnum(wait.Kind), programtext.FormatGroups(wait.Groups)))
 		}
 		wait.Description = strings.Join(alternatives, " or ")
 	}
@@ -151,9 +151,3 @@ func completeWaitDescription(wait *reprisev1.TransactionWait) {
 		wait.Description += "; until " + programtext.FormatTime(wait.TimeoutTimeMicros)
 	}
 }
-
-// FormatWaitKind returns the name that kind has in JSON, such as "message".
-func FormatWaitKind(kind reprisev1.WaitKind) string { return programtext.FormatEnum(kind) }
-
-// FormatState returns the name that state has in JSON, such as "held".
-func FormatState(state reprisev1.TransactionState) string { return programtext.FormatEnum(state) }

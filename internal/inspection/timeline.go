@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 // buildTimeline orders what a description contains. An event gets a time only if the log has recorded one.
@@ -51,7 +52,7 @@ func buildTimeline(d *reprisev1.TransactionDescription) (events []*reprisev1.Tim
 	pastCount := len(events)
 	for _, wait := range d.Waits {
 		if wait.TimeoutTimeMicros != 0 {
-			addEvent("timeout", wait.TimeoutTimeMicros, "the %s wait times out", FormatWaitKind(wait.Kind))
+			addEvent("timeout", wait.TimeoutTimeMicros, "the %s wait times out", programtext.FormatEnum(wait.Kind))
 		}
 	}
 	if summary.DeadlineMicros != 0 && !slices.Contains(summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_RELEASE) {

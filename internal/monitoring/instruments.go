@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
 // durationBuckets are coarser than those of package activity, because they are multiplied by label values.
@@ -89,13 +89,9 @@ func getCallCode(ctx context.Context, err error) string {
 		return connect.CodeCanceled.String()
 	}
 	if apiErr, isAPIError := errors.AsType[*reprisev1.Error](err); isAPIError {
-		return formatErrorCode(apiErr.Code)
+		return programtext.FormatEnum(apiErr.Code)
 	}
 	return connect.CodeOf(err).String()
-}
-
-func formatErrorCode(code reprisev1.ErrorCode) string {
-	return strings.ToLower(strings.TrimPrefix(code.String(), "ERROR_CODE_"))
 }
 
 // MeasureFileSystem returns a file system that measures the duration of File.Sync.

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/activity"
 	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
@@ -90,7 +91,7 @@ func (w metricWriter) writeCounts(counts replica.Counts) {
 	for number := range reprisev1.ErrorCode_name {
 		if code := reprisev1.ErrorCode(number); code != reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 			w.writeCounter("reprise_write_errors_total", "Writes that this node, as leader, answered with an error.",
-				counts.WriteErrorCounts[code], "code", formatErrorCode(code))
+				counts.WriteErrorCounts[code], "code", programtext.FormatEnum(code))
 		}
 	}
 	w.writeCounter("reprise_term_changes_total", "New terms in which this node applied an entry.", counts.TermChangeCount)

@@ -149,12 +149,9 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 	return fmt.Sprintf("has effect %d: %s", index, FormatEffect(completion.Effects[index]))
 }
 
-// FormatKind returns the name of an operation's kind in lower case, such as "select".
-func FormatKind(kind programpb.OperationKind) string { return FormatEnum(kind) }
-
 // FormatChoice describes a recorded answer.
 func FormatChoice(choice *programpb.Choice) string {
-	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatKind(choice.Kind), FormatEnum(choice.Status))
+	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatEnum(choice.Kind), FormatEnum(choice.Status))
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text
 	}

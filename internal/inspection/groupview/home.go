@@ -84,7 +84,7 @@ func addExecution(description *reprisev1.TransactionDescription, encodedRecord, 
 
 func describeChoice(choice *programpb.Choice) *reprisev1.RecordedChoice {
 	described := &reprisev1.RecordedChoice{
-		Operation: choice.Operation, Kind: programtext.FormatKind(choice.Kind), Status: programtext.FormatEnum(choice.Status),
+		Operation: choice.Operation, Kind: programtext.FormatEnum(choice.Kind), Status: programtext.FormatEnum(choice.Status),
 		Description: programtext.FormatChoice(choice), MessageId: choice.MessageId, Sender: choice.Sender,
 	}
 	if choice.Detail != "" {
