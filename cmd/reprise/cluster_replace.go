@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/registry"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -149,10 +150,8 @@ func waitForReplacement(ctx context.Context, command *cobra.Command, cluster *cl
 			lastStage, lastPrintTime = stage, time.Now()
 			fmt.Fprintf(command.ErrOrStderr(), "Node %v: %s%s\n", id, stage, detail)
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, replacePollInterval) {
 			return fmt.Errorf("node %v has the new address but is not ready (%s); repeat the command to wait longer: %w", id, lastStage, context.Cause(ctx))
-		case <-time.After(replacePollInterval):
 		}
 	}
 }

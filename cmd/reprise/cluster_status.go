@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
@@ -93,10 +94,8 @@ func (o *clusterStatusOptions) waitUntilHealthy(command *cobra.Command) (lastSta
 			lastProgress = progress
 			fmt.Fprintln(command.ErrOrStderr(), "Waiting:", progress)
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, statusPollInterval) {
 			return lastStatus, lastErr
-		case <-time.After(statusPollInterval):
 		}
 	}
 }

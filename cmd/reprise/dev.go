@@ -12,6 +12,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/console"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -115,10 +116,8 @@ func reportExits(command *cobra.Command, cluster *localcluster.Cluster) error {
 	for reportedCount := 0; reportedCount < len(cluster.GetClientAddresses()); {
 		// Ctrl-C also reaches the nodes. Waiting after the sample keeps their exits from being reported.
 		exits := cluster.GetUnexpectedExits()
-		select {
-		case <-command.Context().Done():
+		if !contexttime.Sleep(command.Context(), exitCheckInterval) {
 			return nil
-		case <-time.After(exitCheckInterval):
 		}
 		for _, exit := range exits[reportedCount:] {
 			fmt.Fprintln(command.ErrOrStderr(), "reprise:", exit)

@@ -17,6 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/buildinfo"
 	"github.com/gendry-freight/reprise/internal/clusterid"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -75,8 +76,8 @@ func Create(ctx context.Context, options Options) (*Manifest, error) {
 			return nil, fmt.Errorf("%d attempts have failed, the last with: %w", attemptCount, err)
 		}
 		options.OnNotice(fmt.Sprintf("Attempt %d has failed: %v. Starting again with a new cut.", attemptCount, err))
-		if err := sleep(ctx, retryDelay); err != nil {
-			return nil, err
+		if !contexttime.Sleep(ctx, retryDelay) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }
@@ -87,15 +88,6 @@ func removeFiles(directory string, groupCount int) error {
 		err = errors.Join(err, os.RemoveAll(GetGroupDirectory(directory, group)))
 	}
 	return err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // attempt is a backup under one epoch.
@@ -169,8 +161,8 @@ func selectEpoch(ctx context.Context, options Options) (startTime time.Time, epo
 		if !hasWaited {
 			options.OnNotice("Waiting for another backup of this cluster to end.")
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
-			return startTime, 0, fmt.Errorf("another backup of this cluster is running: %w", err)
+		if !contexttime.Sleep(ctx, retryDelay) {
+			return startTime, 0, fmt.Errorf("another backup of this cluster is running: %w", context.Cause(ctx))
 		}
 	}
 }

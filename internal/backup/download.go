@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -103,8 +104,8 @@ func (d groupDownload) waitForCheckpoint(ctx context.Context) (*reprisev1.Checkp
 		case elapsed >= checkpointWriteTimeout:
 			return nil, d.newNodeError("it has not written its checkpoint within %v", checkpointWriteTimeout)
 		}
-		if err := sleep(ctx, checkpointPollInterval); err != nil {
-			return nil, err
+		if !contexttime.Sleep(ctx, checkpointPollInterval) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

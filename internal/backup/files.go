@@ -71,21 +71,19 @@ func writeFile(directory, name string, produce func(io.Writer) error) (File, err
 	if err := disk.MakeDirectoriesDurably(disk.OS{}, filepath.Dir(path)); err != nil {
 		return File{}, err
 	}
-	output, err := disk.CreateAtomicFile(disk.OS{}, path)
-	if err != nil {
-		return File{}, err
-	}
 	var contentBytes, storedBytes byteCounter
 	hasher := sha256.New()
-	encoder, err := zstd.NewWriter(io.MultiWriter(output, hasher, &storedBytes), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	if err == nil {
-		err = cmp.Or(produce(io.MultiWriter(encoder, &contentBytes)), encoder.Close())
-	}
+	err := disk.StreamFileAtomically(disk.OS{}, path, func(output io.Writer) error {
+		encoder, err := zstd.NewWriter(io.MultiWriter(output, hasher, &storedBytes), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		if err != nil {
+			return err
+		}
+		return cmp.Or(produce(io.MultiWriter(encoder, &contentBytes)), encoder.Close())
+	})
 	if err != nil {
-		output.Discard()
 		return File{}, err
 	}
-	return File{Name: name, Bytes: int64(contentBytes), StoredBytes: int64(storedBytes), SHA256: hex.EncodeToString(hasher.Sum(nil))}, output.Commit()
+	return File{Name: name, Bytes: int64(contentBytes), StoredBytes: int64(storedBytes), SHA256: hex.EncodeToString(hasher.Sum(nil))}, nil
 }
 
 // Read verifies the file's size and checksum, and only then passes its content to consume, which reads all of it.

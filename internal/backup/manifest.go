@@ -10,7 +10,6 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -24,6 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/textfile"
 )
 
 const (
@@ -174,13 +174,13 @@ func ReadManifest(directory string) (*Manifest, error) {
 		return nil, err
 	}
 	path := filepath.Join(directory, ManifestName)
-	encoded, err := os.ReadFile(path)
+	encoded, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no %s, so it is no backup or an incomplete one", directory, ManifestName)
 	} else if err != nil {
 		return nil, err
 	}
-	manifest, err := decodeManifest(bytes.TrimPrefix(encoded, []byte("\ufeff")))
+	manifest, err := decodeManifest(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -37,15 +37,12 @@ func (n *node) getClusterAddresses() *topology.Topology {
 // selectOwnAddresses returns those of the topology file, unless the data directory has served under the registry's.
 func (n *node) selectOwnAddresses() (topology.Node, error) {
 	registered := n.getClusterAddresses().GetNode(n.config.Self)
-	data, err := disk.ReadFile(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName))
-	if err == nil {
-		data, _, err = disk.DecodeChecksummed(data, generationFileVersion)
-	}
+	data, _, err := disk.ReadChecksummedFile(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName), generationFileVersion)
 	switch {
 	case err == nil && string(data) == strconv.FormatInt(registered.Generation, 10):
 		return registered, nil
 	case errors.Is(err, platform.ErrUnsupportedFormat):
-		return topology.Node{}, fmt.Errorf("read %s: %w", generationFileName, err)
+		return topology.Node{}, err
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		n.config.Logger.Warn("ignoring a damaged file", "name", generationFileName, "error", err)
 	}
@@ -68,8 +65,8 @@ func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
 	} else {
 		api.SetRefusal("")
 		if registered.Generation != 0 {
-			data := disk.EncodeChecksummed(generationFileVersion, strconv.AppendInt(nil, registered.Generation, 10))
-			if err := disk.WriteFileAtomically(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName), data); err != nil {
+			data := strconv.AppendInt(nil, registered.Generation, 10)
+			if err := disk.WriteChecksummedFile(disk.OS{}, filepath.Join(n.config.DataDirectory, generationFileName), generationFileVersion, data); err != nil {
 				n.config.Logger.Warn("storing the generation failed", "error", err)
 			}
 		}

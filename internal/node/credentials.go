@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/credentials"
 )
 
@@ -52,10 +53,8 @@ func (n *node) watchCertificate(ctx context.Context) {
 			n.config.Logger.Warn(alarms[0])
 			nextAlarmTime = time.Now().Add(warningInterval)
 		}
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, certificateReloadInterval) {
 			return
-		case <-time.After(certificateReloadInterval):
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/credentials"
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/eventloop"
@@ -219,10 +220,8 @@ func (n *node) runInstances(ctx context.Context) error {
 		n.metrics.CountReplicaRestart()
 		n.lastFailure.Store(new(err.Error()))
 		n.config.Logger.Error("restarting the replica", "cause", err)
-		select {
-		case <-ctx.Done():
+		if !contexttime.Sleep(ctx, restartDelay) {
 			return nil
-		case <-time.After(restartDelay):
 		}
 	}
 	return nil

@@ -204,19 +204,13 @@ func (s *Source) extractFiles(ctx context.Context, sourceDirectory string, files
 		if err := disk.MakeDirectoriesDurably(disk.OS{}, filepath.Dir(path)); err != nil {
 			return err
 		}
-		output, err := disk.CreateAtomicFile(disk.OS{}, path)
-		if err != nil {
-			return err
-		}
-		err = file.Read(sourceDirectory, s.newProgressWriter(ctx), func(content io.Reader) error {
-			_, err := io.Copy(output, content)
-			return err
+		err := disk.StreamFileAtomically(disk.OS{}, path, func(output io.Writer) error {
+			return file.Read(sourceDirectory, s.newProgressWriter(ctx), func(content io.Reader) error {
+				_, err := io.Copy(output, content)
+				return err
+			})
 		})
 		if err != nil {
-			output.Discard()
-			return err
-		}
-		if err := output.Commit(); err != nil {
 			return err
 		}
 	}
