@@ -2,16 +2,11 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/leader"
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
-
-// streamHeartbeatInterval is the longest silence on an outcome stream.
-const streamHeartbeatInterval = time.Second
 
 // backend implements server.Backend by posting calls to the loop of the present replica instance.
 type backend struct{ *node }
@@ -99,130 +94,4 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 		status.Reason = *failure
 	}
 	return status, nil
-}
-
-// outcomeWatch is a one-time notification of an outcome. It takes effect before any later call.
-type outcomeWatch struct {
-	instance *instance
-	notified chan struct{}
-	// encodedBlock may be read once notified is closed.
-	encodedBlock []byte
-	// cancel is confined to the loop.
-	cancel func()
-}
-
-func (b backend) watchOutcome(id string) *outcomeWatch {
-	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{})}
-	if watch.instance != nil {
-		watch.instance.loop.Post(func() {
-			watch.cancel = watch.instance.replica.WatchOutcome(id, func(encodedBlock []byte) {
-				watch.encodedBlock = encodedBlock
-				close(watch.notified)
-			})
-		})
-	}
-	return watch
-}
-
-// wait returns when the outcome may have changed, at the deadline, or when ctx ends.
-func (w *outcomeWatch) wait(ctx context.Context, deadline time.Time) {
-	if w.instance == nil {
-		return
-	}
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	select {
-	case <-w.notified:
-	case <-timer.C:
-	case <-w.instance.loop.Done():
-	case <-ctx.Done():
-	}
-}
-
-// getBlock returns the block of the notification if it follows cursor. That spares two trips through a busy loop.
-func (w *outcomeWatch) getBlock(cursor uint64, includeAudit bool) []*historypb.Block {
-	select {
-	case <-w.notified:
-	default:
-		return nil
-	}
-	block := &historypb.Block{}
-	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
-		return nil
-	}
-	if !includeAudit {
-		block.Audits = nil
-	}
-	return []*historypb.Block{block}
-}
-
-func (w *outcomeWatch) close() {
-	select {
-	case <-w.notified:
-	default:
-		if w.instance != nil {
-			w.instance.loop.Post(func() { w.cancel() })
-		}
-	}
-}
-
-func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*reprisev1.Transaction, error) {
-	deadline := time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
-	lookup := &reprisev1.LookupRequest{Ids: []string{request.Id}, IncludeAudit: request.IncludeAudit}
-	for {
-		watch := b.watchOutcome(request.Id)
-		response, err := b.Lookup(ctx, lookup)
-		if err != nil {
-			watch.close()
-			return nil, err
-		}
-		transaction := response.Transactions[0]
-		if transaction.Status != reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN || !time.Now().Before(deadline) {
-			watch.close()
-			return transaction, nil
-		}
-		watch.wait(ctx, deadline)
-		watch.close()
-	}
-}
-
-func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
-	cursor, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
-		if err := r.CheckServing(); err != nil || !request.FromLatest {
-			done(request.Cursor, err)
-		} else {
-			done(r.GetOutcomeCursor(), nil)
-		}
-	})
-	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
-	for err == nil {
-		if err = send(batch); err == nil {
-			batch, err = b.readOutcomeBatch(ctx, batch.Cursor, request.IncludeAudit)
-		}
-	}
-	return err
-}
-
-// readOutcomeBatch returns once it has an outcome, or a heartbeat is due.
-func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
-	deadline := time.Now().Add(streamHeartbeatInterval)
-	for {
-		watch := b.watchOutcome(replica.AnyTransaction)
-		blocks, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func([]*historypb.Block, *reprisev1.Error)) {
-			r.ReadOutcomes(cursor, includeAudit, done)
-		})
-		if err == nil && len(blocks) == 0 {
-			watch.wait(ctx, deadline)
-			blocks = watch.getBlock(cursor, includeAudit)
-		}
-		watch.close()
-		if err != nil {
-			return nil, err
-		}
-		batch, err := replica.ConvertBlocks(b.config.Self.Group, cursor, blocks)
-		if err != nil || len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
-			return batch, err
-		}
-		cursor = batch.Cursor
-	}
 }

@@ -20,7 +20,6 @@ const backupDataBytes = 512 << 10
 
 func (n *node) addBackupRoutes(routes *server.Routes) {
 	routes.Handle(reprisev1connect.NewBackupServiceHandler(backupService{n}, routes.HandlerOptions))
-	routes.Handle(reprisev1connect.NewUpgradeServiceHandler(upgradeService{n}, routes.HandlerOptions))
 }
 
 // backupService implements reprisev1connect.BackupServiceHandler.
@@ -50,8 +49,7 @@ func (s backupService) ReleaseCheckpoint(ctx context.Context, request *reprisev1
 }
 
 func (s backupService) DownloadFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
-	_, err := server.EncodeResult(request, s.sendFile(ctx, request, stream))
-	return err
+	return server.EncodeError(s.sendFile(ctx, request, stream))
 }
 
 func (s backupService) sendFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {

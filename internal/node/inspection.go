@@ -32,6 +32,5 @@ func (s inspectionService) ListReservations(ctx context.Context, request *repris
 }
 
 func (s inspectionService) ExportCounters(ctx context.Context, request *reprisev1.ExportCountersRequest, stream *connect.ServerStream[reprisev1.CounterBatch]) error {
-	_, err := server.EncodeResult[struct{}](nil, s.coordinator.ExportCounters(ctx, request, stream.Send))
-	return err
+	return server.EncodeError(s.coordinator.ExportCounters(ctx, request, stream.Send))
 }

@@ -9,31 +9,22 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/internal/buildinfo"
-	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/credentials"
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/eventloop"
-	"github.com/gendry-freight/reprise/internal/fetch"
-	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/monitoring"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/registry"
-	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/server"
 	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/internal/transport"
-	"github.com/gendry-freight/reprise/internal/workerpool"
 )
-
-// restartDelay separates two replica instances, so that a lasting failure does not spin.
-const restartDelay = 500 * time.Millisecond
 
 // Config describes one node.
 type Config struct {
@@ -60,7 +51,7 @@ type node struct {
 	config        Config
 	marker        marker
 	transport     *transport.Transport
-	metrics       *nodeMetrics
+	metrics       *monitoring.Monitor
 	router        *routing.Router
 	registryStore *registry.Store
 	// addresses are those on which this process listens.
@@ -74,11 +65,6 @@ type node struct {
 	lastFailure atomic.Pointer[string]
 }
 
-type instance struct {
-	loop    *eventloop.Loop
-	replica *replica.Replica
-}
-
 // Run serves until ctx ends, or the data directory turns out to be unusable for this node.
 func Run(ctx context.Context, config Config) error {
 	unlock, err := lockDataDirectory(&config)
@@ -88,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 	defer unlock()
 	requestHugePages()
 	n := &node{config: config}
-	n.metrics = newNodeMetrics(n)
+	n.metrics = monitoring.New(monitoring.Config{Self: config.Self, DataDirectory: config.DataDirectory, ReadReport: n.readReport})
 	if n.marker, err = locateMarker(config); err != nil {
 		return err
 	}
@@ -127,7 +113,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	api := server.New(server.Config{
 		Self: config.Self, Topology: config.Topology, Backend: backend{n}, Logger: config.Logger,
-		Interceptors: n.metrics.listInterceptors(), AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
+		Interceptors: []connect.Interceptor{n.metrics.NewInterceptor()}, AddRoutes: n.addRoutes, Credentials: n.credentials, RegistryStore: n.registryStore,
 	})
 	addressesChanged := n.applyAddresses(api)
 	config.Logger.Info("node is listening", "version", buildinfo.GetVersion(), "client", addresses.Client, "peer", addresses.Peer, "tls", n.credentials != nil)
@@ -148,30 +134,19 @@ func Run(ctx context.Context, config Config) error {
 		defer stop()
 		return api.ServeAndDrain(serveContext, clientListener)
 	})
-	group.Go(func() error {
-		n.followAddresses(groupContext, api, addressesChanged)
-		return nil
-	})
-	group.Go(func() error {
-		n.reloadOnSignal(groupContext)
-		return nil
-	})
-	group.Go(func() error {
-		api.GetRegistry().Run(groupContext)
-		return nil
-	})
-	group.Go(func() error {
-		n.watchCertificate(groupContext)
-		return nil
-	})
-	group.Go(func() error {
-		tuneGarbageCollector(groupContext)
-		return nil
-	})
-	group.Go(func() error {
-		n.reportStealTime(groupContext)
-		return nil
-	})
+	for _, runTask := range []func(context.Context){
+		func(ctx context.Context) { n.followAddresses(ctx, api, addressesChanged) },
+		n.reloadOnSignal,
+		api.GetRegistry().Run,
+		n.watchCertificate,
+		tuneGarbageCollector,
+		n.reportStealTime,
+	} {
+		group.Go(func() error {
+			runTask(groupContext)
+			return nil
+		})
+	}
 	return errors.Join(group.Wait(), n.transport.Close())
 }
 
@@ -180,7 +155,8 @@ func (n *node) addRoutes(routes *server.Routes) {
 	n.addDebugRoutes(routes)
 	n.addInspectionRoutes(routes)
 	n.addBackupRoutes(routes)
-	n.addMonitoringRoutes(routes)
+	n.addUpgradeRoutes(routes)
+	n.metrics.AddRoutes(routes)
 	addConsoleRoutes(routes)
 }
 
@@ -194,76 +170,4 @@ func (n *node) listen(address string) (net.Listener, error) {
 			"pass --credentials (see 'reprise credentials create'), or --allow-insecure-network on a trusted network", address)
 	}
 	return net.ListenTCP("tcp", resolved)
-}
-
-func (n *node) deliver(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
-	current := n.instance.Load()
-	if current == nil {
-		release()
-		return
-	}
-	current.loop.Post(func() {
-		current.replica.Receive(from, channel, payload)
-		release()
-	})
-}
-
-func (n *node) runInstances(ctx context.Context) error {
-	for n.waitUntilSlotIsOwned(ctx) {
-		err := n.runInstance(ctx)
-		if ctx.Err() != nil {
-			return nil
-		}
-		if errors.Is(err, platform.ErrUnsupportedFormat) {
-			return err
-		}
-		n.metrics.CountReplicaRestart()
-		n.lastFailure.Store(new(err.Error()))
-		n.config.Logger.Error("restarting the replica", "cause", err)
-		if !contexttime.Sleep(ctx, restartDelay) {
-			return nil
-		}
-	}
-	return nil
-}
-
-func (n *node) runInstance(ctx context.Context) error {
-	config, loop := n.config, eventloop.New()
-	configured := n.configuration.Load()
-	fetcher, err := fetch.New(fetch.Config{Endpoints: configured.endpoints, Post: loop.Post, Logger: config.Logger})
-	if err != nil {
-		return err
-	}
-	defer fetcher.Close()
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchers.Go(func() { n.followEndpoints(ctx, configured, fetcher, loop.Post) })
-	watchers.Go(func() {
-		if n.waitUntilReplaced(ctx) {
-			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
-		}
-	})
-	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart})
-	defer workers.Close()
-
-	n.transport.Reset()
-	opened, err := replica.Open(replica.Config{
-		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
-		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
-		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
-		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
-	})
-	if err != nil {
-		return err
-	}
-	n.instance.Store(&instance{loop, opened})
-	err = loop.Run(ctx, func() {
-		if opened.Flush(); !loop.IsStopped() {
-			n.transport.Flush()
-		}
-	})
-	n.instance.Store(nil)
-	return errors.Join(err, opened.Close())
 }

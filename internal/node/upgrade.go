@@ -4,11 +4,16 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/buildinfo"
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/server"
 )
+
+func (n *node) addUpgradeRoutes(routes *server.Routes) {
+	routes.Handle(reprisev1connect.NewUpgradeServiceHandler(upgradeService{n}, routes.HandlerOptions))
+}
 
 // upgradeService implements reprisev1connect.UpgradeServiceHandler.
 type upgradeService struct{ *node }

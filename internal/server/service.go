@@ -38,10 +38,14 @@ func EncodeResult[Response any](response *Response, err error) (*Response, error
 	if err == nil {
 		return response, nil
 	}
-	return nil, encodeError(err)
+	return nil, EncodeError(err)
 }
 
-func encodeError(err error) error {
+// EncodeError is EncodeResult for a call without a response. It returns nil for nil.
+func EncodeError(err error) error {
+	if err == nil {
+		return nil
+	}
 	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
 		return rpc.EncodeError(decoded)
 	}
@@ -130,7 +134,7 @@ func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamO
 	if err := cmp.Or(getCaller(ctx).checkStream(), validation.CheckGroup(request.Group, len(s.topology.Groups))); err != nil {
 		return rpc.EncodeError(err)
 	}
-	return encodeError(preferTokenError(ctx, s.selectRouter(ctx).StreamOutcomes(ctx, request, stream.Send)))
+	return EncodeError(preferTokenError(ctx, s.selectRouter(ctx).StreamOutcomes(ctx, request, stream.Send)))
 }
 
 func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
@@ -171,7 +175,7 @@ func (s *service) ActivateDeployment(ctx context.Context, request *reprisev1.Act
 func (s *service) GetNodeStatus(ctx context.Context, _ *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
 	status, err := s.backend.GetNodeStatus(ctx)
 	if err != nil {
-		return nil, encodeError(err)
+		return nil, EncodeError(err)
 	}
 	return getCaller(ctx).filterStatus(status), nil
 }

@@ -3,27 +3,10 @@ package node
 import (
 	"context"
 
-	"connectrpc.com/connect"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/monitoring"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/server"
 )
-
-// nodeMetrics outlives the replica instances.
-type nodeMetrics struct{ *monitoring.Monitor }
-
-func newNodeMetrics(n *node) *nodeMetrics {
-	monitor := monitoring.New(monitoring.Config{Self: n.config.Self, DataDirectory: n.config.DataDirectory, ReadReport: n.readReport})
-	return &nodeMetrics{monitor}
-}
-
-func (m *nodeMetrics) listInterceptors() []connect.Interceptor {
-	return []connect.Interceptor{m.NewInterceptor()}
-}
-
-func (n *node) addMonitoringRoutes(routes *server.Routes) { n.metrics.AddRoutes(routes) }
 
 // readReport waits until the loop answers or stops.
 func (n *node) readReport() *reprisev1.NodeReport {

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/contexttime"
+	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/eventloop"
+	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/workerpool"
+)
+
+// restartDelay separates two replica instances, so that a lasting failure does not spin.
+const restartDelay = 500 * time.Millisecond
+
+type instance struct {
+	loop    *eventloop.Loop
+	replica *replica.Replica
+}
+
+func (n *node) runInstances(ctx context.Context) error {
+	for n.waitUntilSlotIsOwned(ctx) {
+		err := n.runInstance(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, platform.ErrUnsupportedFormat) {
+			return err
+		}
+		n.metrics.CountReplicaRestart()
+		n.lastFailure.Store(new(err.Error()))
+		n.config.Logger.Error("restarting the replica", "cause", err)
+		if !contexttime.Sleep(ctx, restartDelay) {
+			return nil
+		}
+	}
+	return nil
+}
+
+func (n *node) runInstance(ctx context.Context) error {
+	config, loop := n.config, eventloop.New()
+	configured := n.configuration.Load()
+	fetcher, err := fetch.New(fetch.Config{Endpoints: configured.endpoints, Post: loop.Post, Logger: config.Logger})
+	if err != nil {
+		return err
+	}
+	defer fetcher.Close()
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchers.Go(func() { n.followEndpoints(ctx, configured, fetcher, loop.Post) })
+	watchers.Go(func() {
+		if n.waitUntilReplaced(ctx) {
+			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
+		}
+	})
+	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart})
+	defer workers.Close()
+
+	n.transport.Reset()
+	opened, err := replica.Open(replica.Config{
+		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
+		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
+		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
+		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+	})
+	if err != nil {
+		return err
+	}
+	n.instance.Store(&instance{loop, opened})
+	err = loop.Run(ctx, func() {
+		if opened.Flush(); !loop.IsStopped() {
+			n.transport.Flush()
+		}
+	})
+	n.instance.Store(nil)
+	return errors.Join(err, opened.Close())
+}
+
+func (n *node) deliver(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
+	current := n.instance.Load()
+	if current == nil {
+		release()
+		return
+	}
+	current.loop.Post(func() {
+		current.replica.Receive(from, channel, payload)
+		release()
+	})
+}
