@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -14,7 +15,7 @@ import (
 func FuzzManifest(f *testing.F) {
 	device := simulation.NewDisk(1)
 	sample, err := writeSnapshot(newStore(device.Mount()), nil, map[string][]byte{"data/000001.sst": []byte("table")})
-	requireNoError(f, err)
+	testkit.RequireNoError(f, err)
 	image := device.SaveImage()
 	for _, filePath := range []string{"data/000001.sst", "../manifest", "missing", "data", "data/000001.sst/child"} {
 		sample.Files[0].Path = filePath
@@ -23,13 +24,13 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		device.RestoreImage(image)
 		store := newStore(device.Mount())
-		requireNoError(t, disk.WriteChecksummedFile(store.FileSystem, store.getPath(sample.Name, manifestFileName), manifestVersion, payload))
+		testkit.RequireNoError(t, disk.WriteChecksummedFile(store.FileSystem, store.getPath(sample.Name, manifestFileName), manifestVersion, payload))
 		manifest, _, err := store.Open()
 		if err == nil {
 			err = store.Verify(manifest)
 		}
 		if !errors.Is(err, platform.ErrCorrupt) {
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/transfer"
 )
 
@@ -21,13 +22,6 @@ var testFiles = map[string][]byte{
 	"data/0001.sst": bytes.Repeat([]byte("table"), 10_000),
 	"data/0002.sst": []byte("small table"),
 	"data/MANIFEST": []byte("manifest"),
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newStore(fileSystem platform.FileSystem) Store {
@@ -59,23 +53,23 @@ func writeSnapshot(store Store, previous *Manifest, files map[string][]byte) (*M
 func openWithSnapshot(t *testing.T, fileSystem platform.FileSystem) (Store, *Manifest) {
 	store := newStore(fileSystem)
 	_, _, err := store.Open()
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	manifest, err := writeSnapshot(store, nil, testFiles)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return store, manifest
 }
 
 func requireContents(t *testing.T, store Store, manifest *Manifest) {
 	t.Helper()
-	requireNoError(t, store.Verify(manifest))
+	testkit.RequireNoError(t, store.Verify(manifest))
 	for name, expected := range testFiles {
 		actual, err := disk.ReadFile(store.FileSystem, path.Join(store.GetStateDirectory(manifest.Name), name))
-		if requireNoError(t, err); !bytes.Equal(actual, expected) {
+		if testkit.RequireNoError(t, err); !bytes.Equal(actual, expected) {
 			t.Errorf("file %s differs", name)
 		}
 	}
 	_, err := store.FileSystem.List(path.Join(store.GetStateDirectory(manifest.Name), "unused"))
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 }
 
 func TestPowerLossLeavesCompleteSnapshot(t *testing.T) {
@@ -90,12 +84,12 @@ func TestPowerLossLeavesCompleteSnapshot(t *testing.T) {
 
 		store = newStore(device.Mount())
 		latest, obsoleteNames, err := store.Open()
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if isSealed && latest.Name != second.Name {
 			t.Fatalf("operation %d: the latest snapshot is %s, expected %s", operationCount, latest.Name, second.Name)
 		}
 		for _, name := range obsoleteNames {
-			requireNoError(t, store.Remove(name))
+			testkit.RequireNoError(t, store.Remove(name))
 		}
 		requireContents(t, store, latest)
 		if entries, _ := store.FileSystem.List(store.getPath()); len(entries) != 1 {
@@ -115,7 +109,7 @@ func TestDamageIsCorruption(t *testing.T) {
 	} {
 		device := simulation.NewDisk(1)
 		store, manifest := openWithSnapshot(t, device.Mount())
-		requireNoError(t, damage(device, store.getPath(manifest.Name)))
+		testkit.RequireNoError(t, damage(device, store.getPath(manifest.Name)))
 		latest, _, err := store.Open()
 		if err == nil {
 			err = store.Verify(latest)
@@ -130,8 +124,8 @@ func TestOnlyUnchangedImmutableFilesKeepChecksums(t *testing.T) {
 	store, first := openWithSnapshot(t, simulation.NewDisk(1).Mount())
 	files := map[string][]byte{"dump": testFiles["dump"], "data/0001.sst": testFiles["data/0001.sst"], "data/0002.sst": []byte("other table")}
 	second, err := writeSnapshot(store, first, files)
-	requireNoError(t, err)
-	requireNoError(t, store.Verify(second))
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, store.Verify(second))
 	var reusedPaths []string
 	for _, file := range second.Files {
 		if slices.Contains(first.Files, file) {
@@ -179,24 +173,24 @@ func TestDownload(t *testing.T) {
 			world := simulation.NewWorld(1)
 			source, target := world.GetMachine(platform.NodeID{Slot: 0}), world.GetMachine(platform.NodeID{Slot: 1})
 			for _, machine := range []*simulation.Machine{source, target} {
-				requireNoError(t, machine.Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
+				testkit.RequireNoError(t, machine.Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
 					return &transferProcess{loop, transfer.New(transfer.Config{Loop: loop, Network: network, FileSystem: machine.GetFileSystem(), Directory: "/node"})}, nil
 				}))
 			}
 			sourceStore, remote := openWithSnapshot(t, source.GetFileSystem())
 			if test.prepare != nil {
-				requireNoError(t, test.prepare(fixture{world, source, sourceStore, remote}))
+				testkit.RequireNoError(t, test.prepare(fixture{world, source, sourceStore, remote}))
 			}
 			store, process := newStore(target.GetFileSystem()), target.GetProcess().(*transferProcess)
 			_, _, err := store.Open()
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			var results []error
 			target.Call(func() {
 				download := StartDownload(DownloadConfig{
 					Loop: process.loop, Transfer: process.service, Store: store, From: source.GetID(), Remote: remote, Name: "local",
 					Done: func(_ *Manifest, err error) {
 						if results = append(results, err); err != nil {
-							requireNoError(t, store.Remove("local"))
+							testkit.RequireNoError(t, store.Remove("local"))
 						}
 					},
 				})
@@ -217,7 +211,7 @@ func TestDownload(t *testing.T) {
 			target.LosePower()
 			store = newStore(target.GetFileSystem())
 			latest, _, err := store.Open()
-			requireNoError(t, err)
+			testkit.RequireNoError(t, err)
 			if requireContents(t, store, latest); latest.Index != remote.Index || latest.Term != remote.Term {
 				t.Errorf("the snapshot is at index %d of term %d, expected %d of %d", latest.Index, latest.Term, remote.Index, remote.Term)
 			}

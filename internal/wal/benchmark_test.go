@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // BenchmarkAppend measures synced appends on the disk of the temporary directory, with compaction.
@@ -14,7 +15,7 @@ func BenchmarkAppend(b *testing.B) {
 	for _, dataBytes := range []int{200, 16 << 10, 256 << 10} {
 		b.Run(fmt.Sprint(dataBytes), func(b *testing.B) {
 			log, err := Open(Config{FileSystem: disk.OS{}, Directory: b.TempDir()})
-			requireNoError(b, err)
+			testkit.RequireNoError(b, err)
 			defer log.Close()
 			data := make([]byte, dataBytes)
 			var latencies []time.Duration
@@ -23,10 +24,10 @@ func BenchmarkAppend(b *testing.B) {
 				entries := makeEntries(index, 1, 1, 0)
 				entries[0].Data = data
 				start := time.Now()
-				requireNoError(b, log.Append(nil, entries, true))
+				testkit.RequireNoError(b, log.Append(nil, entries, true))
 				latencies = append(latencies, time.Since(start))
 				if log.GetBytesAfter(0) > 2*DefaultSegmentBytes {
-					requireNoError(b, log.Compact(index))
+					testkit.RequireNoError(b, log.Compact(index))
 				}
 			}
 			slices.Sort(latencies)
@@ -40,15 +41,15 @@ func BenchmarkAppend(b *testing.B) {
 func BenchmarkOpen(b *testing.B) {
 	config := Config{FileSystem: disk.OS{}, Directory: b.TempDir()}
 	log, err := Open(config)
-	requireNoError(b, err)
+	testkit.RequireNoError(b, err)
 	for index := uint64(1); log.GetBytesAfter(0) < 256<<20; index += 16 {
-		requireNoError(b, log.Append(nil, makeEntries(index, 1, 16, 64<<10), false))
+		testkit.RequireNoError(b, log.Append(nil, makeEntries(index, 1, 16, 64<<10), false))
 	}
 	b.SetBytes(log.GetBytesAfter(0))
-	requireNoError(b, log.Close())
+	testkit.RequireNoError(b, log.Close())
 	for b.Loop() {
 		log, err := Open(config)
-		requireNoError(b, err)
-		requireNoError(b, log.Close())
+		testkit.RequireNoError(b, err)
+		testkit.RequireNoError(b, log.Close())
 	}
 }

@@ -16,21 +16,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 const testDirectory = "/node/log"
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openLog(t testing.TB, fileSystem platform.FileSystem, segmentBytes int64) *Log {
 	t.Helper()
 	log, err := Open(Config{FileSystem: fileSystem, Directory: testDirectory, SegmentBytes: segmentBytes})
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return log
 }
 
@@ -62,7 +56,7 @@ func isSameEntry(a, b *raftpb.Entry) bool {
 func readAllEntries(t testing.TB, log *Log) []*raftpb.Entry {
 	t.Helper()
 	entries, err := log.GetEntries(log.GetFirstIndex(), log.GetLastIndex()+1, math.MaxUint64)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	return entries
 }
 
@@ -84,10 +78,10 @@ func TestBoundsFollowRaftStorage(t *testing.T) {
 	if term, err := log.GetTerm(0); log.GetFirstIndex() != 1 || log.GetLastIndex() != 0 || term != 0 || err != nil || !raft.IsEmptyHardState(log.GetHardState()) {
 		t.Fatalf("new log has range [%d, %d], term %d, error %v", log.GetFirstIndex(), log.GetLastIndex(), term, err)
 	}
-	requireNoError(t, log.Append(makeHardState(3, 2, 1), makeEntries(1, 3, 10, 100), true))
-	requireNoError(t, log.Append(&raftpb.HardState{}, nil, true))
-	requireNoError(t, log.Compact(4))
-	requireNoError(t, log.Compact(2))
+	testkit.RequireNoError(t, log.Append(makeHardState(3, 2, 1), makeEntries(1, 3, 10, 100), true))
+	testkit.RequireNoError(t, log.Append(&raftpb.HardState{}, nil, true))
+	testkit.RequireNoError(t, log.Compact(4))
+	testkit.RequireNoError(t, log.Compact(2))
 	if !proto.Equal(log.GetHardState(), makeHardState(3, 2, 1)) {
 		t.Errorf("hard state is %v", log.GetHardState())
 	}
@@ -116,7 +110,7 @@ func TestBoundsFollowRaftStorage(t *testing.T) {
 		}
 	}
 	requireEntries(t, log, makeEntries(5, 3, 6, 100))
-	requireNoError(t, log.Close())
+	testkit.RequireNoError(t, log.Close())
 	if err := log.Append(nil, makeEntries(11, 4, 1, 0), true); err != ErrClosed {
 		t.Errorf("Append after Close returned %v", err)
 	}
@@ -133,10 +127,10 @@ func TestProtobufOverheadIsAnUpperBound(t *testing.T) {
 func TestAppendUsesOneWriteAndOneSync(t *testing.T) {
 	device := simulation.NewDisk(1)
 	log := openLog(t, device.Mount(), 0)
-	requireNoError(t, log.Append(nil, makeEntries(1, 1, 1, 10), true))
+	testkit.RequireNoError(t, log.Append(nil, makeEntries(1, 1, 1, 10), true))
 	before := device.GetOperationCount()
 	for i := range uint64(100) {
-		requireNoError(t, log.Append(makeHardState(1, 1, i), makeEntries(2+5*i, 1, 5, 1000), true))
+		testkit.RequireNoError(t, log.Append(makeHardState(1, 1, i), makeEntries(2+5*i, 1, 5, 1000), true))
 	}
 	if count := device.GetOperationCount() - before; count != 200 {
 		t.Fatalf("100 appends used %d operations, expected 200", count)
@@ -153,23 +147,23 @@ func TestDiskUsageIsBounded(t *testing.T) {
 		}
 		return total
 	}
-	requireNoError(t, log.Append(nil, makeEntries(1, 1, 1, 10), true))
+	testkit.RequireNoError(t, log.Append(nil, makeEntries(1, 1, 1, 10), true))
 	if usage := measureUsage(); usage > 8<<10 {
 		t.Fatalf("a log with one entry uses %d bytes", usage)
 	}
 	for index := uint64(2); index <= 1000; index++ {
-		requireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 3900), true))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 3900), true))
 	}
 	if total, tail, none := log.GetBytesAfter(0), log.GetBytesAfter(990), log.GetBytesAfter(1000); total < 999*3900 || total > 1000*4096 || tail < 39000 || tail > 40960 || none != 0 {
 		t.Fatalf("GetBytesAfter is %d for all entries, %d for 10 and %d for none", total, tail, none)
 	}
-	requireNoError(t, log.Compact(1000))
+	testkit.RequireNoError(t, log.Compact(1000))
 	usage := measureUsage()
 	if limit := int64(maxSpareFiles+2) * segmentBytes; usage > limit {
 		t.Fatalf("compacted log uses %d bytes, the limit is %d", usage, limit)
 	}
 	for index := uint64(1001); index <= 1050; index++ {
-		requireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 3900), true))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 3900), true))
 	}
 	if growth := measureUsage() - usage; growth > segmentBytes {
 		t.Fatalf("the log grew by %d bytes although it has spare files", growth)
@@ -181,12 +175,12 @@ func TestEntriesBeyondTheCacheAreVerified(t *testing.T) {
 	log := openLog(t, device.Mount(), 4<<20)
 	entries := makeEntries(1, 1, 20, 1<<20)
 	for i := range entries {
-		requireNoError(t, log.Append(nil, entries[i:i+1], false))
+		testkit.RequireNoError(t, log.Append(nil, entries[i:i+1], false))
 	}
 	requireEntries(t, log, entries)
 	for _, file := range device.ListFiles() {
 		if strings.HasSuffix(file.Path, segmentSuffix) {
-			requireNoError(t, device.FlipByte(file.Path, 1000))
+			testkit.RequireNoError(t, device.FlipByte(file.Path, 1000))
 		}
 	}
 	if _, err := log.GetEntries(1, 2, 0); !errors.Is(err, platform.ErrCorrupt) {
@@ -235,10 +229,10 @@ func TestReadersDoNotWaitForSyncs(t *testing.T) {
 		readCount++
 	}
 	for index := uint64(1); index <= 5; index++ {
-		requireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 1000), true))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(index, 1, 1, 1000), true))
 	}
-	requireNoError(t, log.Compact(3))
-	requireNoError(t, log.Reset(10, 2))
+	testkit.RequireNoError(t, log.Compact(3))
+	testkit.RequireNoError(t, log.Reset(10, 2))
 	if readCount != 12 {
 		t.Fatalf("%d reads ran, expected 12", readCount)
 	}
@@ -248,13 +242,13 @@ func TestConcurrentUseOnRealFiles(t *testing.T) {
 	const recoveredCount, lastIndex, dataBytes = 300, 600, 2000
 	config := Config{FileSystem: disk.OS{}, Directory: t.TempDir(), SegmentBytes: 32 << 10}
 	log, err := Open(config)
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 	for index := uint64(1); index <= recoveredCount; index += 10 {
-		requireNoError(t, log.Append(nil, makeEntries(index, 1, 10, dataBytes), false))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(index, 1, 10, dataBytes), false))
 	}
-	requireNoError(t, log.Close())
+	testkit.RequireNoError(t, log.Close())
 	log, err = Open(config) // The cache is now empty, so readers use the segments that Compact recycles.
-	requireNoError(t, err)
+	testkit.RequireNoError(t, err)
 
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -288,10 +282,10 @@ func TestConcurrentUseOnRealFiles(t *testing.T) {
 		})
 	}
 	group.Wait()
-	requireNoError(t, log.Close())
+	testkit.RequireNoError(t, log.Close())
 	log, err = Open(config)
-	requireNoError(t, err)
-	requireNoError(t, log.Compact(recoveredCount))
+	testkit.RequireNoError(t, err)
+	testkit.RequireNoError(t, log.Compact(recoveredCount))
 	requireEntries(t, log, makeEntries(recoveredCount+1, 1, lastIndex-recoveredCount, dataBytes))
-	requireNoError(t, log.Close())
+	testkit.RequireNoError(t, log.Close())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 const (
@@ -28,7 +29,7 @@ func writeSampleLog(t testing.TB) (*simulation.Disk, *Log, []*raftpb.Entry) {
 	log := openLog(t, device.Mount(), sampleSegmentBytes)
 	entries := makeEntries(1, 1, sampleEntryCount, 700)
 	for i := range entries {
-		requireNoError(t, log.Append(nil, entries[i:i+1], true))
+		testkit.RequireNoError(t, log.Append(nil, entries[i:i+1], true))
 	}
 	return device, log, entries
 }
@@ -43,17 +44,17 @@ func TestDamageAtEveryOffset(t *testing.T) {
 		device, log, entries := writeSampleLog(t)
 		tailOffset, survivors := int64(sampleRecordBytes), entries[:sampleEntryCount-1]
 		if isClosed {
-			requireNoError(t, log.Close())
+			testkit.RequireNoError(t, log.Close())
 			tailOffset, survivors = 2*sampleRecordBytes, entries
 		}
 		image := device.SaveImage()
 		for _, file := range device.ListFiles() {
 			for offset := range file.Size {
 				device.RestoreImage(image)
-				requireNoError(t, device.FlipByte(file.Path, offset))
+				testkit.RequireNoError(t, device.FlipByte(file.Path, offset))
 				log, err := tryOpen(device)
 				if file.Path == lastSampleSegment && offset >= tailOffset {
-					requireNoError(t, err)
+					testkit.RequireNoError(t, err)
 					requireEntries(t, log, survivors)
 				} else if !errors.Is(err, platform.ErrCorrupt) {
 					t.Fatalf("damage to %s at offset %d gave %v", file.Path, offset, err)
@@ -68,7 +69,7 @@ func TestDamagedFilesAreCorrupt(t *testing.T) {
 	image := device.SaveImage()
 	check := func(description string, damage func(platform.FileSystem) error) {
 		device.RestoreImage(image)
-		requireNoError(t, damage(device.Mount()))
+		testkit.RequireNoError(t, damage(device.Mount()))
 		before := device.ListFiles()
 		if _, err := tryOpen(device); !errors.Is(err, platform.ErrCorrupt) {
 			t.Errorf("%s gave %v", description, err)
@@ -81,7 +82,7 @@ func TestDamagedFilesAreCorrupt(t *testing.T) {
 		check("removing "+file.Path, func(f platform.FileSystem) error { return f.RemoveAll(file.Path) })
 		device.RestoreImage(image)
 		data, err := disk.ReadFile(device.Mount(), file.Path)
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if file.Path != lastSampleSegment {
 			check("truncating "+file.Path, func(f platform.FileSystem) error { return disk.WriteFileAtomically(f, file.Path, data[:len(data)/2]) })
 		}
@@ -94,7 +95,7 @@ func TestDamagedFilesAreCorrupt(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	device, log, _ := writeSampleLog(t)
-	requireNoError(t, disk.WriteChecksummedFile(device.Mount(), log.getManifestPath(), formatVersion+1, nil))
+	testkit.RequireNoError(t, disk.WriteChecksummedFile(device.Mount(), log.getManifestPath(), formatVersion+1, nil))
 	if _, err := tryOpen(device); !errors.Is(err, platform.ErrUnsupportedFormat) {
 		t.Fatalf("Open returned %v", err)
 	}
@@ -112,9 +113,9 @@ func TestEntryDataCannotImitateSectors(t *testing.T) {
 			entries[1].Data = append(entries[1].Data, imitation...)
 		}
 		entries[0].Data = nil
-		requireNoError(t, log.Append(nil, entries[:1], true))
-		requireNoError(t, log.Append(nil, entries[1:], false))
-		requireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
+		testkit.RequireNoError(t, log.Append(nil, entries[:1], true))
+		testkit.RequireNoError(t, log.Append(nil, entries[1:], false))
+		testkit.RequireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
 		device.Crash()
 		requireEntries(t, openLog(t, device.Mount(), 0), entries[:1])
 	}
@@ -125,7 +126,7 @@ func TestProcessCrashKeepsUnsyncedAppendsAndOpenSyncsThem(t *testing.T) {
 		device := simulation.NewDisk(seed)
 		log := openLog(t, device.Mount(), 0)
 		entries := makeEntries(1, 1, 3, 5000)
-		requireNoError(t, log.Append(nil, entries[:2], false))
+		testkit.RequireNoError(t, log.Append(nil, entries[:2], false))
 		device.FailSyncs(1)
 		if err := log.Append(nil, entries[2:], true); !errors.Is(err, syscall.EIO) {
 			t.Fatalf("Append returned %v, expected EIO", err)
@@ -142,13 +143,13 @@ func TestCompactAfterFailedReplacement(t *testing.T) {
 	for seed := range uint64(50) {
 		device := simulation.NewDisk(seed)
 		log := openLog(t, device.Mount(), sampleSegmentBytes)
-		requireNoError(t, log.Append(nil, makeEntries(1, 1, 4, 700), true))
-		requireNoError(t, log.Append(nil, makeEntries(5, 1, 1, 10), true))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(1, 1, 4, 700), true))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(5, 1, 1, 10), true))
 		device.FailSyncs(1)
 		if log.Append(nil, makeEntries(3, 2, 1, 10), true) == nil {
 			t.Fatal("Append succeeded although its sync failed")
 		}
-		requireNoError(t, log.Compact(5))
+		testkit.RequireNoError(t, log.Compact(5))
 		device.LosePower()
 		openLog(t, device.Mount(), sampleSegmentBytes)
 	}
@@ -159,7 +160,7 @@ func TestPowerLossAtEachStepOfARotation(t *testing.T) {
 		device := simulation.NewDisk(seed)
 		log := openLog(t, device.Mount(), sampleSegmentBytes)
 		entries := makeEntries(1, 1, 4, 700)
-		requireNoError(t, log.Append(nil, entries[:3], true))
+		testkit.RequireNoError(t, log.Append(nil, entries[:3], true))
 		device.LosePowerAfter(int(seed % 10))
 		err := log.Append(nil, entries[3:], true)
 		device.LosePower()
@@ -174,12 +175,12 @@ func TestAppendAfterFailedReset(t *testing.T) {
 	device := simulation.NewDisk(1)
 	log := openLog(t, device.Mount(), 0)
 	entries := makeEntries(1, 1, 2, 10)
-	requireNoError(t, log.Append(nil, entries[:1], true))
+	testkit.RequireNoError(t, log.Append(nil, entries[:1], true))
 	device.FailSyncsAfter(1, 1) // The new manifest already has its name when the directory sync fails.
 	if err := log.Reset(100, 2); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Reset returned %v, expected EIO", err)
 	}
-	requireNoError(t, log.Append(nil, entries[1:], true))
+	testkit.RequireNoError(t, log.Append(nil, entries[1:], true))
 	device.Crash()
 	requireEntries(t, openLog(t, device.Mount(), 0), entries)
 }
@@ -188,12 +189,12 @@ func TestRecordAfterATornOneNeverReappears(t *testing.T) {
 	device := simulation.NewDisk(1)
 	log := openLog(t, device.Mount(), 0)
 	for index := range uint64(3) {
-		requireNoError(t, log.Append(nil, makeEntries(index+1, 1, 1, 10), index == 0))
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(index+1, 1, 1, 10), index == 0))
 	}
-	requireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
+	testkit.RequireNoError(t, device.FlipByte(log.active.segment.path, sectorBytes))
 	device.Crash()
 	log = openLog(t, device.Mount(), 2*sectorBytes) // With this size, no zeros follow the next record.
-	requireNoError(t, log.Append(nil, makeEntries(2, 2, 1, 10), true))
+	testkit.RequireNoError(t, log.Append(nil, makeEntries(2, 2, 1, 10), true))
 	device.LosePower()
 	requireEntries(t, openLog(t, device.Mount(), 0), append(makeEntries(1, 1, 1, 10), makeEntries(2, 2, 1, 10)...))
 }
@@ -202,11 +203,11 @@ func TestRecordAfterATornOneNeverReappears(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	device := simulation.NewDisk(1)
 	log := openLog(f, device.Mount(), sampleSegmentBytes)
-	requireNoError(f, log.Append(makeHardState(1, 2, 3), makeEntries(1, 1, 3, 200), true))
-	requireNoError(f, log.Append(nil, makeEntries(2, 2, 1, 10), true))
+	testkit.RequireNoError(f, log.Append(makeHardState(1, 2, 3), makeEntries(1, 1, 3, 200), true))
+	testkit.RequireNoError(f, log.Append(nil, makeEntries(2, 2, 1, 10), true))
 	segmentPath, manifestPath := log.active.segment.path, log.getManifestPath()
 	segmentData, err := disk.ReadFile(device.Mount(), segmentPath)
-	requireNoError(f, err)
+	testkit.RequireNoError(f, err)
 	f.Add(log.manifest.encode(), segmentData, true)
 	f.Add(log.manifest.encode(), segmentData[:700], false)
 
@@ -217,14 +218,14 @@ func FuzzOpen(f *testing.F) {
 			writeSectorHeaders(sector, 1, number, getSyncedCount(sector))
 		}
 		device := simulation.NewDisk(1)
-		requireNoError(t, device.Mount().MakeDirectories(testDirectory))
-		requireNoError(t, disk.WriteChecksummedFile(device.Mount(), manifestPath, formatVersion, manifestData))
-		requireNoError(t, disk.WriteFileAtomically(device.Mount(), segmentPath, segmentData))
+		testkit.RequireNoError(t, device.Mount().MakeDirectories(testDirectory))
+		testkit.RequireNoError(t, disk.WriteChecksummedFile(device.Mount(), manifestPath, formatVersion, manifestData))
+		testkit.RequireNoError(t, disk.WriteFileAtomically(device.Mount(), segmentPath, segmentData))
 		log, err := tryOpen(device)
 		if errors.Is(err, platform.ErrCorrupt) {
 			return
 		}
-		requireNoError(t, err)
+		testkit.RequireNoError(t, err)
 		if log.GetLastIndex() < math.MaxUint64 {
 			entries := readAllEntries(t, log)
 			device.LosePower()

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/gendry-freight/reprise/internal/kv"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // faultyEngine fails the operations that isAffected selects while isFailing is set.
@@ -39,17 +40,10 @@ func newFaultyEngineOn(fileSystem vfs.FS, errno syscall.Errno, isAffected func(e
 	return e
 }
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openDatabase(t *testing.T, e kv.Engine, directory string) kv.Database {
 	t.Helper()
 	opened, err := e.Open(directory, kv.ProfileRandom)
-	checkError(t, err)
+	testkit.RequireNoError(t, err)
 	return opened
 }
 
@@ -79,8 +73,8 @@ func TestCompactionsRunWithoutPeriodicScheduler(t *testing.T) {
 	opened := openDatabase(t, NewEngine(nil), t.TempDir())
 	defer opened.Close()
 	for range 40 {
-		checkError(t, writeKey(opened, "key"))
-		checkError(t, opened.Flush())
+		testkit.RequireNoError(t, writeKey(opened, "key"))
+		testkit.RequireNoError(t, opened.Flush())
 	}
 	waitUntil(t, "level 0 is compacted", func() bool { return opened.(*database).db.Metrics().Levels[0].Sublevels < 4 })
 }
@@ -94,7 +88,7 @@ func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {
 			})
 			directory := filepath.Join(t.TempDir(), "database")
 			database := openDatabase(t, e, directory)
-			checkError(t, writeKey(database, "before"))
+			testkit.RequireNoError(t, writeKey(database, "before"))
 
 			e.isFailing.Store(true)
 			for index, err := range []error{database.Flush(), writeKey(database, "during"), database.Checkpoint(directory + "-checkpoint")} {
@@ -106,10 +100,10 @@ func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {
 
 			e.isFailing.Store(false)
 			waitUntil(t, "a write succeeds", func() bool { return writeKey(database, "after") == nil })
-			checkError(t, database.Flush())
+			testkit.RequireNoError(t, database.Flush())
 
 			e.isFailing.Store(true)
-			checkError(t, writeKey(database, "unflushed"))
+			testkit.RequireNoError(t, writeKey(database, "unflushed"))
 			if database.Flush() == nil {
 				t.Fatal("Flush succeeded on a full disk")
 			}
@@ -118,7 +112,7 @@ func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {
 
 			database = openDatabase(t, e, directory)
 			checkKeys(t, database, "before", "after")
-			checkError(t, database.Close())
+			testkit.RequireNoError(t, database.Close())
 		})
 	}
 }
@@ -132,9 +126,9 @@ func TestFailedSyncRequiresReopening(t *testing.T) {
 			})
 			directory := filepath.Join(t.TempDir(), "database")
 			database := openDatabase(t, e, directory)
-			checkError(t, writeKey(database, "flushed"))
-			checkError(t, database.Flush())
-			checkError(t, writeKey(database, "unflushed"))
+			testkit.RequireNoError(t, writeKey(database, "flushed"))
+			testkit.RequireNoError(t, database.Flush())
+			testkit.RequireNoError(t, writeKey(database, "unflushed"))
 
 			e.isFailing.Store(true)
 			firstError := database.Flush()
@@ -148,7 +142,7 @@ func TestFailedSyncRequiresReopening(t *testing.T) {
 
 			database = openDatabase(t, e, directory)
 			checkKeys(t, database, "flushed")
-			checkError(t, database.Close())
+			testkit.RequireNoError(t, database.Close())
 		})
 	}
 }

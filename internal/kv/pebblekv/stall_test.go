@@ -74,7 +74,7 @@ func TestFailedSyncOfCheckpointDirectoryGivesError(t *testing.T) {
 	})
 	database := openDatabase(t, e, t.TempDir())
 	defer database.Close()
-	checkError(t, writeKey(database, "key"))
+	testkit.RequireNoError(t, writeKey(database, "key"))
 	e.isFailing.Store(true)
 	if err := database.Checkpoint(checkpointDirectory); !errors.Is(err, kv.ErrFailed) {
 		t.Fatalf("Checkpoint returned %v, expected ErrFailed", err)
@@ -86,7 +86,7 @@ func TestOpenOnFullDiskGivesError(t *testing.T) {
 	e := newFaultyEngine(syscall.ENOSPC, func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileWrite })
 	directory := t.TempDir()
 	database := openDatabase(t, e, directory)
-	checkError(t, errors.Join(writeKey(database, "key"), database.Flush(), database.Close()))
+	testkit.RequireNoError(t, errors.Join(writeKey(database, "key"), database.Flush(), database.Close()))
 
 	e.isFailing.Store(true)
 	openErrors := make(chan error, 1)
@@ -100,7 +100,7 @@ func TestOpenOnFullDiskGivesError(t *testing.T) {
 	e.isFailing.Store(false)
 	database = openDatabase(t, e, directory)
 	checkKeys(t, database, "key")
-	checkError(t, database.Close())
+	testkit.RequireNoError(t, database.Close())
 }
 
 // Pebble's Open renames its options file after the flush that makes a compaction due.
@@ -115,11 +115,11 @@ func TestFailedOpenLeavesNoCompaction(t *testing.T) {
 	directory, options := t.TempDir(), newOptions(kv.ProfileRandom)
 	options.DisableAutomaticCompactions = true
 	opened, err := e.openDatabase(directory, options)
-	checkError(t, err)
+	testkit.RequireNoError(t, err)
 	for range 10 {
-		checkError(t, errors.Join(writeKey(opened, "key"), opened.Flush()))
+		testkit.RequireNoError(t, errors.Join(writeKey(opened, "key"), opened.Flush()))
 	}
-	checkError(t, opened.Close())
+	testkit.RequireNoError(t, opened.Close())
 
 	e.isFailing.Store(true)
 	_, err = e.Open(directory, kv.ProfileRandom)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // Pebble expects Fatalf to end the process. Here it continues after an error at each file operation in turn,
@@ -42,7 +43,7 @@ func TestErrorAtEachFileOperation(t *testing.T) {
 				for path, keys := range durableKeys {
 					reopened := openDatabase(t, e, path)
 					checkKeys(t, reopened, keys...)
-					checkError(t, reopened.Close())
+					testkit.RequireNoError(t, reopened.Close())
 				}
 			}
 		})
@@ -52,7 +53,7 @@ func TestErrorAtEachFileOperation(t *testing.T) {
 // newMemoryFileSystem returns a file system in which directory is durable.
 func newMemoryFileSystem(t *testing.T, directory string) *vfs.MemFS {
 	fileSystem := vfs.NewCrashableMem()
-	checkError(t, fileSystem.MkdirAll(directory, directoryMode))
+	testkit.RequireNoError(t, fileSystem.MkdirAll(directory, directoryMode))
 	return fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }
 
@@ -97,8 +98,8 @@ func TestDropRangeKeepsOtherKeysAfterFailedRead(t *testing.T) {
 		directory, options := t.TempDir(), newOptions(kv.ProfileSequential)
 		options.DisableTableStats = true // They would read the table concurrently.
 		database, err := e.openDatabase(directory, options)
-		checkError(t, err)
-		checkError(t, errors.Join(writeKey(database, "dropped"), writeKey(database, "kept"), database.Flush()))
+		testkit.RequireNoError(t, err)
+		testkit.RequireNoError(t, errors.Join(writeKey(database, "dropped"), writeKey(database, "kept"), database.Flush()))
 		e.isFailing.Store(true)
 		err = database.DropRange([]byte("d"), []byte("e"))
 		e.isFailing.Store(false)
@@ -108,7 +109,7 @@ func TestDropRangeKeepsOtherKeysAfterFailedRead(t *testing.T) {
 		_ = database.Close()
 		database = openDatabase(t, e, directory)
 		checkKeys(t, database, "kept")
-		checkError(t, database.Close())
+		testkit.RequireNoError(t, database.Close())
 	}
 }
 
@@ -116,13 +117,13 @@ func TestDropRangeReportsDamagedBlock(t *testing.T) {
 	directory := t.TempDir()
 	database := openDatabase(t, NewEngine(nil), directory)
 	defer database.Close()
-	checkError(t, errors.Join(writeKey(database, "dropped"), writeKey(database, "kept"), database.Flush()))
+	testkit.RequireNoError(t, errors.Join(writeKey(database, "dropped"), writeKey(database, "kept"), database.Flush()))
 	paths, err := filepath.Glob(filepath.Join(directory, "*"+tableSuffix))
-	checkError(t, err)
+	testkit.RequireNoError(t, err)
 	table, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-	checkError(t, err)
+	testkit.RequireNoError(t, err)
 	_, err = table.WriteAt([]byte("damage"), 0)
-	checkError(t, errors.Join(err, table.Close()))
+	testkit.RequireNoError(t, errors.Join(err, table.Close()))
 	if err := database.DropRange([]byte("d"), []byte("e")); !errors.Is(err, platform.ErrCorrupt) {
 		t.Fatalf("DropRange returned %v, expected ErrCorrupt", err)
 	}
