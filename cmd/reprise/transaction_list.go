@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"

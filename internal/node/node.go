@@ -11,9 +11,8 @@ import (
 	"os"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/buildinfo"
 	"github.com/gendry-freight/reprise/internal/credentials"
