@@ -42,7 +42,7 @@ func newBackupCreateCommand() *cobra.Command {
 directory. The cluster keeps serving. The backup has every write that was acknowledged before the command began.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				startTime, progress := time.Now(), newByteProgress(command, "Downloading", 0)
 				_, err := cluster.CreateBackup(ctx, arguments[0], client.BackupOptions{OnProgress: progress.setBytes, OnNotice: progress.printNotice})
 				if progress.clearBar(); err != nil {
@@ -56,7 +56,7 @@ directory. The cluster keeps serving. The backup has every write that was acknow
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultBackupTimeout)
+	flags.registerFlags(command.Flags(), defaultBackupTimeout)
 	return command
 }
 

@@ -31,7 +31,7 @@ type clusterFlags struct {
 	printsJSON         bool
 }
 
-func (f *clusterFlags) register(flags *pflag.FlagSet, defaultTimeout time.Duration) {
+func (f *clusterFlags) registerFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) {
 	f.registerConnection(flags)
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit; for a migration, the limit without progress")
 	flags.BoolVar(&f.printsJSON, "json", false, "print the result as JSON")
@@ -54,8 +54,8 @@ func (f clusterFlags) validate() error {
 	return nil
 }
 
-// run connects to the cluster and calls action with a context that ends at the timeout.
-func (f clusterFlags) run(command *cobra.Command, action func(context.Context, *client.Client) error) error {
+// runWithClient connects to the cluster and calls action with a context that ends at the timeout.
+func (f clusterFlags) runWithClient(command *cobra.Command, action func(context.Context, *client.Client) error) error {
 	if err := f.validate(); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func newClusterInitCommand() *cobra.Command {
 copy to each machine and to run there. It contacts no machine, and overwrites nothing.
 
 The nodes are placed on the machines in turn, so five consecutive machines form a group.`,
-		Args: cobra.MinimumNArgs(1), RunE: options.run,
+		Args: cobra.MinimumNArgs(1), RunE: options.createCluster,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.clusterID, "cluster-id", "", "the new cluster's `ID`")
@@ -60,7 +60,7 @@ The nodes are placed on the machines in turn, so five consecutive machines form 
 	return command
 }
 
-func (o *clusterInitOptions) run(command *cobra.Command, arguments []string) error {
+func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []string) error {
 	directory := arguments[0]
 	if _, err := netip.ParseAddr(directory); err == nil {
 		return fmt.Errorf("DIRECTORY is %q, which looks like a host; name the output directory before the hosts", directory)

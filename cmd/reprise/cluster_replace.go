@@ -75,7 +75,7 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 	if err != nil {
 		return err
 	}
-	return o.run(command, func(ctx context.Context, cluster *client.Client) error {
+	return o.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 		planned, err := o.planReplacement(ctx, cluster, file, id, host)
 		if err != nil {
 			return err

@@ -37,7 +37,7 @@ endpoint that is missing, fails or signs with an unknown key are alarms too.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.showStatus(command) },
 	}
-	options.register(command.Flags(), defaultStatusTimeout)
+	options.registerFlags(command.Flags(), defaultStatusTimeout)
 	command.Flags().BoolVar(&options.waits, "wait", false, "wait until the cluster is healthy, for at most --timeout")
 	command.Flags().BoolVar(&options.listsNodes, "nodes", false, "list the nodes of healthy groups too")
 	return command
@@ -65,7 +65,7 @@ func (o *clusterStatusOptions) showStatus(command *cobra.Command) error {
 }
 
 func (o *clusterStatusOptions) requestStatus(command *cobra.Command) (status *reprisev1.ClusterStatus, err error) {
-	err = o.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
+	err = o.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
 		status, err = cluster.GetClusterStatus(ctx, o.addresses...)
 		return err
 	})

@@ -48,7 +48,7 @@ any node can go back to the previous executable. Raising it needs every node of 
 				return fmt.Errorf("--to is %q, expected a format version, such as %d, and not a release", versionText, formatversion.Latest)
 			}
 			version := uint32(parsed)
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				output := summarizeVersions(cluster.ListNodeVersions(ctx))
 				if command.Flags().Changed("to") {
 					if lowest := max(output.ActiveFormatVersion, 1); version < lowest {
@@ -66,7 +66,7 @@ any node can go back to the previous executable. Raising it needs every node of 
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultUpgradeTimeout)
+	flags.registerFlags(command.Flags(), defaultUpgradeTimeout)
 	command.Flags().StringVar(&versionText, "to", "", "raise the active format version to `VERSION`")
 	parent.AddCommand(command)
 }

@@ -63,13 +63,13 @@ func printSnapshot(command *cobra.Command, flags *clusterFlags, keys []client.Re
 	for _, row := range rows {
 		table.addRow(row...)
 	}
-	return table.flush()
+	return table.flushRows()
 }
 
 // amountTotal is a sum of amounts, which can exceed 64 bits.
 type amountTotal struct{ sum, addend big.Int }
 
-func (t *amountTotal) add(amount int64) { t.sum.Add(&t.sum, t.addend.SetInt64(amount)) }
+func (t *amountTotal) addAmount(amount int64) { t.sum.Add(&t.sum, t.addend.SetInt64(amount)) }
 
 func newReservedCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
@@ -85,7 +85,7 @@ func newReservedCommand(flags *clusterFlags) *cobra.Command {
 
 func printReservations(command *cobra.Command, flags *clusterFlags, cluster *client.Client, request *reprisev1.ListReservationsRequest) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
-	defer progress.stop()
+	defer progress.stopWatching()
 	printer := newPagePrinter(command, flags.printsJSON, "keys", []any{"KEY", "COMMITTED", "RESERVED", "AVAILABLE", "PREPARED CREDIT"},
 		func(key *reprisev1.CounterReservations) []any {
 			return []any{key.Key, key.Amount, key.Reserved, key.Amount - key.Reserved, key.PreparedCredit}
@@ -97,16 +97,16 @@ func printReservations(command *cobra.Command, flags *clusterFlags, cluster *cli
 			return err
 		}
 		for _, key := range page.Keys {
-			reserved.add(key.Reserved)
-			preparedCredit.add(key.PreparedCredit)
+			reserved.addAmount(key.Reserved)
+			preparedCredit.addAmount(key.PreparedCredit)
 		}
-		progress.suspend()
+		progress.suspendTimeout()
 		if err := printer.addPage(page.Keys); err != nil {
 			return err
 		}
 		request.Cursor, hasMore = page.Cursor, page.Cursor != ""
-		progress.report("Listed %d keys...", printer.itemCount)
+		progress.reportProgress("Listed %d keys...", printer.itemCount)
 	}
-	return printer.finish(fmt.Sprintf("Keys: %d, reserved: %v, prepared credit: %v\n", printer.itemCount, &reserved.sum, &preparedCredit.sum),
+	return printer.finishOutput(fmt.Sprintf("Keys: %d, reserved: %v, prepared credit: %v\n", printer.itemCount, &reserved.sum, &preparedCredit.sum),
 		fmt.Sprintf(`"total_reserved":%v,"total_prepared_credit":%v`, &reserved.sum, &preparedCredit.sum))
 }

@@ -104,7 +104,7 @@ func (e *counterExport) writeOutput(command *cobra.Command, flags *clusterFlags,
 
 func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags, cluster *client.Client, destination io.Writer) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
-	defer progress.stop()
+	defer progress.stopWatching()
 	output, escapesText := bufio.NewWriterSize(destination, exportBufferBytes), isTerminal(destination)
 	// A csv.Writer uses output itself as its buffer, and output keeps the first error for its Flush.
 	rows := csv.NewWriter(output)
@@ -112,7 +112,7 @@ func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags,
 		_ = rows.Write([]string{"counter", "key", "amount", "timestamp"})
 	}
 	err := cluster.ExportCounters(ctx, e.counter, func(batch *reprisev1.CounterBatch) error {
-		progress.suspend()
+		progress.suspendTimeout()
 		e.addBatch(batch)
 		timestamp := strconv.FormatInt(batch.Timestamp, 10)
 		for _, value := range batch.Values {
@@ -126,7 +126,7 @@ func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags,
 			}
 		}
 		err := output.Flush()
-		progress.report("Exported %d keys, %d%%...", e.keyCount, batch.ExportedShardCount*100/keyspace.ShardCount)
+		progress.reportProgress("Exported %d keys, %d%%...", e.keyCount, batch.ExportedShardCount*100/keyspace.ShardCount)
 		return err
 	})
 	if err != nil {
@@ -141,7 +141,7 @@ func (e *counterExport) addBatch(batch *reprisev1.CounterBatch) {
 		if e.totals[value.Counter] == nil {
 			e.totals[value.Counter] = &amountTotal{}
 		}
-		e.totals[value.Counter].add(value.Amount)
+		e.totals[value.Counter].addAmount(value.Amount)
 	}
 }
 

@@ -38,7 +38,7 @@ Set GOARCH to build for nodes of another architecture.`,
 			if err != nil {
 				return err
 			}
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				deployment, err := uploadExecutable(ctx, command, cluster, executable, migration.isDryRun)
 				switch {
 				case err != nil:
@@ -51,20 +51,20 @@ Set GOARCH to build for nodes of another architecture.`,
 				if !migrates {
 					return nil
 				}
-				return migration.run(command, cluster, deployment.ID, flags)
+				return migration.runMigration(command, cluster, deployment.ID, flags)
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultDeployTimeout)
+	flags.registerFlags(command.Flags(), defaultDeployTimeout)
 	command.Flags().BoolVar(&migrates, "migrate", false, "then move every open transaction that replays on the new deployment to it")
-	migration.register(command.Flags())
+	migration.registerFlags(command.Flags())
 	registerVetFlag(command)
 	return command
 }
 
 // deployExecutable deploys executable and prints the result.
 func deployExecutable(command *cobra.Command, flags clusterFlags, executable []byte) (deployment client.Deployment, err error) {
-	err = flags.run(command, func(ctx context.Context, cluster *client.Client) (err error) {
+	err = flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
 		if deployment, err = uploadExecutable(ctx, command, cluster, executable, false); err == nil {
 			printDeployment(command, deployment)
 		}

@@ -19,7 +19,7 @@ func newDeploymentCommand() *cobra.Command {
 	flags := &clusterFlags{}
 	command := newParentCommand("deployment", "List, roll back, pause, migrate to and remove deployments")
 	command.Long = "List and change the deployments of a running cluster. An ID may be any unique prefix."
-	flags.register(command.PersistentFlags(), defaultChangeTimeout)
+	flags.registerFlags(command.PersistentFlags(), defaultChangeTimeout)
 	rollback := newChangeCommand(flags, "rollback [ID]", "Activate the previous deployment, or the named one, again", "Activated", (*client.Client).RollBack)
 	rollback.Args = cobra.MaximumNArgs(1)
 	command.AddCommand(
@@ -40,7 +40,7 @@ func newChangeCommand(flags *clusterFlags, usage, summary, result string, change
 	return &cobra.Command{
 		Use: usage, Short: summary, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				deployment, err := change(cluster, ctx, strings.Join(arguments, ""))
 				if err != nil {
 					return fmt.Errorf("%s: %w", command.Name(), err)
@@ -62,7 +62,7 @@ func newListCommand(flags *clusterFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "Show each deployment's state and transaction counts", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				deployments, err := cluster.ListDeployments(ctx)
 				if err != nil {
 					return fmt.Errorf("list: %w", err)

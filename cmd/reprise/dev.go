@@ -34,24 +34,24 @@ func newDevCommand() *cobra.Command {
 package in PROGRAM_DIRECTORY, and serve until Ctrl-C. The nodes end with this command.`,
 		Example: "  reprise dev ./examples/freight --groups 2 --endpoint fuel-price=http://127.0.0.1:8080/quote",
 		Args:    cobra.MaximumNArgs(1),
-		RunE:    options.run,
+		RunE:    options.runCluster,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.cluster.GroupCount, "groups", 0, "the number of groups (default: 1, or that of the cluster in --data-dir)")
 	flags.StringVar(&options.cluster.Directory, "data-dir", "", "keep data and logs in `DIRECTORY` (default: a temporary one that is removed)")
 	flags.IntVar(&options.cluster.PreferredClientPort, "port", defaultPort, "the first node's client port; if it is 0 or in use, any free port")
 	flags.BoolVar(&options.cluster.Secure, "secure", false, "create credentials, and require TLS and tokens")
-	options.endpoints.register(flags)
+	options.endpoints.registerFlags(flags)
 	registerVetFlag(command)
 	return command
 }
 
-func (o *devOptions) run(command *cobra.Command, arguments []string) (err error) {
+func (o *devOptions) runCluster(command *cobra.Command, arguments []string) (err error) {
 	config := o.cluster
 	if config.PreferredClientPort < 0 || config.PreferredClientPort > math.MaxUint16 {
 		return fmt.Errorf("--port is %d, expected 0 to %d", config.PreferredClientPort, math.MaxUint16)
 	}
-	if config.Endpoints, err = o.endpoints.parse(); err != nil {
+	if config.Endpoints, err = o.endpoints.parseEndpoints(); err != nil {
 		return err
 	}
 	if config.Binary, err = os.Executable(); err != nil {

@@ -15,15 +15,15 @@ type endpointFlags struct {
 	urls, keys, headers, idempotentNames []string
 }
 
-func (f *endpointFlags) register(flags *pflag.FlagSet) {
+func (f *endpointFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.urls, "endpoint", nil, "an endpoint that programs can fetch from, as `NAME=URL`; repeatable")
 	flags.StringArrayVar(&f.keys, "endpoint-key", nil, "an Ed25519 key that signs the endpoint's replies, as `NAME=BASE64`; repeatable")
 	flags.StringArrayVar(&f.headers, "endpoint-header", nil, "a header for the endpoint's requests, as `NAME=HEADER:VALUE`; repeatable")
 	flags.StringArrayVar(&f.idempotentNames, "endpoint-idempotent", nil, "the `NAME` of an endpoint to which requests may be resent; repeatable")
 }
 
-// parse returns valid endpoints. Its errors quote no URL or header value, which may hold credentials.
-func (f *endpointFlags) parse() (map[string]topology.Endpoint, error) {
+// parseEndpoints returns valid endpoints. Its errors quote no URL or header value, which may hold credentials.
+func (f *endpointFlags) parseEndpoints() (map[string]topology.Endpoint, error) {
 	endpoints := map[string]topology.Endpoint{}
 	for _, text := range f.urls {
 		name, url, ok := strings.Cut(text, "=")

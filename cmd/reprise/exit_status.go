@@ -31,9 +31,9 @@ func (f commandFailure) Unwrap() error { return f.cause }
 
 func (f commandFailure) GetExitStatus() int { return f.exitStatus }
 
-// runWithExitStatus is clusterFlags.run, and gives its error the exit status of the error's code.
+// runWithExitStatus is clusterFlags.runWithClient, and gives its error the exit status of the error's code.
 func runWithExitStatus(flags *clusterFlags, command *cobra.Command, action func(context.Context, *client.Client) error) error {
-	err := flags.run(command, action)
+	err := flags.runWithClient(command, action)
 	_, hasStatus := errors.AsType[commandFailure](err)
 	switch {
 	case err == nil || hasStatus:

@@ -19,7 +19,7 @@ func newExportCommand() *cobra.Command {
 		Example: "  reprise export c-1 --output c-1.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				transactions, err := cluster.LookupWithAudit(ctx, arguments[0])
 				if err != nil {
 					return err
@@ -36,7 +36,7 @@ func newExportCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultInspectionTimeout)
+	flags.registerFlags(command.Flags(), defaultInspectionTimeout)
 	_ = command.Flags().MarkHidden("json") // The file is always JSON.
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "write to `FILE` (default: standard output)")
 	return command

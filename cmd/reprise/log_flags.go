@@ -16,7 +16,7 @@ type logFlags struct {
 	level, format string
 }
 
-func (f *logFlags) register(flags *pflag.FlagSet) {
+func (f *logFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.level, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.format, "log-format", "text", "text or json")
 }

@@ -131,7 +131,7 @@ func TestEndpointFlagsKeepSeparatorsInValues(t *testing.T) {
 		URL: "https://feed.example/?a=1,2", PublicKeys: []string{key},
 		Headers: map[string]string{"Authorization": "Basic a:b=="}, Idempotent: true,
 	}
-	if endpoints, err := flags.parse(); err != nil || !reflect.DeepEqual(endpoints["feed"], expected) {
+	if endpoints, err := flags.parseEndpoints(); err != nil || !reflect.DeepEqual(endpoints["feed"], expected) {
 		t.Fatalf("parse = %+v, %v; expected %+v", endpoints, err, expected)
 	}
 }

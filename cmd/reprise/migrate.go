@@ -34,16 +34,16 @@ func newMigrateCommand(flags *clusterFlags) *cobra.Command {
 			if err := migration.validate(); err != nil {
 				return err
 			}
-			return flags.run(command, func(_ context.Context, cluster *client.Client) error {
-				return migration.run(command, cluster, arguments[0], *flags)
+			return flags.runWithClient(command, func(_ context.Context, cluster *client.Client) error {
+				return migration.runMigration(command, cluster, arguments[0], *flags)
 			})
 		},
 	}
-	migration.register(command.Flags())
+	migration.registerFlags(command.Flags())
 	return command
 }
 
-func (f *migrationFlags) register(flags *pflag.FlagSet) {
+func (f *migrationFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "report which open transactions would not replay; activate nothing and move none")
 	flags.IntVar(&f.maxFailures, "max-failures", 20, "list at most `COUNT` transactions that do not replay")
 }
@@ -55,12 +55,12 @@ func (f *migrationFlags) validate() error {
 	return nil
 }
 
-// run migrates and prints the report. It fails if a transaction does not replay.
-func (f *migrationFlags) run(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
+// runMigration migrates and prints the report. It fails if a transaction does not replay.
+func (f *migrationFlags) runMigration(command *cobra.Command, cluster *client.Client, id string, flags clusterFlags) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
-	defer progress.stop()
+	defer progress.stopWatching()
 	report, err := cluster.Migrate(ctx, id, client.MigrateOptions{DryRun: f.isDryRun, MaxFailures: f.maxFailures, OnProgress: func(report client.MigrationReport) {
-		progress.report("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
+		progress.reportProgress("Replayed %d transactions, %d with a mismatch...", report.MigratedCount+report.FailedCount, report.FailedCount)
 	}})
 	if err != nil && report.Deployment != "" {
 		return fmt.Errorf("the migration stopped after %d transactions; repeating it is safe: %w", report.MigratedCount+report.FailedCount, err)

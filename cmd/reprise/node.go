@@ -52,7 +52,7 @@ SIGHUP reloads the endpoints from the topology file. SIGTERM hands over leadersh
 	shared.StringVar(&options.config.DataDirectory, "data-dir", "", "the `DIRECTORY` for the node's log and data")
 	shared.StringVar(&options.config.RuntimeDirectory, "runtime-dir", "", "a memory-backed `DIRECTORY` that is in no backup (default: under /dev/shm)")
 	shared.StringVar(&options.config.CredentialsDirectory, "credentials", "", "the node's `DIRECTORY` from 'reprise credentials create'; it turns on TLS and tokens")
-	options.logFlags.register(shared)
+	options.logFlags.registerFlags(shared)
 	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
 		cobra.CheckErr(command.MarkPersistentFlagRequired(name))
 	}

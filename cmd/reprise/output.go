@@ -59,7 +59,7 @@ func (t escapedTable) addRow(cells ...any) {
 	_, _ = io.WriteString(t.columns, strings.Join(texts, "\t")+"\n") // flush returns the error.
 }
 
-func (t escapedTable) flush() error { return cmp.Or(t.columns.Flush(), t.output.Flush()) }
+func (t escapedTable) flushRows() error { return cmp.Or(t.columns.Flush(), t.output.Flush()) }
 
 // formatOptionalTime returns "-" for zero.
 func formatOptionalTime(microseconds int64) string {

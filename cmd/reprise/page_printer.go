@@ -71,11 +71,11 @@ func (p *pagePrinter[Item]) printItems() error {
 		p.output.Write(encoded)
 	}
 	p.unprinted = nil
-	return cmp.Or(table.flush(), p.output.Flush())
+	return cmp.Or(table.flushRows(), p.output.Flush())
 }
 
-// finish prints the remaining items, followed by tableFooter or by the remaining members of the JSON object.
-func (p *pagePrinter[Item]) finish(tableFooter, members string) error {
+// finishOutput prints the remaining items, followed by tableFooter or by the remaining members of the JSON object.
+func (p *pagePrinter[Item]) finishOutput(tableFooter, members string) error {
 	if err := p.printItems(); err != nil {
 		return err
 	}

@@ -26,18 +26,18 @@ func startProgressWatchdog(command *cobra.Command, timeout time.Duration) (conte
 	return ctx, &progressWatchdog{command.ErrOrStderr(), timeout, time.AfterFunc(timeout, cancel), cancel, time.Now()}
 }
 
-// report restarts the timeout, and prints a line at most once per progressInterval.
-func (w *progressWatchdog) report(format string, arguments ...any) {
+// reportProgress restarts the timeout, and prints a line at most once per progressInterval.
+func (w *progressWatchdog) reportProgress(format string, arguments ...any) {
 	if w.timer.Reset(w.timeout); time.Since(w.lastPrintTime) >= progressInterval {
 		w.lastPrintTime = time.Now()
 		fmt.Fprintf(w.output, format+"\n", arguments...)
 	}
 }
 
-// suspend stops the timeout until the next report, because a slow reader of the output is no failure of the cluster.
-func (w *progressWatchdog) suspend() { w.timer.Stop() }
+// suspendTimeout stops the timeout until the next report, because a slow reader of the output is no failure of the cluster.
+func (w *progressWatchdog) suspendTimeout() { w.timer.Stop() }
 
-func (w *progressWatchdog) stop() {
+func (w *progressWatchdog) stopWatching() {
 	w.timer.Stop()
 	w.cancel()
 }

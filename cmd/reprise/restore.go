@@ -57,7 +57,7 @@ and its own group's directory. The cluster starts paused; see 'reprise restore s
 	flags.IntVar(&options.config.Self.Group, "group", 0, "the node's group, counted from 0")
 	flags.IntVar(&options.config.Self.Slot, "slot", 0, "the node's position in its group, from 0 to 4")
 	flags.StringVar(&options.config.DataDirectory, "data-dir", "", "the empty `DIRECTORY` for the node's log and data")
-	options.logFlags.register(flags)
+	options.logFlags.registerFlags(flags)
 	for _, name := range []string{"topology", "group", "slot", "data-dir"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

@@ -117,7 +117,7 @@ func newRestoreStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "status", Short: "Show the pause of a restored cluster, and the deadlines that have passed", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				if err := printRestoreStatus(ctx, command, cluster, flags.printsJSON); err != nil {
 					return err
 				}
@@ -126,7 +126,7 @@ func newRestoreStatusCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultRestoreTimeout)
+	flags.registerFlags(command.Flags(), defaultRestoreTimeout)
 	return command
 }
 
@@ -150,7 +150,7 @@ clients can repeat the writes that followed the backup, so that overdue transact
 			if options.nonIdempotentRequests = strings.ToLower(options.nonIdempotentRequests); !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
 				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
 			}
-			return options.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				status, err := getRestoreStatus(ctx, cluster)
 				if err != nil {
 					return err
@@ -168,7 +168,7 @@ clients can repeat the writes that followed the backup, so that overdue transact
 		},
 	}
 	flags := command.Flags()
-	options.register(flags, defaultRestoreTimeout)
+	options.registerFlags(flags, defaultRestoreTimeout)
 	flags.BoolVar(&options.isSourceStopped, "source-stopped", false, "confirm that the cluster from which the backup was taken no longer runs")
 	flags.BoolVar(&options.holdsTimers, "hold-timers", false, "run programs, but let no deadline, timeout or TTL end yet")
 	flags.BoolVar(&options.abortsOverdue, "abort-overdue", false, "confirm that transactions whose deadline has passed are aborted")

@@ -152,7 +152,7 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 			if err != nil {
 				return err
 			}
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				response, err := cluster.PutRegistryEntries(ctx, entries...)
 				if err != nil {
 					return fmt.Errorf("revoke: %w", err)
@@ -167,7 +167,7 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultRevocationTimeout)
+	flags.registerFlags(command.Flags(), defaultRevocationTimeout)
 	command.Flags().StringArrayVar(&ids, "id", nil, "the `ID` of a token; repeatable")
 	command.Flags().StringArrayVar(&subjects, "subject", nil, "revoke every token that `SUBJECT` was issued until now; repeatable")
 	return command
@@ -206,7 +206,7 @@ func newRevocationsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revocations", Short: "List the revoked tokens and subjects", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return flags.run(command, func(ctx context.Context, cluster *client.Client) error {
+			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				entries, err := cluster.ListRegistryEntries(ctx, token.RevocationPrefix)
 				if err != nil {
 					return fmt.Errorf("list revocations: %w", err)
@@ -215,7 +215,7 @@ func newRevocationsCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.register(command.Flags(), defaultRevocationTimeout)
+	flags.registerFlags(command.Flags(), defaultRevocationTimeout)
 	return command
 }
 

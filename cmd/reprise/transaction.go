@@ -22,7 +22,7 @@ func newCommandGroup(flags *clusterFlags, name, summary string, subcommands ...*
 	command := newParentCommand(name, summary)
 	command.Long = summary + ".\n\nExit status: 3 if the awaited transaction aborted, 4 for an unknown ID, 5 if repeating the command may\n" +
 		"succeed, 6 for an answer without some group, and 1 for any other error."
-	flags.register(command.PersistentFlags(), defaultInspectionTimeout)
+	flags.registerFlags(command.PersistentFlags(), defaultInspectionTimeout)
 	command.PersistentFlags().Lookup("timeout").Usage = "the time limit; for a list or an export, the limit without progress"
 	for _, subcommand := range subcommands {
 		if subcommand.ValidArgsFunction == nil {

@@ -24,9 +24,9 @@ type candidateSource func(ctx context.Context, cluster *client.Client, prefix st
 // completeFromCluster offers nothing if the cluster does not answer.
 func completeFromCluster(flags *clusterFlags, listCandidates candidateSource) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, prefix string) (candidates []string, _ cobra.ShellCompDirective) {
-		brief := *flags
-		brief.timeout = completionTimeout
-		_ = brief.run(command, func(ctx context.Context, cluster *client.Client) error {
+		completionFlags := *flags
+		completionFlags.timeout = completionTimeout
+		_ = completionFlags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 			candidates = listCandidates(ctx, cluster, prefix)
 			return nil
 		})

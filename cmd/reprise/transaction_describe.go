@@ -62,7 +62,7 @@ func (p descriptionPrinter) printAll() error {
 		p.printSection("Effects (not committed)", p.Effects)
 	}
 	p.printAttestations()
-	return p.flush()
+	return p.flushRows()
 }
 
 func (p descriptionPrinter) printSection(title string, lines []string) {

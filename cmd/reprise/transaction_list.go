@@ -126,7 +126,7 @@ func getSummaryRow(summary *reprisev1.TransactionSummary) []any {
 
 func (f *transactionListFlags) printPages(command *cobra.Command, cluster *client.Client, flags *clusterFlags) error {
 	ctx, progress := startProgressWatchdog(command, flags.timeout)
-	defer progress.stop()
+	defer progress.stopWatching()
 	printer := newPagePrinter(command, flags.printsJSON, "transactions",
 		[]any{"ID", "STATUS", "PROGRAM", "GROUP", "STARTED", "DEADLINE OR END", "WAIT OR ERROR"}, getSummaryRow)
 	request := &reprisev1.ListTransactionsRequest{Filter: &f.filter, Cursor: f.cursor, PageSize: validation.MaxPageSize}
@@ -141,7 +141,7 @@ func (f *transactionListFlags) printPages(command *cobra.Command, cluster *clien
 		if err != nil {
 			return err
 		}
-		progress.suspend()
+		progress.suspendTimeout()
 		if err := printer.addPage(page.Transactions); err != nil {
 			return err
 		}
@@ -149,10 +149,10 @@ func (f *transactionListFlags) printPages(command *cobra.Command, cluster *clien
 			unreachable, failures = append(unreachable, map[string]any{"group": group.Group, "error": group.Error}), append(failures, group.Error)
 		}
 		request.Cursor, scannedCount = page.Cursor, scannedCount+page.ScannedCount
-		progress.report("Scanned %d transactions, listed %d...", scannedCount, printer.itemCount)
+		progress.reportProgress("Scanned %d transactions, listed %d...", scannedCount, printer.itemCount)
 	}
 	encodedGroups, err := json.Marshal(unreachable)
-	err = cmp.Or(err, printer.finish("", fmt.Sprintf(`"cursor":%q,"unreachable_groups":%s`, request.Cursor, encodedGroups)))
+	err = cmp.Or(err, printer.finishOutput("", fmt.Sprintf(`"cursor":%q,"unreachable_groups":%s`, request.Cursor, encodedGroups)))
 	switch {
 	case flags.printsJSON:
 	case request.Cursor != "":

@@ -50,7 +50,7 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 			table.addRow(t.ID, t.Status, "-")
 		}
 	}
-	return table.flush()
+	return table.flushRows()
 }
 
 func getFirstLine(text string) string {
@@ -143,13 +143,13 @@ func newWatchCommand(flags *clusterFlags) *cobra.Command {
 // printOutcomes ends with the cursor of the last whole batch of each group, so a continuation omits nothing.
 func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, cluster *client.Client, options client.WatchOptions) error {
 	ctx, connection := startProgressWatchdog(command, flags.timeout)
-	defer connection.stop()
+	defer connection.stopWatching()
 	var mutex sync.Mutex
 	var printedCount uint
 	cursors := make([]string, cluster.GetGroupCount())
 	isEstablished := false
 	options.OnEstablished = func() {
-		connection.suspend()
+		connection.suspendTimeout()
 		isEstablished = true
 		fmt.Fprintln(command.ErrOrStderr(), "Watching outcomes...")
 	}

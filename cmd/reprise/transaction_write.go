@@ -24,15 +24,15 @@ const maxValueFileBytes = 16 * limits.MaxPayloadBytes
 // valueFlags are the flags --NAME and --NAME-file, which give a JSON value.
 type valueFlags struct{ name, text, path string }
 
-func (f *valueFlags) register(command *cobra.Command, name string) {
+func (f *valueFlags) registerFlags(command *cobra.Command, name string) {
 	f.name = name
 	command.Flags().StringVar(&f.text, name, "", "the "+name+" as `JSON` (default: the zero value of its type)")
 	command.Flags().StringVar(&f.path, name+"-file", "", "read the "+name+" from `FILE`, or from standard input for -")
 	command.MarkFlagsMutuallyExclusive(name, name+"-file")
 }
 
-// read returns the value in the form that the client accepts, or nil if neither flag is set.
-func (f *valueFlags) read(command *cobra.Command) (any, error) {
+// readValue returns the value in the form that the client accepts, or nil if neither flag is set.
+func (f *valueFlags) readValue(command *cobra.Command) (any, error) {
 	text, source := []byte(f.text), "--"+f.name
 	var err error
 	if command.Flags().Changed(f.name + "-file") {
@@ -94,7 +94,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 		ValidArgsFunction: completeFirstArgument(flags, listProgramNames),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			request.Program, request.ID = arguments[0], arguments[1]
-			if request.Input, err = input.read(command); err != nil {
+			if request.Input, err = input.readValue(command); err != nil {
 				return err
 			}
 			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
@@ -112,7 +112,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 			})
 		},
 	}
-	input.register(command, "input")
+	input.registerFlags(command, "input")
 	command.Flags().DurationVar(&request.Deadline, "deadline", limits.DefaultDeadline, "the time after which the transaction aborts")
 	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
 	return command
@@ -140,7 +140,7 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 		if message.Attributes, err = parseAttributeFlags(attributes); err != nil {
 			return err
 		}
-		if message.Payload, err = content.read(command); err != nil {
+		if message.Payload, err = content.readValue(command); err != nil {
 			return err
 		}
 		if !command.Flags().Changed("id") {
@@ -156,7 +156,7 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 			return printWriteResult(command, flags, message.ID, result, text, "Message %q already exists; this one had no effect.")
 		})
 	}
-	content.register(command, "payload")
+	content.registerFlags(command, "payload")
 	command.Flags().StringVar(&message.ID, "id", "", "the message's `ID`; a repeated one has no second effect (default: random)")
 	command.Flags().StringVar(&message.Sender, "sender", "", "the sender's `NAME`")
 	command.Flags().StringArrayVar(&attributes, "attribute", nil, "an attribute as `NAME=VALUE`; repeatable")

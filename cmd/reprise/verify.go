@@ -29,7 +29,7 @@ a replay of the input and the record, and the signature of each fetched reply.
 The executable is run on this machine if its SHA-256 is the one in FILE.`,
 		Example: "  reprise verify c-1.json --executable freight-v1 --public-key fuel-price=BASE64",
 		Args:    cobra.ExactArgs(1),
-		RunE:    options.run,
+		RunE:    options.verifyFile,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.executablePath, "executable", "", "the deployed executable, or its source directory, as `PATH`")
@@ -56,7 +56,7 @@ func parseVerifiers(texts []string) (map[string]*signing.Verifier, error) {
 	return verifiers, nil
 }
 
-func (o *verifyOptions) run(command *cobra.Command, arguments []string) (err error) {
+func (o *verifyOptions) verifyFile(command *cobra.Command, arguments []string) (err error) {
 	if o.trust.Verifiers, err = parseVerifiers(o.publicKeys); err != nil {
 		return err
 	}

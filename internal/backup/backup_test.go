@@ -39,7 +39,7 @@ func TestOnlyAValidManifestIsWritten(t *testing.T) {
 		}}
 		test.change(manifest)
 		directory := t.TempDir()
-		requireErrorText(t, name, manifest.write(directory), test.expectedText)
+		requireErrorText(t, name, manifest.writeToDirectory(directory), test.expectedText)
 		if _, err := ReadManifest(directory); (err == nil) != (test.expectedText == "") {
 			t.Errorf("%s: reading the manifest gives the error %v", name, err)
 		}

@@ -129,7 +129,7 @@ func runAttempt(ctx context.Context, options Options) (*Manifest, error) {
 	for _, name := range slices.Sorted(maps.Keys(a.executables)) {
 		a.manifest.Executables = append(a.manifest.Executables, a.executables[name])
 	}
-	return a.manifest, a.manifest.write(a.Directory)
+	return a.manifest, a.manifest.writeToDirectory(a.Directory)
 }
 
 // selectEpoch returns an epoch that no group had reached at startTime. It waits for a running backup, whose

@@ -153,8 +153,8 @@ func (m *Manifest) validate() error {
 	return nil
 }
 
-// write sets the ID and completes the backup. Every other file must be durable.
-func (m *Manifest) write(directory string) (err error) {
+// writeToDirectory sets the ID and completes the backup. Every other file must be durable.
+func (m *Manifest) writeToDirectory(directory string) (err error) {
 	if err := m.validate(); err != nil {
 		return fmt.Errorf("the backup is invalid: %w", err)
 	}

@@ -51,25 +51,25 @@ func (p *testProcess) Flush() {
 	p.node.Flush()
 	status, reported := p.node.GetStatus(), p.reportedStatus
 	if status.Role != reported.Role || status.Term != reported.Term || status.LeaderSlot != reported.LeaderSlot || status.Serving != reported.Serving {
-		p.cluster.fail("slot %d has status %+v after Flush, but ChangeRole last saw %+v", p.slot, status, reported)
+		p.cluster.failTest("slot %d has status %+v after Flush, but ChangeRole last saw %+v", p.slot, status, reported)
 	}
 	// An idle writer lets the node acknowledge its whole log, so the marker must cover all of it.
 	if n, w := p.node, &p.node.writer; n.diskState == diskCurrent && w.isIdle() && n.haltReason == "" {
 		if expected := buildMarkerRecord(n.getMarkerKind(), n.identity.RaftId, w.durableState, w.durableLast); w.marker.stored != expected {
-			p.cluster.fail("slot %d has marker %+v, expected %+v", p.slot, w.marker.stored, expected)
+			p.cluster.failTest("slot %d has marker %+v, expected %+v", p.slot, w.marker.stored, expected)
 		}
 	}
 	if p.node.diskState < diskUnverified && p.cluster.isDiskIntact != nil && p.cluster.isDiskIntact(p.slot) {
-		p.cluster.fail("slot %d considers its intact disk lost", p.slot)
+		p.cluster.failTest("slot %d considers its intact disk lost", p.slot)
 	}
 }
 
 func (p *testProcess) Apply(index, term uint64, data []byte) {
 	if !p.isLoaded || index != p.state.Index+1 {
-		p.cluster.fail("slot %d applies index %d after %d, isLoaded %v", p.slot, index, p.state.Index, p.isLoaded)
+		p.cluster.failTest("slot %d applies index %d after %d, isLoaded %v", p.slot, index, p.state.Index, p.isLoaded)
 	}
 	if p.reportedStatus.Role == RoleLeader && term > p.reportedStatus.Term {
-		p.cluster.fail("slot %d applies an entry of term %d as leader of term %d", p.slot, term, p.reportedStatus.Term)
+		p.cluster.failTest("slot %d applies an entry of term %d as leader of term %d", p.slot, term, p.reportedStatus.Term)
 	}
 	p.state = testState{Index: index, Digest: xxh3.HashSeed(data, p.state.Digest^term)}
 	p.cluster.checkApplied(p.slot, p.state, term, data)
@@ -86,8 +86,8 @@ func (p *testProcess) CanLead() bool { return !p.cluster.cannotLead[p.slot] }
 
 func (p *testProcess) CanVote() bool { return !p.cluster.cannotVote[p.slot] }
 
-// propose proposes an entry that names its term and its number in that term.
-func (p *testProcess) propose(paddingBytes int) error {
+// proposeEntry proposes an entry that names its term and its number in that term.
+func (p *testProcess) proposeEntry(paddingBytes int) error {
 	if term := p.node.GetStatus().Term; term != p.proposalTerm {
 		p.proposalTerm, p.proposalCount = term, 0
 	}
@@ -102,12 +102,12 @@ func (p *testProcess) propose(paddingBytes int) error {
 	return err
 }
 
-// read checks that a successful ReadIndex covers everything that any node had applied before it.
-func (p *testProcess) read(done func(error)) {
+// checkReadIndex checks that a successful ReadIndex covers everything that any node had applied before it.
+func (p *testProcess) checkReadIndex(done func(error)) {
 	expectedIndex := p.cluster.getCommittedIndex()
 	p.node.ReadIndex(func(err error) {
 		if err == nil && p.state.Index < expectedIndex {
-			p.cluster.fail("slot %d reads at index %d, but index %d was applied before the read", p.slot, p.state.Index, expectedIndex)
+			p.cluster.failTest("slot %d reads at index %d, but index %d was applied before the read", p.slot, p.state.Index, expectedIndex)
 		}
 		done(err)
 	})
@@ -115,7 +115,7 @@ func (p *testProcess) read(done func(error)) {
 
 func (p *testProcess) beginSnapshotWork() {
 	if p.hasSnapshotWork {
-		p.cluster.fail("slot %d has two snapshot operations in progress", p.slot)
+		p.cluster.failTest("slot %d has two snapshot operations in progress", p.slot)
 	}
 	p.hasSnapshotWork = true
 }
@@ -160,7 +160,7 @@ func (p *testProcess) LoadSnapshot(directory string, done func(install, discard 
 		discard := func() { p.hasSnapshotWork = false }
 		install := func() {
 			if state.Index < p.state.Index {
-				p.cluster.fail("slot %d installs index %d after applying %d", p.slot, state.Index, p.state.Index)
+				p.cluster.failTest("slot %d installs index %d after applying %d", p.slot, state.Index, p.state.Index)
 			}
 			p.cluster.checkState(p.slot, state)
 			p.state, p.isLoaded, p.hasSnapshotWork = state, true, false

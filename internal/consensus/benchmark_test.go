@@ -19,7 +19,7 @@ func BenchmarkCommit(b *testing.B) {
 			leader := c.waitForLeader()
 			b.ReportAllocs()
 			for b.Loop() {
-				c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(entryBytes)) })
+				c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(entryBytes)) })
 				c.world.RunFor(time.Millisecond)
 			}
 			c.waitForConvergence()
@@ -29,7 +29,7 @@ func BenchmarkCommit(b *testing.B) {
 
 func BenchmarkIdleFlush(b *testing.B) {
 	c := newCluster(b, 1, noSnapshots)
-	c.call(c.waitForLeader(), func(p *testProcess) {
+	c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
 		b.ReportAllocs()
 		for b.Loop() {
 			p.node.Flush()

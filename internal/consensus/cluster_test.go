@@ -61,7 +61,7 @@ func newStoppedCluster(t testing.TB, seed uint64) *testCluster {
 		digests: []uint64{0}, leaders: map[uint64]*testProcess{}, proposalCounts: map[uint64]uint64{},
 	}
 	for _, slot := range allSlots {
-		c.initialize(slot)
+		c.initializeDisk(slot)
 	}
 	return c
 }
@@ -70,8 +70,8 @@ func newStoppedCluster(t testing.TB, seed uint64) *testCluster {
 func newCluster(t testing.TB, seed uint64, snapshotLogBytes int64) *testCluster {
 	c := newStoppedCluster(t, seed)
 	c.snapshotLogBytes = snapshotLogBytes
-	c.start(allSlots...)
-	c.commit(5)
+	c.startNodes(allSlots...)
+	c.commitEntries(5)
 	c.waitForConvergence()
 	return c
 }
@@ -118,7 +118,7 @@ func (c *testCluster) getTable() []byte { return bytes.Repeat([]byte("0123456789
 
 func (c *testCluster) getCommittedIndex() uint64 { return uint64(len(c.digests) - 1) }
 
-func (c *testCluster) fail(format string, values ...any) {
+func (c *testCluster) failTest(format string, values ...any) {
 	c.t.Helper()
 	var description strings.Builder
 	for _, slot := range allSlots {
@@ -134,7 +134,7 @@ func (c *testCluster) fail(format string, values ...any) {
 func (c *testCluster) requireNoError(err error) {
 	c.t.Helper()
 	if err != nil {
-		c.fail("unexpected error: %v", err)
+		c.failTest("unexpected error: %v", err)
 	}
 }
 
@@ -144,7 +144,7 @@ func (c *testCluster) checkApplied(slot int, state testState, term uint64, data 
 		if data != nil {
 			c.proposalCounts[term]++
 			if proposalTerm, number := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:]); proposalTerm != term || number != c.proposalCounts[term] {
-				c.fail("index %d holds proposal %d of term %d, expected proposal %d of term %d", state.Index, number, proposalTerm, c.proposalCounts[term], term)
+				c.failTest("index %d holds proposal %d of term %d, expected proposal %d of term %d", state.Index, number, proposalTerm, c.proposalCounts[term], term)
 			}
 		}
 	}
@@ -153,18 +153,18 @@ func (c *testCluster) checkApplied(slot int, state testState, term uint64, data 
 
 func (c *testCluster) checkState(slot int, state testState) {
 	if state.Index >= uint64(len(c.digests)) || c.digests[state.Index] != state.Digest {
-		c.fail("slot %d has diverged at index %d", slot, state.Index)
+		c.failTest("slot %d has diverged at index %d", slot, state.Index)
 	}
 }
 
 func (c *testCluster) checkLeader(process *testProcess, term uint64) {
 	if previous := c.leaders[term]; previous != nil && previous != process {
-		c.fail("slots %d and %d have both led term %d", previous.slot, process.slot, term)
+		c.failTest("slots %d and %d have both led term %d", previous.slot, process.slot, term)
 	}
 	c.leaders[term] = process
 }
 
-func (c *testCluster) initialize(slot int) {
+func (c *testCluster) initializeDisk(slot int) {
 	c.requireNoError(Initialize(c.getMachine(slot).GetFileSystem(), testDirectory, testClusterID, getNodeID(slot)))
 }
 
@@ -206,15 +206,15 @@ func (c *testCluster) tryStart(slot int) error {
 	})
 }
 
-// start starts processes, replacing those that run.
-func (c *testCluster) start(slots ...int) {
+// startNodes starts processes, replacing those that run.
+func (c *testCluster) startNodes(slots ...int) {
 	c.t.Helper()
 	for _, slot := range slots {
 		c.requireNoError(c.tryStart(slot))
 	}
 }
 
-func (c *testCluster) crash(slots ...int) {
+func (c *testCluster) crashNodes(slots ...int) {
 	for _, slot := range slots {
 		c.getMachine(slot).Crash()
 	}
@@ -226,29 +226,29 @@ func (c *testCluster) losePower(slots ...int) {
 	}
 }
 
-func (c *testCluster) wipe(slots ...int) {
+func (c *testCluster) wipeDisks(slots ...int) {
 	for _, slot := range slots {
 		c.getMachine(slot).GetDisk().Wipe()
 	}
 }
 
-func (c *testCluster) vouch(slots ...int) {
+func (c *testCluster) vouchForDisks(slots ...int) {
 	c.t.Helper()
 	for _, slot := range slots {
-		c.crash(slot)
+		c.crashNodes(slot)
 		c.requireNoError(Vouch(c.buildConfig(slot)))
-		c.start(slot)
+		c.startNodes(slot)
 	}
 }
 
-func (c *testCluster) call(slot int, callback func(*testProcess)) {
+func (c *testCluster) callOnLoop(slot int, callback func(*testProcess)) {
 	c.getMachine(slot).Call(func() { callback(c.getProcess(slot)) })
 }
 
 func (c *testCluster) waitUntil(description string, timeout time.Duration, condition func() bool) {
 	c.t.Helper()
 	if !c.world.RunUntil(condition, timeout) {
-		c.fail("timeout after %v: expected that %s", timeout, description)
+		c.failTest("timeout after %v: expected that %s", timeout, description)
 	}
 }
 
@@ -256,14 +256,14 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, condi
 func (c *testCluster) requireNever(description string, condition func() bool) {
 	c.t.Helper()
 	if c.world.RunUntil(condition, 5*time.Second) {
-		c.fail("unexpected: %s", description)
+		c.failTest("unexpected: %s", description)
 	}
 }
 
 func (c *testCluster) requireReason(slot int, expected string) {
 	c.t.Helper()
 	if reason := c.getStatus(slot).Reason; !strings.Contains(reason, expected) {
-		c.fail("slot %d has reason %q, expected it to contain %q", slot, reason, expected)
+		c.failTest("slot %d has reason %q, expected it to contain %q", slot, reason, expected)
 	}
 }
 
@@ -296,13 +296,13 @@ func (c *testCluster) listFollowers() (slots []int) {
 	return slots
 }
 
-// commit commits entries one at a time through the current leader.
-func (c *testCluster) commit(entryCount int) {
+// commitEntries commits entries one at a time through the current leader.
+func (c *testCluster) commitEntries(entryCount int) {
 	c.t.Helper()
 	for range entryCount {
 		leader := c.waitForLeader()
 		process := c.getProcess(leader)
-		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(100)) })
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(100)) })
 		c.waitUntil("the proposal commits", 5*time.Second, func() bool { return c.proposalCounts[process.proposalTerm] == process.proposalCount })
 	}
 }
@@ -329,7 +329,7 @@ func (c *testCluster) waitForConvergence() {
 func (c *testCluster) requireRecovery() {
 	c.t.Helper()
 	c.waitForConvergence()
-	c.commit(3)
+	c.commitEntries(3)
 	c.waitForConvergence()
 }
 
@@ -344,7 +344,7 @@ func (c *testCluster) requireOriginalIDs(slots ...int) {
 		actual[slot] = c.getRaftID(slot) == getOriginalID(slot)
 	}
 	if actual != expected {
-		c.fail("the slots with original IDs are %v, expected %v", actual, expected)
+		c.failTest("the slots with original IDs are %v, expected %v", actual, expected)
 	}
 }
 
@@ -376,7 +376,7 @@ func (c *testCluster) flipByte(slot int, pathPart string, offset int64) {
 			return
 		}
 	}
-	c.fail("slot %d has no file whose path contains %q", slot, pathPart)
+	c.failTest("slot %d has no file whose path contains %q", slot, pathPart)
 }
 
 // decodeEnvelope returns nil for a message of another channel.

@@ -12,7 +12,7 @@ import (
 
 func TestInitializeRefusesReplicaData(t *testing.T) {
 	c := newStoppedCluster(t, 1)
-	c.wipe(1)
+	c.wipeDisks(1)
 	c.requireNoError(c.getMachine(1).GetFileSystem().MakeDirectories(testDirectory + "/history"))
 	for _, slot := range []int{0, 1} {
 		for _, clusterID := range []string{testClusterID, "other"} {
@@ -40,7 +40,7 @@ func TestOpenLeavesUnusableDataUnchanged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, noSnapshots)
-			c.crash(0)
+			c.crashNodes(0)
 			config := c.buildConfig(0)
 			c.requireNoError(modify(&config))
 			files := c.getMachine(0).GetDisk().ListFiles()
@@ -58,7 +58,7 @@ func TestSettingAsideSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
 		c := newCluster(t, uint64(operationCount), noSnapshots)
-		c.crash(0)
+		c.crashNodes(0)
 		fileSystem := c.getMachine(0).GetFileSystem()
 		for _, name := range append([]string{"notes"}, applicationDirectories...) {
 			c.requireNoError(disk.MakeDirectoriesDurably(fileSystem, path.Join(testDirectory, name)))
@@ -66,24 +66,24 @@ func TestSettingAsideSurvivesPowerLoss(t *testing.T) {
 		c.requireNoError(Condemn(fileSystem, testDirectory, errors.New("test")))
 		c.getMachine(0).LosePowerAfter(operationCount)
 		hasCrashed = c.tryStart(0) != nil
-		c.crash(0)
-		c.start(0)
+		c.crashNodes(0)
+		c.startNodes(0)
 		for _, name := range applicationDirectories {
 			if c.hasFile(0, name) || !c.hasFile(0, path.Join(damagedDirectory, name)) {
-				c.fail("%s is not set aside after a power loss at operation %d", name, operationCount)
+				c.failTest("%s is not set aside after a power loss at operation %d", name, operationCount)
 			}
 		}
 		if c.getRaftID(0) != 0 || !c.hasFile(0, "notes") || !c.hasFile(0, path.Join(damagedDirectory, logDirectory)) {
-			c.fail("the directory is wrong after a power loss at operation %d", operationCount)
+			c.failTest("the directory is wrong after a power loss at operation %d", operationCount)
 		}
 	}
 }
 
 func TestVouchRefusesEmptyDirectory(t *testing.T) {
 	c := newStoppedCluster(t, 1)
-	c.wipe(0, 1)
-	c.start(1)
-	c.crash(1)
+	c.wipeDisks(0, 1)
+	c.startNodes(1)
+	c.crashNodes(1)
 	for _, slot := range []int{0, 1} {
 		if err := Vouch(c.buildConfig(slot)); err == nil {
 			t.Errorf("Vouch accepted the empty directory of slot %d", slot)
@@ -93,7 +93,7 @@ func TestVouchRefusesEmptyDirectory(t *testing.T) {
 
 func TestMarkerOfAnotherBootIsIgnored(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	c.crash(0)
+	c.crashNodes(0)
 	config := c.buildConfig(0)
 	for bootID, expected := range map[string]markerKind{config.BootID: markerCurrent, "another boot": markerAbsent} {
 		config.BootID = bootID
@@ -108,12 +108,12 @@ func TestMarkerOfAnotherBootIsIgnored(t *testing.T) {
 func TestOpenInfersCommitOfEarlierMembershipChange(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	followers := c.listFollowers()
-	c.wipe(followers[0])
-	c.start(followers[0])
+	c.wipeDisks(followers[0])
+	c.startNodes(followers[0])
 	c.waitForConvergence()
 	node := c.getProcess(followers[1]).node
-	c.requireNoError(node.log.Append(hardState{term: node.hardState.term, vote: node.hardState.vote}.encode(), nil, true))
-	c.start(followers[1])
+	c.requireNoError(node.log.Append(hardState{term: node.hardState.term, vote: node.hardState.vote}.encodeHardState(), nil, true))
+	c.startNodes(followers[1])
 	// The log ends with the entries that add the learner, enter the joint configuration and leave it.
 	if actual, expected := c.getStatus(followers[1]).CommitIndex, node.membership.index-1; actual != expected {
 		t.Errorf("the commit index is %d, expected %d", actual, expected)

@@ -16,9 +16,9 @@ func TestFirstStart(t *testing.T) {
 		for _, slot := range c.world.Random().Perm(len(allSlots)) {
 			c.world.RunFor(time.Duration(c.world.Random().Int64N(int64(2 * time.Second))))
 			if c.hasLeader() {
-				c.fail("the group has a leader before all five nodes run")
+				c.failTest("the group has a leader before all five nodes run")
 			}
-			c.start(slot)
+			c.startNodes(slot)
 		}
 		c.waitUntil("a leader serves", 400*time.Millisecond, c.hasLeader)
 		c.requireRecovery()
@@ -33,7 +33,7 @@ func measureFailover(c *testCluster, injectFault func(leader int)) time.Duration
 	term := c.getStatus(leader).Term
 	injectFault(leader)
 	c.waitUntil("a later leader serves", 10*time.Second, func() bool { return c.hasLeader() && c.getStatus(c.findLeader()).Term > term })
-	c.commit(1)
+	c.commitEntries(1)
 	return c.world.Now() - startTime
 }
 
@@ -43,7 +43,7 @@ func TestFailoverTime(t *testing.T) {
 	for seed := range uint64(20 * *scriptedSeedCount) {
 		c := newCluster(t, seed, noSnapshots)
 		durations = append(durations, measureFailover(c, func(leader int) { c.world.Isolate(getNodeID(leader)) }))
-		durations = append(durations, measureFailover(c, func(leader int) { c.crash(leader) }))
+		durations = append(durations, measureFailover(c, func(leader int) { c.crashNodes(leader) }))
 	}
 	slices.Sort(durations)
 	t.Logf("%d failovers: median %v, p99 %v, maximum %v", len(durations), durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
@@ -77,7 +77,7 @@ func TestPausesCauseNoElection(t *testing.T) {
 		c.world.Heal()
 		c.requireRecovery()
 		if c.getStatus(leader).Term != term {
-			c.fail("the term has changed from %d", term)
+			c.failTest("the term has changed from %d", term)
 		}
 	})
 }
@@ -109,20 +109,20 @@ func TestCandidateWithStalledDiskCannotWinTermTwice(t *testing.T) {
 			return message.From.Slot == candidate && message.To.Slot != witness && (hasRaftType(message, raftpb.MsgApp) || hasRaftType(message, raftpb.MsgHeartbeat))
 		})
 		term := c.getStatus(oldLeader).Term + 1
-		c.start(oldLeader)
+		c.startNodes(oldLeader)
 		c.waitUntil("the candidate has the next term", 3*time.Second, func() bool { return c.getStatus(candidate).Term == term })
 		c.world.RunFor(50 * time.Millisecond)
-		c.call(candidate, func(p *testProcess) { _ = p.propose(0) })
+		c.callOnLoop(candidate, func(p *testProcess) { _ = p.proposeEntry(0) })
 		c.world.RunFor(50 * time.Millisecond)
 		for _, slot := range allSlots {
 			if slot != candidate && c.getStatus(slot).Term == term {
-				c.fail("slot %d has learned of term %d, which is not durable", slot, term)
+				c.failTest("slot %d has learned of term %d, which is not durable", slot, term)
 			}
 		}
-		c.crash(candidate)
+		c.crashNodes(candidate)
 		c.getMachine(candidate).SetDiskStalled(false)
 		c.dropMessages(nil)
-		c.start(candidate)
+		c.startNodes(candidate)
 		c.requireRecovery()
 	})
 }
@@ -141,7 +141,7 @@ func TestVotesForEarlierProcessDoNotCount(t *testing.T) {
 		c.world.Deliver(message)
 		return true
 	})
-	c.crash(c.waitForLeader())
+	c.crashNodes(c.waitForLeader())
 	c.requireNever("a candidate wins", c.hasLeader)
 	if responseCount == 0 {
 		t.Error("no vote was cast")
@@ -152,12 +152,12 @@ func TestStepDownTransfersLeadership(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		leader, followers := c.waitForLeader(), c.listFollowers()
-		c.crash(followers[0])
+		c.crashNodes(followers[0])
 		c.cannotLead[followers[1]], c.cannotLead[followers[3]] = true, true
 		c.world.RunFor(time.Second)
-		c.call(leader, func(p *testProcess) { p.node.StepDown() })
+		c.callOnLoop(leader, func(p *testProcess) { p.node.StepDown() })
 		if c.getStatus(leader).Serving {
-			c.fail("the leader still serves during the transfer")
+			c.failTest("the leader still serves during the transfer")
 		}
 		c.waitUntil("the only suitable peer serves", 100*time.Millisecond, func() bool { return c.findLeader() == followers[2] })
 	})
@@ -167,16 +167,16 @@ func TestFailedTransferResumesServing(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	leader := c.waitForLeader()
 	c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgTimeoutNow) })
-	c.call(leader, func(p *testProcess) { p.node.StepDown() })
+	c.callOnLoop(leader, func(p *testProcess) { p.node.StepDown() })
 	c.waitUntil("the leader serves again", time.Second, func() bool { return c.findLeader() == leader })
-	c.commit(1)
+	c.commitEntries(1)
 }
 
 func TestNodeThatCannotLeadIsLastResort(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		c.cannotLead = [...]bool{true, true, true, true, true}
-		if duration := measureFailover(c, func(leader int) { c.start(leader); c.world.Isolate(getNodeID(leader)) }); duration < 3*DefaultElectionTimeout {
+		if duration := measureFailover(c, func(leader int) { c.startNodes(leader); c.world.Isolate(getNodeID(leader)) }); duration < 3*DefaultElectionTimeout {
 			t.Errorf("a node that cannot lead won after only %v", duration)
 		}
 		c.world.Heal()

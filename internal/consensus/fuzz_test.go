@@ -47,7 +47,7 @@ func FuzzDecodeMembership(f *testing.F) {
 	for _, raftIDs := range [][2]uint64{{}, {newID, newID + 1}, {newID, newID}, {getOriginalID(0), 0}, {0, getOriginalID(0)}} {
 		sample := getInitialMembership()
 		sample.learnerIDs[0], sample.outgoingID = raftIDs[0], raftIDs[1]
-		f.Add(wire.Encode(sample.encode()))
+		f.Add(wire.Encode(sample.encodeMembership()))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded := new(consensuspb.Membership)
@@ -60,8 +60,8 @@ func FuzzDecodeMembership(f *testing.F) {
 		}
 		c := newStoppedCluster(t, 1)
 		c.requireNoError(err)
-		c.vouch(0)
-		c.call(0, func(p *testProcess) { p.node.membership = decoded })
+		c.vouchForDisks(0)
+		c.callOnLoop(0, func(p *testProcess) { p.node.membership = decoded })
 		c.waitUntil("raft starts", time.Second, func() bool { return c.getProcess(0).node.raft != nil })
 	})
 }

@@ -84,7 +84,7 @@ func readMarker(config *Config) (*marker, error) {
 	return m, nil
 }
 
-func (m *marker) write(record markerRecord) error {
+func (m *marker) writeRecord(record markerRecord) error {
 	if record == m.stored && !m.isUncertain {
 		return nil
 	}
@@ -129,7 +129,7 @@ func (m *marker) lowerPosition(surviving position) error {
 	}
 	record := m.stored
 	record.LastTerm, record.LastIndex = surviving.term, surviving.index
-	return m.write(record)
+	return m.writeRecord(record)
 }
 
 func (m *marker) close() error {

@@ -121,7 +121,7 @@ func (m *membership) buildConfState() *raftpb.ConfState {
 	return state
 }
 
-func (m *membership) encode() *consensuspb.Membership {
+func (m *membership) encodeMembership() *consensuspb.Membership {
 	return &consensuspb.Membership{Index: m.index, VoterIds: slices.Clone(m.voterIDs[:]), LearnerIds: m.listLearnerIDs(), OutgoingId: m.outgoingID}
 }
 

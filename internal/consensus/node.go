@@ -41,7 +41,7 @@ type Node struct {
 	log       *wal.Log
 
 	// raft is nil while the node takes no part in Raft: until its snapshot is loaded and its disk is
-	// verified, while its disk fails, and after halt. Stopping and starting it is equivalent to a
+	// verified, while its disk fails, and after haltActivity. Stopping and starting it is equivalent to a
 	// restart of the process that loses no write.
 	raft *raft.RawNode
 	// raftNonce is random for each instance of raft.
@@ -202,7 +202,7 @@ func (n *Node) handleReady(budget *applyBudget) {
 			// replicate an entry, crash, and win the same term again with a different entry.
 			n.writer.next.responses = append(n.writer.next.responses, message)
 		default:
-			n.outbox.add(message)
+			n.outbox.addMessage(message)
 		}
 	}
 	n.startWrite()
@@ -241,7 +241,7 @@ func (n *Node) handleLeaderChange() {
 	n.changeTerm = 0
 	n.restartProbes()
 	if incoming := n.snapshots.incoming; incoming != nil && (n.raft == nil || incoming.term != n.hardState.term) {
-		incoming.cancel()
+		incoming.cancelDownload()
 	}
 }
 
@@ -330,7 +330,7 @@ func (n *Node) handleTick() {
 // Rebuild durably condemns this replica's data and restarts it. It comes back empty and rejoins. The
 // node applies no further entry and leaves Raft at once.
 func (n *Node) Rebuild(cause error) {
-	if n.halt(fmt.Sprintf("discarding this replica: %v", cause)) {
+	if n.haltActivity(fmt.Sprintf("discarding this replica: %v", cause)) {
 		n.condemnAndRestart(cause)
 	}
 }
@@ -354,13 +354,13 @@ func (n *Node) condemnAndRestart(cause error) {
 func (n *Node) handleStorageError(err error) {
 	if errors.Is(err, platform.ErrCorrupt) {
 		n.Rebuild(err)
-	} else if n.halt(fmt.Sprintf("restarting: %v", err)) {
+	} else if n.haltActivity(fmt.Sprintf("restarting: %v", err)) {
 		n.config.Loop.After(retryDelay, func() { n.config.Loop.Restart(err) })
 	}
 }
 
-// halt stops all activity for good, and reports whether this is the first call.
-func (n *Node) halt(reason string) bool {
+// haltActivity stops all activity for good, and reports whether this is the first call.
+func (n *Node) haltActivity(reason string) bool {
 	if n.haltReason != "" {
 		return false
 	}

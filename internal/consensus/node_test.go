@@ -18,12 +18,12 @@ const noSnapshots = 1 << 30
 func TestProposeRefusesBadCalls(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	leader, followers := c.waitForLeader(), c.listFollowers()
-	c.call(followers[0], func(p *testProcess) {
-		if err := p.propose(0); !errors.Is(err, ErrNotLeader) {
+	c.callOnLoop(followers[0], func(p *testProcess) {
+		if err := p.proposeEntry(0); !errors.Is(err, ErrNotLeader) {
 			t.Errorf("a follower's Propose returned %v, expected ErrNotLeader", err)
 		}
 	})
-	c.call(leader, func(p *testProcess) {
+	c.callOnLoop(leader, func(p *testProcess) {
 		for _, size := range []int{0, MaxEntryBytes + 1} {
 			if p.node.Propose(make([]byte, size)) == nil {
 				t.Errorf("Propose accepted %d bytes", size)
@@ -36,20 +36,20 @@ func TestProposeRefusesBadCalls(t *testing.T) {
 func TestProposeLimitsUnappliedBytes(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	leader := c.waitForLeader()
-	c.call(leader, func(p *testProcess) {
+	c.callOnLoop(leader, func(p *testProcess) {
 		for range MaxUnappliedBytes / MaxEntryBytes {
-			c.requireNoError(p.propose(MaxEntryBytes - 24))
+			c.requireNoError(p.proposeEntry(MaxEntryBytes - 24))
 		}
-		if err := p.propose(0); !errors.Is(err, ErrBusy) {
+		if err := p.proposeEntry(0); !errors.Is(err, ErrBusy) {
 			t.Errorf("Propose beyond MaxUnappliedBytes returned %v, expected ErrBusy", err)
 		}
 	})
-	c.crash(leader)
+	c.crashNodes(leader)
 }
 
 func TestLargestEntryCommits(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	c.call(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.propose(MaxEntryBytes - 24)) })
+	c.callOnLoop(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.proposeEntry(MaxEntryBytes - 24)) })
 	c.requireRecovery()
 }
 
@@ -75,14 +75,14 @@ func TestBatchCostsThreeMessagesPerFollower(t *testing.T) {
 	countOperations := func(proposalCount int) int {
 		before := c.getMachine(follower).GetDisk().GetOperationCount()
 		messageCount = 0
-		c.call(leader, func(p *testProcess) {
+		c.callOnLoop(leader, func(p *testProcess) {
 			for range proposalCount {
-				c.requireNoError(p.propose(0))
+				c.requireNoError(p.proposeEntry(0))
 			}
 		})
 		c.world.RunFor(5 * time.Millisecond)
 		if !c.isConverged() || messageCount != 3*4 {
-			c.fail("%d proposals took %d messages, expected 12", proposalCount, messageCount)
+			c.failTest("%d proposals took %d messages, expected 12", proposalCount, messageCount)
 		}
 		return c.getMachine(follower).GetDisk().GetOperationCount() - before
 	}
@@ -110,11 +110,11 @@ func TestCommitIndexWaitsForExpectedProposal(t *testing.T) {
 
 	c.expectsProposal, appendCount = true, 0
 	for range 3 {
-		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.world.RunFor(5 * time.Millisecond)
 	}
 	if appendCount != 3*4 {
-		c.fail("3 proposals took %d appends, expected 12", appendCount)
+		c.failTest("3 proposals took %d appends, expected 12", appendCount)
 	}
 	// The expected proposal never comes, so a heartbeat must deliver the last commit index.
 	c.waitUntil("the followers apply every entry", time.Second, c.isConverged)
@@ -122,19 +122,19 @@ func TestCommitIndexWaitsForExpectedProposal(t *testing.T) {
 
 func TestFlushBoundsAppliedEntries(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	c.call(c.waitForLeader(), func(p *testProcess) {
+	c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
 		for range 2000 {
-			c.requireNoError(p.propose(0))
+			c.requireNoError(p.proposeEntry(0))
 		}
 	})
 	c.requireRecovery()
 	follower := c.listFollowers()[0]
-	c.start(follower)
+	c.startNodes(follower)
 	var appliedIndex uint64
 	c.waitUntil("the log is replayed", time.Second, func() bool {
 		previousIndex := appliedIndex
 		if appliedIndex = c.getStatus(follower).AppliedIndex; appliedIndex-previousIndex >= 2*maxApplyEntries {
-			c.fail("one event applied %d entries", appliedIndex-previousIndex)
+			c.failTest("one event applied %d entries", appliedIndex-previousIndex)
 		}
 		return appliedIndex == c.getCommittedIndex()
 	})
@@ -151,7 +151,7 @@ func TestGetStatusDoesNotAllocate(t *testing.T) {
 // startRead returns a function that waits for the result of a read.
 func (c *testCluster) startRead(slot int) (waitForResult func() error) {
 	var results []error
-	c.call(slot, func(p *testProcess) { p.read(func(err error) { results = append(results, err) }) })
+	c.callOnLoop(slot, func(p *testProcess) { p.checkReadIndex(func(err error) { results = append(results, err) }) })
 	return func() error {
 		c.waitUntil("the read ends once", 5*time.Second, func() bool { return len(results) == 1 })
 		return results[0]
@@ -189,10 +189,10 @@ func TestDeposedLeaderServesNoRead(t *testing.T) {
 		oldLeader := c.waitForLeader()
 		c.getMachine(oldLeader).Pause()
 		c.world.Isolate(getNodeID(oldLeader))
-		c.commit(2)
+		c.commitEntries(2)
 		c.getMachine(oldLeader).Resume()
 		if !c.getStatus(oldLeader).Serving {
-			c.fail("the paused leader already knows that it is deposed")
+			c.failTest("the paused leader already knows that it is deposed")
 		}
 		if err := c.startRead(oldLeader)(); !errors.Is(err, ErrNotLeader) {
 			t.Errorf("the read returned %v, expected ErrNotLeader", err)
@@ -207,7 +207,7 @@ func TestReadTimesOut(t *testing.T) {
 	c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgHeartbeatResp) })
 	waitForResult := c.startRead(leader)
 	for range 30 {
-		c.commit(1)
+		c.commitEntries(1)
 		c.world.RunFor(100 * time.Millisecond)
 	}
 	if err := waitForResult(); !errors.Is(err, ErrReadTimeout) {
@@ -246,11 +246,11 @@ func TestInvalidMessagesAreIgnored(t *testing.T) {
 		encode(0, func(e *consensuspb.Envelope) { e.RaftMessage, e.SnapshotReport = nil, &consensuspb.SnapshotReport{} }),
 	} {
 		if deliver(payload); !c.isConverged() || c.getStatus(leader).Term != term {
-			c.fail("payload %x had an effect", payload)
+			c.failTest("payload %x had an effect", payload)
 		}
 	}
 	if deliver(encode(raftpb.MsgHeartbeat, func(*consensuspb.Envelope) {})); c.getStatus(leader).Term != term+1 {
-		c.fail("the valid message had no effect")
+		c.failTest("the valid message had no effect")
 	}
 }
 
@@ -259,9 +259,9 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		leader := c.waitForLeader()
 		c.getMachine(leader).SetDiskStalled(true)
-		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.waitUntil("another node serves", DefaultDiskStallTimeout+300*time.Millisecond, func() bool { return c.hasLeader() && c.findLeader() != leader })
-		c.commit(3)
+		c.commitEntries(3)
 		c.requireReason(leader, "stalled")
 		c.getMachine(leader).SetDiskStalled(false)
 		c.requireRecovery()
@@ -278,7 +278,7 @@ func TestFullDisksAcknowledgeNothing(t *testing.T) {
 			c.getMachine(slot).GetDisk().SetFull(true)
 		}
 		committedIndex := c.getCommittedIndex()
-		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.requireNever("an entry commits on two disks", func() bool { return c.getCommittedIndex() > committedIndex })
 		for _, slot := range fullSlots {
 			c.requireReason(slot, "no space left on device")
@@ -298,9 +298,9 @@ func (c *testCluster) damageFirstEntries(slot int) {
 
 func TestCorruptEntryDuringReplayRebuildsNode(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	c.commit(20)
+	c.commitEntries(20)
 	slot := c.listFollowers()[0]
-	c.start(slot)
+	c.startNodes(slot)
 	c.damageFirstEntries(slot)
 	c.requireRecovery()
 	c.requireOriginalIDs(listOtherSlots(slot)...)
@@ -308,14 +308,14 @@ func TestCorruptEntryDuringReplayRebuildsNode(t *testing.T) {
 
 func TestLeaderWithCorruptOldEntryTransfersLeadership(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	c.commit(20)
+	c.commitEntries(20)
 	// After a restart, old entries are read from the disk.
-	c.start(allSlots...)
+	c.startNodes(allSlots...)
 	c.requireRecovery()
 	leader, slot := c.waitForLeader(), c.listFollowers()[0]
 	c.damageFirstEntries(leader)
-	c.wipe(slot)
-	c.start(slot)
+	c.wipeDisks(slot)
+	c.startNodes(slot)
 	c.waitUntil("the damaged node is rebuilt", 10*time.Second, func() bool { return c.getMachine(leader).GetLastError() != nil })
 	c.requireRecovery()
 	c.requireOriginalIDs(listOtherSlots(leader, slot)...)

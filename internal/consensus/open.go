@@ -34,7 +34,7 @@ func decodeHardState(state *raftpb.HardState) hardState {
 	return hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()}
 }
 
-func (h hardState) encode() *raftpb.HardState {
+func (h hardState) encodeHardState() *raftpb.HardState {
 	return &raftpb.HardState{Term: &h.term, Vote: &h.vote, Commit: &h.commit}
 }
 
@@ -132,7 +132,7 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 func (s *durableState) close() error { return errors.Join(s.log.Close(), s.marker.close()) }
 
 func (s *durableState) writeMarker(kind markerKind) error {
-	return s.marker.write(buildMarkerRecord(kind, s.identity.RaftId, decodeHardState(s.log.GetHardState()), getLastPosition(s.log)))
+	return s.marker.writeRecord(buildMarkerRecord(kind, s.identity.RaftId, decodeHardState(s.log.GetHardState()), getLastPosition(s.log)))
 }
 
 func (s *durableState) compareWithMarker() consensuspb.DiskState {

@@ -25,7 +25,7 @@ type outbox struct {
 	lastAcknowledgment acknowledgment
 }
 
-func (o *outbox) add(message *raftpb.Message) {
+func (o *outbox) addMessage(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgApp:
 		if previous := o.findLastMessage(message); previous != nil && mergeAppends(previous, message) {

@@ -32,8 +32,8 @@ func crashDuringEndOfSwap(t *testing.T, informedMask, longestIndex, crashedIndex
 	c.world.SetTiming(simulation.Timing{MaxJobDelay: time.Microsecond})
 	leader, followers := c.waitForLeader(), c.listFollowers()
 	node := c.getProcess(leader).node
-	c.wipe(followers[0])
-	c.start(followers[0])
+	c.wipeDisks(followers[0])
+	c.startNodes(followers[0])
 	c.waitUntil("the end of the swap is proposed", 5*time.Second, func() bool {
 		return node.membership.outgoingID != 0 && node.log.GetLastIndex() > node.membership.index
 	})
@@ -44,28 +44,28 @@ func crashDuringEndOfSwap(t *testing.T, informedMask, longestIndex, crashedIndex
 		return index >= 0 && (!isInformed(index) && raftMessage.GetCommit() >= endIndex ||
 			index != longestIndex && hasRaftType(message, raftpb.MsgApp) && raftMessage.Index+uint64(len(raftMessage.Entries)) > endIndex)
 	})
-	c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 	c.world.RunFor(300 * time.Millisecond)
 	for index, slot := range followers {
 		if hasLeftJoint := c.getProcess(slot).node.membership.index == endIndex; hasLeftJoint != isInformed(index) {
-			c.fail("slot %d has applied the end of the swap: %t, expected %t", slot, hasLeftJoint, isInformed(index))
+			c.failTest("slot %d has applied the end of the swap: %t, expected %t", slot, hasLeftJoint, isInformed(index))
 		}
 	}
-	c.crash(leader, followers[crashedIndex])
+	c.crashNodes(leader, followers[crashedIndex])
 	c.dropMessages(nil)
 	c.waitUntil("a leader serves", 2*time.Second, c.hasLeader)
-	c.commit(1)
+	c.commitEntries(1)
 }
 
 func TestNodeIsLearnerInJointConfiguration(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		slot := c.listFollowers()[0]
-		c.wipe(slot)
-		c.start(slot)
+		c.wipeDisks(slot)
+		c.startNodes(slot)
 		c.waitUntil("the configuration is joint", 5*time.Second, func() bool { return c.getProcess(slot).node.membership.isSwapping(slot) })
 		if role := c.getStatus(slot).Role; role != RoleLearner {
-			c.fail("slot %d has role %v, expected learner", slot, role)
+			c.failTest("slot %d has role %v, expected learner", slot, role)
 		}
 		c.requireReason(slot, "complete this node's promotion")
 		c.waitForRole(slot, RoleFollower)
@@ -78,16 +78,16 @@ func TestOldDiskBelowFloorIsNoFollower(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		slot := c.listFollowers()[0]
 		image := c.saveImage(slot)
-		c.commit(3)
+		c.commitEntries(3)
 		c.waitForConvergence()
 		c.losePower(allSlots...)
 		c.restoreImage(slot, image)
 		c.dropMessages(func(message simulation.Message) bool { return decodeEnvelope(message).GetRaftMessage() != nil })
-		c.start(allSlots...)
+		c.startNodes(allSlots...)
 		c.world.RunFor(time.Second)
 		c.requireReason(slot, "voting only for a log")
 		if role := c.getStatus(slot).Role; role != RoleLearner {
-			c.fail("slot %d lacks committed entries and has role %v, expected learner", slot, role)
+			c.failTest("slot %d lacks committed entries and has role %v, expected learner", slot, role)
 		}
 		c.dropMessages(nil)
 		c.requireRecovery()

@@ -81,7 +81,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 	for _, slot := range allSlots {
 		s.keepImage(slot)
 	}
-	s.start(allSlots...)
+	s.startNodes(allSlots...)
 	s.sendRequests(10 * time.Millisecond << s.random.IntN(4))
 
 	var faults []func(slot int)
@@ -98,7 +98,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 		faults[s.random.IntN(len(faults))](s.drawSlot())
 		s.startStoppedMachines()
 	}
-	s.heal()
+	s.healFaults()
 	return s
 }
 
@@ -146,14 +146,14 @@ func (s *randomSchedule) sendRequests(interval time.Duration) {
 		if s.getStatus(slot).Role != RoleLeader {
 			continue
 		}
-		s.call(slot, func(p *testProcess) {
+		s.callOnLoop(slot, func(p *testProcess) {
 			for range s.random.IntN(3) {
-				if err := p.propose(s.random.IntN(1000)); err != nil && !errors.Is(err, ErrNotLeader) {
-					s.fail("Propose: %v", err)
+				if err := p.proposeEntry(s.random.IntN(1000)); err != nil && !errors.Is(err, ErrNotLeader) {
+					s.failTest("Propose: %v", err)
 				}
 			}
 			if s.random.IntN(3) == 0 {
-				p.read(func(error) {})
+				p.checkReadIndex(func(error) {})
 			}
 		})
 	}
@@ -175,7 +175,7 @@ func (s *randomSchedule) listFaults() []func(slot int) {
 			}
 		}
 	}
-	crash, losePower := func(slot int) { s.crash(slot) }, func(slot int) { s.losePower(slot) }
+	crash, losePower := func(slot int) { s.crashNodes(slot) }, func(slot int) { s.losePower(slot) }
 	return []func(int){
 		crash, losePower, forSeveralSlots(crash), forSeveralSlots(losePower),
 		func(slot int) { s.getMachine(slot).CrashAfter(s.random.IntN(30)) },
@@ -204,7 +204,7 @@ func (s *randomSchedule) listFaults() []func(slot int) {
 			s.undoLater(s.world.Heal)
 		},
 		func(int) { s.changeNetwork() },
-		func(slot int) { s.call(slot, func(p *testProcess) { p.node.StepDown() }) },
+		func(slot int) { s.callOnLoop(slot, func(p *testProcess) { p.node.StepDown() }) },
 		func(slot int) {
 			s.cannotLead[slot], s.cannotVote[slot] = s.random.IntN(3) == 0, s.random.IntN(4) == 0
 			s.loadDelays[slot] = s.drawDuration(time.Millisecond << s.random.IntN(11))
@@ -286,13 +286,13 @@ func (s *randomSchedule) loseDisk(slot int) {
 	machine := s.getMachine(slot)
 	switch s.random.IntN(6) {
 	case 0:
-		s.wipe(slot)
+		s.wipeDisks(slot)
 	case 1:
-		s.wipe(slot)
+		s.wipeDisks(slot)
 		// A mistaken initialization. It may fail because of another fault.
 		_ = Initialize(machine.GetFileSystem(), testDirectory, testClusterID, getNodeID(slot))
 	case 2:
-		s.call(slot, func(p *testProcess) { p.node.Rebuild(errors.New("injected divergence")) })
+		s.callOnLoop(slot, func(p *testProcess) { p.node.Rebuild(errors.New("injected divergence")) })
 		return // A power loss could undo the fault.
 	case 3:
 		if files := machine.GetDisk().ListFiles(); len(files) > 0 {
@@ -324,12 +324,12 @@ func (s *randomSchedule) startIfStopped(slot int) {
 		return
 	}
 	if err := s.tryStart(slot); errors.Is(err, platform.ErrUnsupportedFormat) || errors.Is(err, platform.ErrCorrupt) && !s.isFlipped[slot] {
-		s.fail("slot %d does not start: %v", slot, err)
+		s.failTest("slot %d does not start: %v", slot, err)
 	}
 }
 
-// heal ends all faults and requires convergence.
-func (s *randomSchedule) heal() {
+// healFaults ends all faults and requires convergence.
+func (s *randomSchedule) healFaults() {
 	s.isHealing = true
 	s.world.Heal()
 	s.world.SetNetworkConditions(simulation.DefaultNetworkConditions)
@@ -344,7 +344,7 @@ func (s *randomSchedule) heal() {
 	}
 	for second := 0; second < 11 || !s.isConverged(); second++ {
 		if second > 60 {
-			s.fail("the group has not converged")
+			s.failTest("the group has not converged")
 		}
 		for _, slot := range allSlots {
 			s.startIfStopped(slot)
@@ -358,9 +358,9 @@ func (s *randomSchedule) heal() {
 	if !slices.Contains(s.isFlipped[:], true) {
 		// Any three of the five voters must work by themselves.
 		s.world.RunFor(time.Second)
-		s.crash(allSlots...)
-		s.start(s.random.Perm(platform.GroupSize)[:platform.Majority]...)
-		s.commit(1)
+		s.crashNodes(allSlots...)
+		s.startNodes(s.random.Perm(platform.GroupSize)[:platform.Majority]...)
+		s.commitEntries(1)
 	}
 }
 
@@ -374,5 +374,5 @@ func (s *randomSchedule) vouchIfNecessary() {
 		}
 	}
 	s.vouchCount += len(waitingSlots)
-	s.vouch(waitingSlots...)
+	s.vouchForDisks(waitingSlots...)
 }

@@ -17,17 +17,17 @@ func TestMembershipChangeIsRepeatedAfterRefusal(t *testing.T) {
 	leader, slot := c.waitForLeader(), c.listFollowers()[0]
 	term := c.getStatus(leader).Term
 	c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgAppResp) })
-	c.call(leader, func(p *testProcess) {
+	c.callOnLoop(leader, func(p *testProcess) {
 		for range MaxUnappliedBytes / MaxEntryBytes {
-			c.requireNoError(p.propose(MaxEntryBytes - 24))
+			c.requireNoError(p.proposeEntry(MaxEntryBytes - 24))
 		}
 	})
-	c.wipe(slot)
-	c.start(slot)
+	c.wipeDisks(slot)
+	c.startNodes(slot)
 	c.world.RunFor(700 * time.Millisecond)
 	c.dropMessages(nil)
 	c.waitUntil("the empty node becomes a learner", 10*time.Second, func() bool { return c.getRaftID(slot) != 0 })
 	if actual := c.getStatus(leader).Term; actual != term {
-		c.fail("the term is %d, expected %d", actual, term)
+		c.failTest("the term is %d, expected %d", actual, term)
 	}
 }

@@ -131,7 +131,7 @@ func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 		// Entries that are not applied yet may promote this node.
 		MayBeVoter:  n.membership.isVoter(n.identity.RaftId) || n.applied.index < n.hardState.commit || n.membership.index < n.identity.ClaimIndex,
 		AppliedTerm: n.applied.term, AppliedIndex: n.applied.index,
-		Membership: n.membership.encode(),
+		Membership: n.membership.encodeMembership(),
 	}
 	if n.raft != nil {
 		// The last Ready may predate a won election.

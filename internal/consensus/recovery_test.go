@@ -19,7 +19,7 @@ func (c *testCluster) forbidRaftMessages(slot int) {
 	raftID := c.getRaftID(slot)
 	c.dropMessages(func(message simulation.Message) bool {
 		if decodeEnvelope(message).GetRaftMessage().GetFrom() == raftID {
-			c.fail("slot %d has sent a Raft message under its old ID", slot)
+			c.failTest("slot %d has sent a Raft message under its old ID", slot)
 		}
 		return false
 	})
@@ -32,16 +32,16 @@ func (c *testCluster) waitForRole(slot int, role Role) {
 
 func TestEmptyDirectoriesFormNoGroup(t *testing.T) {
 	c := newStoppedCluster(t, 1)
-	c.wipe(allSlots...)
-	c.start(allSlots...)
+	c.wipeDisks(allSlots...)
+	c.startNodes(allSlots...)
 	c.requireNever("a leader serves", c.hasLeader)
 	c.requireReason(0, "the disk is empty")
 	// The operator can still initialize directories that were opened too early.
-	c.crash(allSlots...)
+	c.crashNodes(allSlots...)
 	for _, slot := range allSlots {
-		c.initialize(slot)
+		c.initializeDisk(slot)
 	}
-	c.start(allSlots...)
+	c.startNodes(allSlots...)
 	c.requireRecovery()
 }
 
@@ -50,10 +50,10 @@ func TestAnyThreeNodesWithMarkersFormGroup(t *testing.T) {
 	for first := range allSlots {
 		for second := range first {
 			c := newCluster(t, uint64(5*first+second), noSnapshots)
-			c.crash(allSlots...)
-			c.start(listOtherSlots(first, second)...)
-			c.commit(2)
-			c.start(first, second)
+			c.crashNodes(allSlots...)
+			c.startNodes(listOtherSlots(first, second)...)
+			c.commitEntries(2)
+			c.startNodes(first, second)
 			c.requireRecovery()
 			c.requireOriginalIDs(allSlots...)
 		}
@@ -63,16 +63,16 @@ func TestAnyThreeNodesWithMarkersFormGroup(t *testing.T) {
 func TestFullPowerCut(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, 4<<10)
-		c.commit(30)
-		c.call(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.commitEntries(30)
+		c.callOnLoop(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.world.RunFor(time.Duration(c.world.Random().Int64N(int64(2 * time.Millisecond))))
 		c.losePower(allSlots...)
 		// The node that loads slowly must answer probes meanwhile.
 		c.loadDelays[0] = 5 * time.Second
-		c.start(allSlots...)
+		c.startNodes(allSlots...)
 		c.waitForRole(1, RoleFollower)
 		if c.getStatus(0).Role != RoleStarting {
-			c.fail("the group has waited for a node that is loading")
+			c.failTest("the group has waited for a node that is loading")
 		}
 		c.requireRecovery()
 		c.requireOriginalIDs(allSlots...)
@@ -86,19 +86,19 @@ func TestPowerCutWithTwoOldDisksKeepsCommits(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		leader, followers := c.waitForLeader(), c.listFollowers()
 		leaderImage, followerImage, holder := c.saveImage(leader), c.saveImage(followers[0]), followers[1]
-		c.crash(followers[2], followers[3])
-		c.commit(3)
+		c.crashNodes(followers[2], followers[3])
+		c.commitEntries(3)
 		c.losePower(allSlots...)
 		c.restoreImage(leader, leaderImage)
 		c.restoreImage(followers[0], followerImage)
 		c.dropMessages(func(message simulation.Message) bool {
 			return (message.From.Slot == holder || message.To.Slot == holder) && decodeEnvelope(message).GetRaftMessage() != nil
 		})
-		c.start(allSlots...)
+		c.startNodes(allSlots...)
 		c.requireNever("a node without the entries leads", c.hasLeader)
 		c.requireReason(leader, "voting only for a log")
 		// A node below the floor has written no marker, so a restart does not make it forget the floor.
-		c.start(listOtherSlots(holder)...)
+		c.startNodes(listOtherSlots(holder)...)
 		c.requireNever("a node without the entries leads", c.hasLeader)
 		c.dropMessages(nil)
 		c.requireRecovery()
@@ -120,12 +120,12 @@ func TestOneProbeRoundIsNotEnough(t *testing.T) {
 			})
 		}
 		limitAppendsTo(forgetter)
-		c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.world.RunFor(100 * time.Millisecond)
 		c.losePower(forgetter)
 		c.restoreImage(forgetter, forgetterImage)
 		c.world.Partition(getNodeIDs(forgetter), getNodeIDs(leader))
-		c.start(forgetter)
+		c.startNodes(forgetter)
 		c.world.RunFor(200 * time.Millisecond)
 
 		c.world.Partition(getNodeIDs(forgetter), getNodeIDs(holder))
@@ -136,7 +136,7 @@ func TestOneProbeRoundIsNotEnough(t *testing.T) {
 		c.world.Heal()
 		c.world.Isolate(getNodeID(holder))
 		c.dropMessages(nil)
-		c.start(leader)
+		c.startNodes(leader)
 		c.requireNever("a node without the entry leads", c.hasLeader)
 		c.world.Heal()
 		c.requireRecovery()
@@ -150,18 +150,18 @@ func TestRecoveredNodeDoesNotVoteTwice(t *testing.T) {
 		winner, forgetter, voter, rival := followers[0], followers[1], followers[2], followers[3]
 		image := c.saveImage(forgetter)
 		// The winner's term is known to three nodes, and it appends nothing anywhere else.
-		c.crash(oldLeader, rival)
+		c.crashNodes(oldLeader, rival)
 		c.cannotLead[forgetter], c.cannotLead[voter], c.cannotLead[oldLeader] = true, true, true
 		c.dropMessages(func(message simulation.Message) bool { return hasRaftType(message, raftpb.MsgApp) })
 		c.waitForRole(winner, RoleLeader)
-		c.wipe(winner)
+		c.wipeDisks(winner)
 		c.losePower(forgetter)
 		c.restoreImage(forgetter, image)
 		// The rival would win the same term with the old leader's and the forgetter's votes.
 		c.dropMessages(func(message simulation.Message) bool {
 			return (message.From.Slot == voter || message.To.Slot == voter) && decodeEnvelope(message).GetRaftMessage() != nil
 		})
-		c.start(oldLeader, rival, forgetter, winner)
+		c.startNodes(oldLeader, rival, forgetter, winner)
 		c.waitForLeader()
 		c.dropMessages(nil)
 		c.requireRecovery()
@@ -174,14 +174,14 @@ func TestFloorIsLoweredWhenItsLogIsLost(t *testing.T) {
 	c.dropMessages(func(message simulation.Message) bool {
 		return message.From.Slot == leader && decodeEnvelope(message).GetRaftMessage() != nil
 	})
-	c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 	c.world.RunFor(100 * time.Millisecond)
 	c.losePower(allSlots...)
-	c.start(allSlots...)
+	c.startNodes(allSlots...)
 	c.requireNever("a node below the floor leads", c.hasLeader)
-	c.wipe(leader)
+	c.wipeDisks(leader)
 	c.dropMessages(nil)
-	c.start(leader)
+	c.startNodes(leader)
 	c.requireRecovery()
 }
 
@@ -190,19 +190,19 @@ func TestLearnerWithLongestLogDoesNotSetFloor(t *testing.T) {
 	leader, learner := c.waitForLeader(), c.listFollowers()[0]
 	c.cannotVote[learner] = true
 	c.losePower(learner)
-	c.start(learner)
+	c.startNodes(learner)
 	c.waitForRole(learner, RoleLearner)
-	c.commit(2)
+	c.commitEntries(2)
 	c.world.RunFor(time.Second)
 	c.getMachine(leader).SetDiskStalled(true)
 	c.dropMessages(func(message simulation.Message) bool { return message.To.Slot != learner })
-	c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 	c.world.RunFor(100 * time.Millisecond)
 	c.losePower(allSlots...)
 	c.getMachine(leader).SetDiskStalled(false)
 	c.dropMessages(nil)
-	c.start(allSlots...)
-	c.commit(1)
+	c.startNodes(allSlots...)
+	c.commitEntries(1)
 	c.requireOriginalIDs(listOtherSlots(learner)...)
 }
 
@@ -210,12 +210,12 @@ func TestPowerCutWithMissingPeerNeedsOperator(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		c.losePower(allSlots...)
-		c.start(0, 1, 2, 3)
+		c.startNodes(0, 1, 2, 3)
 		c.requireNever("a leader serves", c.hasLeader)
 		c.requireReason(0, "slots [4] do not answer")
-		c.vouch(0, 1, 2)
-		c.commit(2)
-		c.start(4)
+		c.vouchForDisks(0, 1, 2)
+		c.commitEntries(2)
+		c.startNodes(4)
 		c.requireRecovery()
 	})
 }
@@ -224,11 +224,11 @@ func TestPowerCutWithTwoEmptyDisksNeedsOperator(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		c.losePower(allSlots...)
-		c.wipe(3, 4)
-		c.start(allSlots...)
+		c.wipeDisks(3, 4)
+		c.startNodes(allSlots...)
 		c.requireNever("a leader serves", c.hasLeader)
 		c.requireReason(0, "slots [3 4] are empty or old")
-		c.vouch(0, 1, 2)
+		c.vouchForDisks(0, 1, 2)
 		c.requireRecovery()
 	})
 }

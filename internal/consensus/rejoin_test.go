@@ -14,32 +14,32 @@ import (
 func TestRebootedNodeRejoinsFromItsLog(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, 16<<10)
-		c.commit(60)
+		c.commitEntries(60)
 		leader, slot := c.waitForLeader(), c.listFollowers()[0]
 		c.waitForConvergence()
 		c.forbidRaftMessages(slot)
 		c.losePower(slot)
-		c.commit(3)
+		c.commitEntries(3)
 		c.cannotVote[slot] = true
-		c.start(slot)
+		c.startNodes(slot)
 		c.waitForRole(slot, RoleLearner)
 		c.requireNever("a learner that cannot vote is promoted", func() bool { return c.getStatus(leader).VoterSlots&(1<<slot) != 0 })
 		c.cannotVote[slot] = false
 		c.requireRecovery()
 		c.requireOriginalIDs(listOtherSlots(slot)...)
 		if count := c.getProcess(slot).installCount; count != 1 || c.getStatus(leader).SnapshotIndex == 0 {
-			c.fail("the learner has installed %d snapshots, expected only its own", count)
+			c.failTest("the learner has installed %d snapshots, expected only its own", count)
 		}
 	})
 }
 
 func TestTwoLostDisksRejoin(t *testing.T) {
 	faults := map[string]func(c *testCluster, slot int, image *simulation.Image){
-		"wiped":         func(c *testCluster, slot int, _ *simulation.Image) { c.wipe(slot) },
+		"wiped":         func(c *testCluster, slot int, _ *simulation.Image) { c.wipeDisks(slot) },
 		"behind marker": func(c *testCluster, slot int, image *simulation.Image) { c.restoreImage(slot, image) },
 		"initialized again": func(c *testCluster, slot int, _ *simulation.Image) {
-			c.wipe(slot)
-			c.initialize(slot)
+			c.wipeDisks(slot)
+			c.initializeDisk(slot)
 		},
 		"corrupt identity": func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, identityPath, 20) },
 		"corrupt log":      func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, logDirectory+"/manifest", 20) },
@@ -54,20 +54,20 @@ func TestTwoLostDisksRejoin(t *testing.T) {
 				c := newCluster(t, seed, []int64{noSnapshots, 4 << 10}[seed%2])
 				slots := []int{c.waitForLeader(), c.listFollowers()[0]}
 				images := []*simulation.Image{c.saveImage(slots[0]), c.saveImage(slots[1])}
-				c.commit(60)
+				c.commitEntries(60)
 				c.forbidRaftMessages(slots[1])
-				c.crash(slots...)
+				c.crashNodes(slots...)
 				for i, slot := range slots {
 					injectFault(c, slot, images[i])
 				}
-				c.start(slots...)
+				c.startNodes(slots...)
 				c.requireRecovery()
 				c.requireOriginalIDs(listOtherSlots(slots...)...)
 				// The new voters carry the group with one of the others, also after an idle restart.
 				c.world.RunFor(time.Second)
-				c.crash(allSlots...)
-				c.start(append(slots, listOtherSlots(slots...)[0])...)
-				c.commit(2)
+				c.crashNodes(allSlots...)
+				c.startNodes(append(slots, listOtherSlots(slots...)[0])...)
+				c.commitEntries(2)
 			})
 		})
 	}
@@ -80,11 +80,11 @@ func TestRebuildSetsDataAsideUntilPromotion(t *testing.T) {
 		fileSystem := c.getMachine(leader).GetFileSystem()
 		c.requireNoError(disk.MakeDirectoriesDurably(fileSystem, testDirectory+"/history"))
 		c.cannotVote[leader] = true
-		c.call(leader, func(p *testProcess) { p.node.Rebuild(cause) })
+		c.callOnLoop(leader, func(p *testProcess) { p.node.Rebuild(cause) })
 		c.requireReason(leader, cause.Error())
 		c.waitForRole(leader, RoleLearner)
 		if c.hasFile(leader, "history") || !c.hasFile(leader, "damaged/history") || !c.hasFile(leader, "damaged/"+causePath) {
-			c.fail("the old data is not set aside")
+			c.failTest("the old data is not set aside")
 		}
 		c.cannotVote[leader] = false
 		c.requireRecovery()
@@ -98,10 +98,10 @@ func TestDiskBehindLeaderRecordRejoins(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		slot := c.listFollowers()[0]
 		image := c.saveImage(slot)
-		c.commit(3)
+		c.commitEntries(3)
 		c.waitForConvergence()
 		c.restoreImage(slot, image)
-		c.vouch(slot)
+		c.vouchForDisks(slot)
 		c.requireRecovery()
 		c.requireOriginalIDs(listOtherSlots(slot)...)
 	})
@@ -113,9 +113,9 @@ func TestHeartbeatDoesNotCommitConflictingEntry(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		slot := c.waitForLeader()
 		c.world.Isolate(getNodeID(slot))
-		c.call(slot, func(p *testProcess) {
+		c.callOnLoop(slot, func(p *testProcess) {
 			for range 10 {
-				c.requireNoError(p.propose(0))
+				c.requireNoError(p.proposeEntry(0))
 			}
 		})
 		c.waitUntil("another node serves", 3*time.Second, func() bool { return c.hasLeader() && c.findLeader() != slot })
@@ -123,7 +123,7 @@ func TestHeartbeatDoesNotCommitConflictingEntry(t *testing.T) {
 		c.world.Heal()
 		c.requireRecovery()
 		c.restoreImage(slot, image)
-		c.vouch(slot)
+		c.vouchForDisks(slot)
 		c.requireRecovery()
 		c.requireOriginalIDs(listOtherSlots(slot)...)
 	})
@@ -135,13 +135,13 @@ func TestCrashDuringTruncationKeepsDiskCurrent(t *testing.T) {
 		c := newCluster(t, 1, noSnapshots)
 		slot := c.waitForLeader()
 		c.world.Isolate(getNodeID(slot))
-		c.call(slot, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+		c.callOnLoop(slot, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 		c.waitUntil("another node serves", 3*time.Second, func() bool { return c.hasLeader() && c.findLeader() != slot })
 		c.getMachine(slot).CrashAfter(operationCount)
 		c.world.Heal()
 		c.world.RunFor(time.Second)
-		c.crash(slot)
-		c.start(slot)
+		c.crashNodes(slot)
+		c.startNodes(slot)
 		c.requireRecovery()
 		c.requireOriginalIDs(allSlots...)
 	}
@@ -152,11 +152,11 @@ func TestRemovedIDRejoins(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		slot := c.listFollowers()[0]
 		image := c.saveImage(slot)
-		c.wipe(slot)
-		c.start(slot)
+		c.wipeDisks(slot)
+		c.startNodes(slot)
 		c.requireRecovery()
 		c.restoreImage(slot, image)
-		c.vouch(slot)
+		c.vouchForDisks(slot)
 		c.requireRecovery()
 	})
 }
@@ -166,7 +166,7 @@ func TestThreeQuickRebootsStrandNobody(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		for _, slot := range c.listFollowers()[:3] {
 			c.losePower(slot)
-			c.start(slot)
+			c.startNodes(slot)
 			c.world.RunFor(time.Duration(c.world.Random().Int64N(int64(500 * time.Millisecond))))
 		}
 		c.requireRecovery()
@@ -180,14 +180,14 @@ func TestLearnersClaimVoterIDsAfterQuorumLoss(t *testing.T) {
 		for _, slot := range followers[:2] {
 			c.cannotVote[slot] = true
 			c.losePower(slot)
-			c.start(slot)
+			c.startNodes(slot)
 			c.waitForRole(slot, RoleLearner)
 		}
-		c.commit(2)
-		c.wipe(followers[2])
-		c.start(followers[2])
+		c.commitEntries(2)
+		c.wipeDisks(followers[2])
+		c.startNodes(followers[2])
 		c.waitUntil("the leader steps down", 3*time.Second, func() bool { return !c.hasLeader() })
-		c.commit(1)
+		c.commitEntries(1)
 		c.cannotVote[followers[0]], c.cannotVote[followers[1]] = false, false
 		c.requireRecovery()
 	})
@@ -199,15 +199,15 @@ func TestNodeAnswersForBothIDsOfJointConfiguration(t *testing.T) {
 		leader, followers := c.waitForLeader(), c.listFollowers()
 		slot := followers[0]
 		c.losePower(slot)
-		c.start(slot)
+		c.startNodes(slot)
 		c.waitUntil("the configuration is joint", 5*time.Second, func() bool { return c.getProcess(leader).node.membership.outgoingID != 0 })
-		c.wipe(followers[1], followers[2])
-		c.start(followers[1], followers[2])
+		c.wipeDisks(followers[1], followers[2])
+		c.startNodes(followers[1], followers[2])
 		c.world.RunFor(5 * time.Second)
 		c.requireReason(slot, "vouch for this disk")
 		// Odd seeds make the node with two IDs the leader, unless its log is too short.
 		c.cannotLead[leader], c.cannotLead[followers[3]], c.cannotLead[slot] = seed%2 == 1, seed%2 == 1, seed%2 == 0
-		c.vouch(slot)
+		c.vouchForDisks(slot)
 		c.requireRecovery()
 	})
 }
@@ -221,11 +221,11 @@ func TestStaleLearnerIsRemoved(t *testing.T) {
 			return message.To.Slot == slot && decodeEnvelope(message).GetRaftMessage() != nil
 		})
 		c.losePower(slot)
-		c.start(slot)
+		c.startNodes(slot)
 		c.waitUntil("the learner is added", 2*time.Second, func() bool { return c.getProcess(leader).node.membership.learnerIDs[slot] != 0 })
 		c.losePower(allSlots...)
 		c.dropMessages(nil)
-		c.start(allSlots...)
+		c.startNodes(allSlots...)
 		c.requireRecovery()
 		c.requireOriginalIDs(allSlots...)
 	})
@@ -236,13 +236,13 @@ func TestIdleRestartRemembersEndOfSwap(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		followers := c.listFollowers()
-		c.wipe(followers[0])
-		c.start(followers[0])
+		c.wipeDisks(followers[0])
+		c.startNodes(followers[0])
 		c.waitForConvergence()
 		c.world.RunFor(time.Second)
-		c.crash(allSlots...)
-		c.start(followers[:3]...)
-		c.commit(1)
+		c.crashNodes(allSlots...)
+		c.startNodes(followers[:3]...)
+		c.commitEntries(1)
 	})
 }
 
@@ -253,8 +253,8 @@ func TestLongestLogLearnsEndOfSwapWithoutLeader(t *testing.T) {
 	c.world.SetTiming(simulation.Timing{MaxJobDelay: time.Microsecond})
 	leader, followers := c.waitForLeader(), c.listFollowers()
 	node, longest := c.getProcess(leader).node, followers[1]
-	c.wipe(followers[0])
-	c.start(followers[0])
+	c.wipeDisks(followers[0])
+	c.startNodes(followers[0])
 	c.waitUntil("the end of the swap is proposed", 5*time.Second, func() bool {
 		return node.membership.outgoingID != 0 && node.log.GetLastIndex() > node.membership.index
 	})
@@ -266,12 +266,12 @@ func TestLongestLogLearnsEndOfSwapWithoutLeader(t *testing.T) {
 		}
 		return hasRaftType(message, raftpb.MsgApp) && raftMessage.Index+uint64(len(raftMessage.Entries)) > endIndex
 	})
-	c.call(leader, func(p *testProcess) { c.requireNoError(p.propose(0)) })
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
 	c.world.RunFor(300 * time.Millisecond)
 	if n := c.getProcess(longest).node; n.membership.outgoingID == 0 || n.log.GetLastIndex() <= endIndex || c.getCommittedIndex() != endIndex {
-		c.fail("the schedule has not produced the expected state")
+		c.failTest("the schedule has not produced the expected state")
 	}
-	c.crash(leader, followers[3])
+	c.crashNodes(leader, followers[3])
 	c.dropMessages(nil)
-	c.commit(1)
+	c.commitEntries(1)
 }

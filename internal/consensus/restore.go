@@ -15,7 +15,7 @@ func InitializeFromSnapshot(fileSystem platform.FileSystem, directory, clusterID
 		return err
 	}
 	store, initial := snapshot.Store{FileSystem: fileSystem, RootDirectory: directory, RelativePath: snapshotDirectory}, getInitialMembership()
-	manifest := &snapshot.Manifest{Name: snapshot.GetNextName("", 0), Index: 1, Term: 1, Membership: initial.encode()}
+	manifest := &snapshot.Manifest{Name: snapshot.GetNextName("", 0), Index: 1, Term: 1, Membership: initial.encodeMembership()}
 	if _, _, err := store.Open(); err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
 		return
 	}
 	store, previous := n.snapshots.store, n.snapshots.latest
-	manifest.Index, manifest.Term, manifest.Membership = n.applied.index, n.applied.term, n.membership.encode()
+	manifest.Index, manifest.Term, manifest.Membership = n.applied.index, n.applied.term, n.membership.encodeMembership()
 	n.config.Application.WriteSnapshot(store.GetStagingDirectory(manifest.Name), func(err error) {
 		if err != nil {
 			n.finishSnapshot(manifest, err)

@@ -28,7 +28,7 @@ type incomingSnapshot struct {
 	isCanceled bool
 }
 
-func (i *incomingSnapshot) cancel() {
+func (i *incomingSnapshot) cancelDownload() {
 	i.isCanceled = true
 	i.download.Cancel()
 }

@@ -17,9 +17,9 @@ const smallSnapshotInterval = 4 << 10
 // compactPastFollower stops a follower, and commits until the leader no longer has its next entry.
 func (c *testCluster) compactPastFollower(slot int) {
 	lastIndex := c.getProcess(slot).node.log.GetLastIndex()
-	c.crash(slot)
+	c.crashNodes(slot)
 	for c.getProcess(c.waitForLeader()).node.log.GetFirstIndex() <= lastIndex+1 {
-		c.commit(5)
+		c.commitEntries(5)
 		c.world.RunFor(100 * time.Millisecond)
 	}
 }
@@ -36,7 +36,7 @@ func (c *testCluster) countBytes(slot int, directory string) (byteCount int64) {
 func TestDiskUseLevelsOff(t *testing.T) {
 	c := newCluster(t, 1, 32<<10)
 	for range 100 {
-		c.commit(20)
+		c.commitEntries(20)
 		c.world.RunFor(100 * time.Millisecond)
 	}
 	c.world.RunFor(time.Second)
@@ -46,7 +46,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			t.Errorf("slot %d has %d bytes of log and %d bytes of snapshots", slot, logBytes, snapshotBytes)
 		}
 	}
-	c.start(allSlots...)
+	c.startNodes(allSlots...)
 	c.requireRecovery()
 }
 
@@ -61,17 +61,17 @@ func TestCrashAtEachStageOfTransfer(t *testing.T) {
 				c := newCluster(t, uint64(operationCount), smallSnapshotInterval)
 				slot := c.listFollowers()[0]
 				c.compactPastFollower(slot)
-				c.start(slot)
+				c.startNodes(slot)
 				machine, process := c.getMachine(slot), c.getProcess(slot)
 				scheduleFault(machine, operationCount)
 				c.waitUntil("the follower crashes or catches up", 5*time.Second, func() bool { return !machine.IsRunning() || c.isConverged() })
 				if hasCrashed = !machine.IsRunning(); !hasCrashed && (process.installCount != 2 || operationCount < 20) {
-					c.fail("the follower caught up with %d installs and %d operations", process.installCount, operationCount)
+					c.failTest("the follower caught up with %d installs and %d operations", process.installCount, operationCount)
 				}
-				c.crash(slot)
-				c.start(slot)
+				c.crashNodes(slot)
+				c.startNodes(slot)
 				if state := c.getProcess(slot).node.diskState; state < diskUnverified {
-					c.fail("the disk is %v after a fault at operation %d", state, operationCount)
+					c.failTest("the disk is %v after a fault at operation %d", state, operationCount)
 				}
 				c.requireRecovery()
 			}
@@ -83,21 +83,21 @@ func TestPowerLossAtEachStageOfWritingSnapshot(t *testing.T) {
 	t.Parallel()
 	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
 		c := newCluster(t, uint64(operationCount), smallSnapshotInterval)
-		c.commit(40)
+		c.commitEntries(40)
 		c.world.RunFor(time.Second)
 		slot := c.listFollowers()[0]
-		c.call(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.propose(20_000)) })
-		c.commit(1)
+		c.callOnLoop(c.waitForLeader(), func(p *testProcess) { c.requireNoError(p.proposeEntry(20_000)) })
+		c.commitEntries(1)
 		c.getMachine(slot).LosePowerAfter(operationCount)
 		c.world.RunFor(time.Second)
 		if hasCrashed = !c.getMachine(slot).IsRunning(); !hasCrashed && operationCount < 20 {
-			c.fail("the snapshot took only %d operations", operationCount)
+			c.failTest("the snapshot took only %d operations", operationCount)
 		}
-		c.crash(slot)
-		c.start(slot)
+		c.crashNodes(slot)
+		c.startNodes(slot)
 		c.requireRecovery()
 		if c.getMachine(slot).GetStartCount() != 2 || c.getProcess(slot).installCount != 1 {
-			c.fail("the node lost its data after a power loss at operation %d", operationCount)
+			c.failTest("the node lost its data after a power loss at operation %d", operationCount)
 		}
 	}
 }
@@ -110,21 +110,21 @@ func TestSlowTransferIsNotRestarted(t *testing.T) {
 		leader, slot := c.waitForLeader(), c.listFollowers()[0]
 		c.compactPastFollower(slot)
 		c.dropMessages(func(message simulation.Message) bool { return message.Channel == platform.ChannelTransfer })
-		c.start(slot)
+		c.startNodes(slot)
 		c.waitUntil("the download starts", time.Second, func() bool { return c.getProcess(slot).node.snapshots.incoming != nil })
 		snapshotIndex := c.getStatus(leader).SnapshotIndex
 		for range 20 {
-			c.commit(10)
+			c.commitEntries(10)
 			c.world.RunFor(100 * time.Millisecond)
 		}
 		c.dropMessages(func(message simulation.Message) bool {
 			if hasRaftType(message, raftpb.MsgSnap) {
-				c.fail("a second snapshot is offered")
+				c.failTest("a second snapshot is offered")
 			}
 			return false
 		})
 		if c.getStatus(leader).SnapshotIndex < snapshotIndex+100 {
-			c.fail("the leader has not replaced its snapshot at index %d", snapshotIndex)
+			c.failTest("the leader has not replaced its snapshot at index %d", snapshotIndex)
 		}
 		c.requireRecovery()
 	})
@@ -144,12 +144,12 @@ func TestTransferSurvivesLostMessagesAndLeaders(t *testing.T) {
 			return false
 		})
 		c.loadDelays[slot] = 3 * time.Second
-		c.start(slot)
+		c.startNodes(slot)
 		c.waitUntil("the snapshot is being loaded", 10*time.Second, func() bool {
 			incoming := c.getProcess(slot).node.snapshots.incoming
 			return incoming != nil && incoming.isLoading
 		})
-		c.start(leader)
+		c.startNodes(leader)
 		c.requireRecovery()
 		c.world.RunFor(time.Second)
 		if snapshotBytes := c.countBytes(slot, snapshotDirectory); snapshotBytes > 11_000 {
@@ -160,11 +160,11 @@ func TestTransferSurvivesLostMessagesAndLeaders(t *testing.T) {
 
 func TestCorruptSnapshotIsRebuiltAtRestart(t *testing.T) {
 	c := newCluster(t, 1, smallSnapshotInterval)
-	c.commit(40)
+	c.commitEntries(40)
 	c.world.RunFor(time.Second)
 	slot := c.listFollowers()[0]
 	c.flipByte(slot, tableFileName, 5000)
-	c.start(slot)
+	c.startNodes(slot)
 	c.requireRecovery()
 	if err := c.getMachine(slot).GetLastError(); !errors.Is(err, platform.ErrCorrupt) {
 		t.Errorf("the node restarted because of %v, expected corruption", err)
@@ -179,8 +179,8 @@ func TestLeaderWithCorruptDataIsRebuiltLast(t *testing.T) {
 		c.compactPastFollower(followers[0])
 		c.world.RunFor(time.Second)
 		c.flipByte(leader, tableFileName, 5000)
-		c.wipe(followers[0], followers[1])
-		c.start(followers[0], followers[1])
+		c.wipeDisks(followers[0], followers[1])
+		c.startNodes(followers[0], followers[1])
 		c.waitUntil("the damaged node is rebuilt", 20*time.Second, func() bool { return c.getMachine(leader).GetStartCount() == 2 })
 		c.requireRecovery()
 		c.requireOriginalIDs(followers[2], followers[3])
@@ -193,7 +193,7 @@ func TestSnapshotThatFollowerRefusesIsReplaced(t *testing.T) {
 	c.compactPastFollower(slot)
 	c.world.RunFor(time.Second)
 	refusedName := c.getProcess(leader).node.snapshots.latest.Name
-	c.start(slot)
+	c.startNodes(slot)
 	c.waitForRole(slot, RoleFollower)
 	c.loadErrors[slot] = platform.ErrCorrupt
 	c.waitForConvergence()
@@ -207,7 +207,7 @@ func TestLoadErrorRestartsWithoutLosingData(t *testing.T) {
 	c := newCluster(t, 1, smallSnapshotInterval)
 	slot := c.listFollowers()[0]
 	c.loadErrors[slot] = platform.ErrUnsupportedFormat
-	c.start(slot)
+	c.startNodes(slot)
 	c.requireRecovery()
 	c.requireOriginalIDs(allSlots...)
 	if err := c.getMachine(slot).GetLastError(); !errors.Is(err, platform.ErrUnsupportedFormat) {

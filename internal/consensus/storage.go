@@ -19,7 +19,7 @@ type raftStorage struct{ node *Node }
 type logReadError struct{ cause error }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.node.hardState.encode(), s.node.membership.buildConfState(), nil
+	return s.node.hardState.encodeHardState(), s.node.membership.buildConfState(), nil
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) { return s.node.log.GetFirstIndex(), nil }

@@ -113,16 +113,16 @@ func (n *Node) submitWrite() {
 	write := n.writer.current
 	n.writer.startTick = n.tickCount
 	n.config.Loop.Submit(platform.QueueLog, func() func() {
-		last, err := write.store(&n.config, n.log, n.writer.marker)
+		last, err := write.storeDurably(&n.config, n.log, n.writer.marker)
 		return func() { n.finishWrite(last, err) }
 	})
 }
 
-// store runs off the loop, and can be repeated after an error. It returns the log's last position.
-func (w *logWrite) store(config *Config, log *wal.Log, marker *marker) (last position, err error) {
+// storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
+func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (last position, err error) {
 	if w.identity != nil {
 		// A marker of another ID would make the disk look old after a crash.
-		if err := marker.write(markerRecord{}); err != nil {
+		if err := marker.writeRecord(markerRecord{}); err != nil {
 			return last, err
 		}
 		if err := writeIdentity(config.FileSystem, config.Directory, w.identity); err != nil {
@@ -137,11 +137,11 @@ func (w *logWrite) store(config *Config, log *wal.Log, marker *marker) (last pos
 	if err != nil {
 		return last, err
 	}
-	if err := log.Append(w.hardState.encode(), w.entries, true); err != nil {
+	if err := log.Append(w.hardState.encodeHardState(), w.entries, true); err != nil {
 		return last, err
 	}
 	last = getLastPosition(log)
-	return last, marker.write(buildMarkerRecord(w.markerKind, w.raftID, w.hardState, last))
+	return last, marker.writeRecord(buildMarkerRecord(w.markerKind, w.raftID, w.hardState, last))
 }
 
 func (n *Node) finishWrite(last position, err error) {
@@ -175,7 +175,7 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 				n.stepRaft(duplicate)
 			}
 		} else if n.raft != nil {
-			n.outbox.add(response)
+			n.outbox.addMessage(response)
 		}
 	}
 }

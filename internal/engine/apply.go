@@ -104,18 +104,18 @@ func (s *State) beginEntry() {
 	for _, table := range s.listTables() {
 		table.Reclaim()
 	}
-	s.scratch.reset()
+	s.scratch.releaseElements()
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts = r.Cancellations[:0], r.ScheduledStarts[:0]
-	r.Runnable, r.Resumed, r.Replays = truncate(r.Runnable), truncate(r.Resumed), truncate(r.Replays)
-	r.Fetches, r.Claimed, r.Changes = truncate(r.Fetches), truncate(r.Claimed), truncate(r.Changes)
-	r.Block.Outcomes, r.Block.Messages = truncate(r.Block.Outcomes), truncate(r.Block.Messages)
-	r.Block.Audits = truncate(r.Block.Audits)
+	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
+	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
+	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
+	r.Block.Audits = truncateSlice(r.Block.Audits)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
 }
 
-// truncate empties a slice for reuse without keeping its elements reachable.
-func truncate[T any](elements []T) []T {
+// truncateSlice empties a slice for reuse without keeping its elements reachable.
+func truncateSlice[T any](elements []T) []T {
 	clear(elements)
 	return elements[:0]
 }

@@ -20,7 +20,7 @@ type arena[T any] struct {
 	usedCount int
 }
 
-func (a *arena[T]) allocate() *T {
+func (a *arena[T]) allocateElement() *T {
 	if a.usedCount == len(a.blocks)*arenaBlockLength {
 		a.blocks = append(a.blocks, new([arenaBlockLength]T))
 	}
@@ -31,7 +31,7 @@ func (a *arena[T]) allocate() *T {
 	return value
 }
 
-func (a *arena[T]) reset() {
+func (a *arena[T]) releaseElements() {
 	if a.usedCount = 0; len(a.blocks) > maxArenaBlocks {
 		a.blocks = nil
 	}
@@ -57,21 +57,21 @@ type scratch struct {
 
 // resetMessages invalidates the group messages. Reusing their memory soon keeps it in the processor's cache.
 func (s *scratch) resetMessages() {
-	s.groupMessages.reset()
-	s.requests.reset()
-	s.choices.reset()
+	s.groupMessages.releaseElements()
+	s.requests.releaseElements()
+	s.choices.releaseElements()
 	s.effects = s.effects[:0]
 }
 
-func (s *scratch) reset() {
+func (s *scratch) releaseElements() {
 	s.resetMessages()
-	s.outcomes.reset()
-	s.receipts.reset()
+	s.outcomes.releaseElements()
+	s.receipts.releaseElements()
 	s.audits = s.audits[:0]
 }
 
 func (s *State) newGroupMessage(kind enginepb.GroupMessageKind, transaction uint64) *groupMessage {
-	message := s.scratch.groupMessages.allocate()
+	message := s.scratch.groupMessages.allocateElement()
 	message.kind, message.transaction = kind, transaction
 	return message
 }

@@ -12,17 +12,17 @@ import (
 func TestRestoredGroupHoldsItsTimersUntilTheLastResumption(t *testing.T) {
 	const ttl, stillOpen = 1_000_000, ""
 	c := newCluster(t, 1)
-	c.deposit("shipper", 1000)
+	c.depositFunds("shipper", 1000)
 	c.startContract("overdue", "shipper", "", ttl)
 	for _, id := range []string{"during-hold", "after-hold"} {
-		c.send(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, id), "carrier", ttl)
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, id), "carrier", ttl)
 	}
-	c.run()
+	c.runUntilIdle()
 	c.states[0].MarkRestored("backup")
 	c.time += 100 * ttl
 	resume := func(holdsTimers bool) {
 		c.next[0].Resumption = &enginepb.Resumption{HoldsTimers: holdsTimers}
-		c.run()
+		c.runUntilIdle()
 	}
 	requireOutcome := func(id, expected string) {
 		t.Helper()
@@ -35,13 +35,13 @@ func TestRestoredGroupHoldsItsTimersUntilTheLastResumption(t *testing.T) {
 	resume(true)
 	c.startContract("during-hold", "shipper", "", 0)
 	c.startContract("new-deadline", "shipper", "", 50*ttl)
-	c.run()
+	c.runUntilIdle()
 	requireOutcome("during-hold", "committed")
 	requireOutcome("overdue", stillOpen)
 
 	resume(false)
 	c.startContract("after-hold", "shipper", "", 0)
-	c.run()
+	c.runUntilIdle()
 	requireOutcome("overdue", abortcode.Deadline)
 	requireOutcome("new-deadline", stillOpen)
 	requireOutcome("after-hold", stillOpen)

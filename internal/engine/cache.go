@@ -30,9 +30,9 @@ func (h *recordHeader) getHeader() *recordHeader { return h }
 
 type numberedRecord[T any] interface {
 	*T
-	// initialize prepares a zero record. decode fills an initialized one, and shares memory with encoded.
-	initialize()
-	decode(encoded []byte)
+	// initializeFields prepares a zero record. decode fills an initialized one, and shares memory with encoded.
+	initializeFields()
+	decodeFields(encoded []byte)
 	appendEncoding(buffer []byte) []byte
 	getHeader() *recordHeader
 	// isDormant reports whether the record will probably not be used in the next few entries.
@@ -45,7 +45,7 @@ type numberedRecord[T any] interface {
 // transaction passes through several entries in quick succession, so it is encoded only when it suspends.
 //
 // What is cached differs between replicas and must not affect any result. The table and its hash are
-// exact after flush. A record that find returns is valid until the next entry starts.
+// exact after flushCache. A record that findRecord returns is valid until the next entry starts.
 type numberedTable[T any, P numberedRecord[T]] struct {
 	table  memory.Table
 	cached numbermap.Map[T]
@@ -64,8 +64,8 @@ func (t *numberedTable[T, P]) getCacheKey(number uint64) uint64 {
 	return bits.RotateLeft64(number, -t.tagBits)
 }
 
-// create adds a record under a number that is not in use.
-func (t *numberedTable[T, P]) create(number uint64) (record P) {
+// createRecord adds a record under a number that is not in use.
+func (t *numberedTable[T, P]) createRecord(number uint64) (record P) {
 	if count := len(t.spare); count > 0 {
 		record, t.spare = t.spare[count-1], t.spare[:count-1]
 		memory.Prefetch((*T)(t.spare[:count][max(0, count-3)]))
@@ -75,14 +75,14 @@ func (t *numberedTable[T, P]) create(number uint64) (record P) {
 		record = new(T)
 	}
 	*record.getHeader() = recordHeader{Number: number, modified: true, isTouched: true, isRecent: true}
-	record.initialize()
+	record.initializeFields()
 	t.cached.Put(t.getCacheKey(number), record)
 	t.residents, t.touched = append(t.residents, record), append(t.touched, record)
 	return record
 }
 
-// find returns the record for reading, or nil.
-func (t *numberedTable[T, P]) find(number uint64) P {
+// findRecord returns the record for reading, or nil.
+func (t *numberedTable[T, P]) findRecord(number uint64) P {
 	if record := P(t.cached.Get(t.getCacheKey(number))); record != nil {
 		header := record.getHeader()
 		if header.deleted {
@@ -95,21 +95,21 @@ func (t *numberedTable[T, P]) find(number uint64) P {
 		return record
 	}
 	var key numberKey
-	encoded, exists := t.table.Get(key.encode(number))
+	encoded, exists := t.table.Get(key.encodeKey(number))
 	if !exists {
 		return nil
 	}
-	record := t.create(number)
+	record := t.createRecord(number)
 	header := record.getHeader()
 	header.stored, header.modified = true, false
 	// Parts of the record may outlive its slot in the table.
-	record.decode(t.copies.Clone(encoded))
+	record.decodeFields(t.copies.Clone(encoded))
 	return record
 }
 
-// modify returns the record for writing, or nil.
-func (t *numberedTable[T, P]) modify(number uint64) P {
-	record := t.find(number)
+// modifyRecord returns the record for writing, or nil.
+func (t *numberedTable[T, P]) modifyRecord(number uint64) P {
+	record := t.findRecord(number)
 	if record != nil {
 		record.getHeader().modified = true
 	}
@@ -123,7 +123,7 @@ func (t *numberedTable[T, P]) addPrefetch(number uint64) {
 		t.prefetched = append(t.prefetched, record)
 	} else {
 		var key numberKey
-		t.table.AddPrefetch(key.encode(number))
+		t.table.AddPrefetch(key.encodeKey(number))
 	}
 }
 
@@ -139,16 +139,16 @@ func (t *numberedTable[T, P]) writeBack(s *State, record P) {
 	switch header := record.getHeader(); {
 	case header.deleted && header.stored:
 		record.writeIndexes(s)
-		t.table.Delete(key.encode(header.Number))
+		t.table.Delete(key.encodeKey(header.Number))
 	case header.modified && !header.deleted:
 		record.writeIndexes(s)
 		s.encodeBuffer = record.appendEncoding(s.encodeBuffer[:0])
-		t.table.Put(key.encode(header.Number), s.encodeBuffer)
+		t.table.Put(key.encodeKey(header.Number), s.encodeBuffer)
 		header.stored, header.modified = true, false
 	}
 }
 
-func (t *numberedTable[T, P]) evict(s *State, record P) {
+func (t *numberedTable[T, P]) evictRecord(s *State, record P) {
 	t.writeBack(s, record)
 	header := record.getHeader()
 	header.isEvicted = true
@@ -170,7 +170,7 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 			return false
 		}
 		if !header.isEvicted {
-			t.evict(s, record)
+			t.evictRecord(s, record)
 		}
 		if len(t.spare) < maxSpareRecords {
 			t.spare = append(t.spare, record)
@@ -192,19 +192,19 @@ func (t *numberedTable[T, P]) endEntry(s *State) {
 		if header.deleted || record.isDormant(s) {
 			leaving = append(leaving, record)
 			if header.stored || !header.deleted {
-				t.table.AddPrefetch(key.encode(header.Number))
+				t.table.AddPrefetch(key.encodeKey(header.Number))
 			}
 		}
 	}
 	t.table.Prefetch()
 	for _, record := range leaving {
-		t.evict(s, record)
+		t.evictRecord(s, record)
 	}
-	t.touched = truncate(t.touched)
+	t.touched = truncateSlice(t.touched)
 }
 
-// flush makes the table exact. It is called between entries.
-func (t *numberedTable[T, P]) flush(s *State) {
+// flushCache makes the table exact. It is called between entries.
+func (t *numberedTable[T, P]) flushCache(s *State) {
 	for _, record := range t.residents {
 		if !record.getHeader().isEvicted {
 			t.writeBack(s, record)

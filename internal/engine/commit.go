@@ -14,11 +14,11 @@ import (
 // releaseTimeout is how long an abort waits for its participants before it is reported regardless.
 const releaseTimeout = 3 * time.Second
 
-// finish starts the two conditions of a commit, which proceed concurrently: the replicas replay the
+// finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
 // record, and the participants prepare.
-func (s *State) finish(t *Transaction, step *progress) {
+func (s *State) finishTransaction(t *Transaction, step *progress) {
 	if step.isCompletionMalformed {
-		s.abort(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
+		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
 		return
 	}
 	for len(t.Pending) > 0 {
@@ -49,7 +49,7 @@ func (s *State) finish(t *Transaction, step *progress) {
 		}
 		prepare := s.newGroupMessage(kindPrepare, t.Number)
 		prepare.effects = s.scratch.effects[firstEffect:]
-		s.send(int(group), prepare)
+		s.sendMessage(int(group), prepare)
 	}
 }
 
@@ -66,7 +66,7 @@ func (t *Transaction) awaitParticipants() {
 }
 
 func (s *State) requestReplay(number uint64) {
-	if t := s.transactions.find(number); t != nil && t.NeedsVerdict() {
+	if t := s.transactions.findRecord(number); t != nil && t.NeedsVerdict() {
 		s.result.Replays = append(s.result.Replays, t)
 	}
 }
@@ -77,7 +77,7 @@ func (s *State) applyVerdict(verdict *enginepb.Verdict) {
 		return
 	}
 	if verdict.Mismatch != "" {
-		s.abort(t, abortcode.ReplayMismatch, verdict.Mismatch)
+		s.abortTransaction(t, abortcode.ReplayMismatch, verdict.Mismatch)
 		return
 	}
 	t.Ending.Attesters = verdict.Attesters
@@ -86,7 +86,7 @@ func (s *State) applyVerdict(verdict *enginepb.Verdict) {
 		if t.Ending.Diagnostic != "" {
 			message += ": " + t.Ending.Diagnostic
 		}
-		s.abort(t, failure.Code, message)
+		s.abortTransaction(t, failure.Code, message)
 		return
 	}
 	s.commitIfReady(t)
@@ -98,7 +98,7 @@ func (s *State) handlePrepared(source int, message *groupMessage) {
 		return
 	}
 	if message.failure != nil {
-		s.abort(t, message.failure.Code, message.failure.Message)
+		s.abortTransaction(t, message.failure.Code, message.failure.Message)
 		return
 	}
 	t.removeAwaited(source)
@@ -118,16 +118,16 @@ func (s *State) commitIfReady(t *Transaction) {
 	commit := s.newGroupMessage(kindCommit, t.Number)
 	commit.timestamp = t.Ending.Timestamp
 	for _, group := range t.Participants {
-		s.send(int(group), commit)
+		s.sendMessage(int(group), commit)
 	}
 	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	outcome := s.recordOutcome(t)
 	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, t.Ending.Result
 }
 
-// abort decides the outcome at once. It is reported when the participants have released their holds, so
+// abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so
 // that a client that sees it can reserve the same funds.
-func (s *State) abort(t *Transaction, code, message string) {
+func (s *State) abortTransaction(t *Transaction, code, message string) {
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}
@@ -150,12 +150,12 @@ func (s *State) abort(t *Transaction, code, message string) {
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	request := s.newGroupMessage(kindAbort, t.Number)
 	for _, group := range t.Participants {
-		s.send(int(group), request)
+		s.sendMessage(int(group), request)
 	}
 }
 
 func (s *State) handleAborted(source int, number uint64) {
-	if t := s.transactions.modify(number); t != nil {
+	if t := s.transactions.modifyRecord(number); t != nil {
 		if t.removeAwaited(source); len(t.Ending.Awaited) == 0 {
 			s.reportAbort(t)
 		}
@@ -171,7 +171,7 @@ func (s *State) reportAbort(t *Transaction) {
 
 // recordOutcome moves a transaction from memory to the history, and returns its outcome for the caller to fill.
 func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
-	outcome, audit := s.scratch.outcomes.allocate(), &s.scratch.audit
+	outcome, audit := s.scratch.outcomes.allocateElement(), &s.scratch.audit
 	outcome.Id = t.Id
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
 	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil

@@ -20,7 +20,7 @@ const (
 // counterTable maps the address of a counter to its tentative amounts, stored as an enginepb.CounterState. A contract
 // changes them four times, mostly for the same few accounts, so a direct-mapped write-back cache precedes the table.
 //
-// What is cached must not affect any result. The table is exact after flush, and always together with correction.
+// What is cached must not affect any result. The table is exact after flushCache, and always together with correction.
 type counterTable struct {
 	table memory.Table
 	slots []counterSlot
@@ -46,21 +46,21 @@ func (t *counterTable) getSlot(address []byte) *counterSlot {
 	return &t.slots[hashAddress(address)&uint64(len(t.slots)-1)]
 }
 
-func (t *counterTable) get(address []byte) (reserved, preparedCredit int64) {
-	slot := t.load(address)
+func (t *counterTable) getAmounts(address []byte) (reserved, preparedCredit int64) {
+	slot := t.loadSlot(address)
 	return slot.reserved, slot.preparedCredit
 }
 
-func (t *counterTable) add(address []byte, reserved, preparedCredit int64) {
-	slot := t.load(address)
+func (t *counterTable) addAmounts(address []byte, reserved, preparedCredit int64) {
+	slot := t.loadSlot(address)
 	slot.reserved += reserved
 	slot.preparedCredit += preparedCredit
 	previous := slot.current
-	slot.current = measureCounterRecord(address, t.encode(slot))
-	t.correct(previous, slot.current)
+	slot.current = measureCounterRecord(address, t.encodeSlot(slot))
+	t.correctContribution(previous, slot.current)
 }
 
-func (t *counterTable) correct(removed, added memory.Contribution) {
+func (t *counterTable) correctContribution(removed, added memory.Contribution) {
 	t.correction.Hash += added.Hash - removed.Hash
 	t.correction.ByteCount += added.ByteCount - removed.ByteCount
 }
@@ -72,19 +72,19 @@ func measureCounterRecord(address, encoded []byte) memory.Contribution {
 	return memory.MeasureRecord(address, encoded)
 }
 
-func (t *counterTable) encode(slot *counterSlot) []byte {
+func (t *counterTable) encodeSlot(slot *counterSlot) []byte {
 	t.buffer = wire.AppendNumber(t.buffer[:0], counterReservedTag, uint64(slot.reserved))
 	t.buffer = wire.AppendNumber(t.buffer, counterPreparedCreditTag, uint64(slot.preparedCredit))
 	return t.buffer
 }
 
-func (t *counterTable) load(address []byte) *counterSlot {
+func (t *counterTable) loadSlot(address []byte) *counterSlot {
 	slot := t.getSlot(address)
 	if slot.address != nil && bytes.Equal(slot.address, address) {
 		return slot
 	}
 	if t.missCount++; t.missCount > len(t.slots) && len(t.slots) < maxCounterSlots {
-		t.flush()
+		t.flushCache()
 		t.slots, t.missCount = make([]counterSlot, 2*len(t.slots)), 0
 		slot = t.getSlot(address)
 	}
@@ -108,23 +108,23 @@ func (t *counterTable) writeBack(slot *counterSlot) {
 	if slot.current == slot.stored {
 		return
 	}
-	t.correct(slot.current, slot.stored)
+	t.correctContribution(slot.current, slot.stored)
 	slot.stored = slot.current
-	if encoded := t.encode(slot); len(encoded) > 0 {
+	if encoded := t.encodeSlot(slot); len(encoded) > 0 {
 		t.table.Put(slot.address, encoded)
 	} else {
 		t.table.Delete(slot.address)
 	}
 }
 
-func (t *counterTable) flush() {
+func (t *counterTable) flushCache() {
 	for i := range t.slots {
 		t.writeBack(&t.slots[i])
 	}
 }
 
-// prefetch announces a use of the addresses.
-func (t *counterTable) prefetch(addresses [][]byte) {
+// prefetchAddresses announces a use of the addresses.
+func (t *counterTable) prefetchAddresses(addresses [][]byte) {
 	for _, address := range addresses {
 		memory.Prefetch(t.getSlot(address))
 	}

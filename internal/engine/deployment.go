@@ -51,7 +51,7 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 		s.root.LastDeploymentNumber++
 		// A private copy keeps the root from retaining the whole entry.
 		existing = &enginepb.Deployment{}
-		decode(wire.Encode(&enginepb.Deployment{Number: s.root.LastDeploymentNumber, Digest: change.Digest, Manifest: change.Manifest}), existing)
+		decodeMessage(wire.Encode(&enginepb.Deployment{Number: s.root.LastDeploymentNumber, Digest: change.Digest, Manifest: change.Manifest}), existing)
 		s.root.Deployments = append(s.root.Deployments, existing)
 	}
 	switch {

@@ -25,22 +25,22 @@ func runWithGroupCounts(t *testing.T, test func(*cluster)) {
 
 func TestProofMatchesOnlyFromCarrierAndMayBeEarly(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
-		c.deposit("shipper", 200)
+		c.depositFunds("shipper", 200)
 		c.sendProof("early", "carrier")
 		c.startContract("late", "shipper", "", 0)
 		c.sendProof("late", "other")
-		c.run()
+		c.runUntilIdle()
 		c.startContract("early", "shipper", "", 0)
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("early", "committed")
 		c.requireOutcome("late", "")
 		c.requireBalance("shipper", 140)
 
 		c.startContract("third", "shipper", "", 0)
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("third", "insufficient_funds")
 		c.sendProof("late", "carrier")
-		c.run()
+		c.runUntilIdle()
 		c.requireBalance("shipper", 80)
 		c.requireBalance("carrier", 120)
 	})
@@ -49,16 +49,16 @@ func TestProofMatchesOnlyFromCarrierAndMayBeEarly(t *testing.T) {
 func TestPublicationWakesEveryEarlierWaiterEvenAfterItsTTL(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
 		const contractCount = 2000
-		c.deposit("shipper", 100*contractCount+100)
+		c.depositFunds("shipper", 100*contractCount+100)
 		for i := range contractCount {
 			c.startContract(fmt.Sprint("c-", i), "shipper", "voyage", 0)
 		}
-		c.run()
+		c.runUntilIdle()
 		c.publishArrival("voyage", second)
 		c.runRound()
 		c.time += 2 * second
 		c.startContract("too-late", "shipper", "voyage", 0)
-		c.run()
+		c.runUntilIdle()
 		c.requireBalance("carrier", 60*contractCount)
 		c.requireOutcome("too-late", "")
 	})
@@ -66,13 +66,13 @@ func TestPublicationWakesEveryEarlierWaiterEvenAfterItsTTL(t *testing.T) {
 
 func TestRetainedPublicationServesLaterWaiter(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
-		c.deposit("shipper", 1000)
+		c.depositFunds("shipper", 1000)
 		c.publishArrival("voyage", 0)
 		for i := range 3 {
 			c.time += 8 * second * int64(i)
-			c.run()
+			c.runUntilIdle()
 			c.startContract(fmt.Sprint("c-", i), "shipper", "voyage", 0)
-			c.run()
+			c.runUntilIdle()
 			c.requireOutcome(fmt.Sprint("c-", i), "committed")
 		}
 	})
@@ -80,21 +80,21 @@ func TestRetainedPublicationServesLaterWaiter(t *testing.T) {
 
 func TestNoCommitWithoutVerdictAndDeadlineReleasesFunds(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
-		c.deposit("shipper", 100)
+		c.depositFunds("shipper", 100)
 		c.withholdVerdicts = true
 		c.startContract("unattested", "shipper", "", second)
 		c.sendProof("unattested", "carrier")
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("unattested", "")
 
 		// This reservation would fail, so it waits for the prepared transaction.
 		c.withholdVerdicts = false
 		c.startContract("next", "shipper", "", 0)
 		c.sendProof("next", "carrier")
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("next", "")
 		c.time += second
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("unattested", "deadline")
 		c.requireOutcome("next", "committed")
 		c.requireBalance("shipper", 40)
@@ -103,7 +103,7 @@ func TestNoCommitWithoutVerdictAndDeadlineReleasesFunds(t *testing.T) {
 
 func TestStepOnAnotherRecordIsVoid(t *testing.T) {
 	c := newCluster(t, 1)
-	c.deposit("shipper", 100)
+	c.depositFunds("shipper", 100)
 	c.startContract("c", "shipper", "", 0)
 	c.runRound()
 	step := c.next[0].Steps[0]
@@ -116,7 +116,7 @@ func TestStepOnAnotherRecordIsVoid(t *testing.T) {
 
 func TestAbortIsReportedWhenParticipantIsUnreachable(t *testing.T) {
 	c := newCluster(t, 5)
-	c.deposit("shipper", 100)
+	c.depositFunds("shipper", 100)
 	owner := keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, "accounts", "shipper"), 5)
 	home := keyspace.GetHome("c-1", 5)
 	if home == owner {
@@ -125,28 +125,28 @@ func TestAbortIsReportedWhenParticipantIsUnreachable(t *testing.T) {
 	c.isCutOff[owner] = true
 	c.startContract("c-1", "shipper", "", 0)
 	c.next[home].Cancellations = []string{"c-1"}
-	c.run()
+	c.runUntilIdle()
 	c.requireOutcome("c-1", "")
 	c.time += releaseTimeout.Microseconds()
-	c.run()
+	c.runUntilIdle()
 	c.requireOutcome("c-1", "cancelled")
 	c.isCutOff[owner] = false
-	c.run()
+	c.runUntilIdle()
 	c.requireNoLeak()
 }
 
 func TestSnapshotAtAnyEntryContinuesToTheSameHash(t *testing.T) {
 	c := newCluster(t, 2)
-	c.deposit("shipper", 10_000)
+	c.depositFunds("shipper", 10_000)
 	for i := range 120 {
 		c.startContract(fmt.Sprint("c-", i), "shipper", []string{"", "voyage"}[min(1, i%4)], 0)
 		if i%8 == 0 {
 			c.sendProof(fmt.Sprint("c-", i), "carrier")
 		}
 	}
-	c.run()
+	c.runUntilIdle()
 	c.publishArrival("voyage", 0)
-	c.run()
+	c.runUntilIdle()
 
 	original, data := New(0, 2), mapData{}
 	original.AttachData(data)
@@ -187,13 +187,13 @@ func TestSnapshotAtAnyEntryContinuesToTheSameHash(t *testing.T) {
 func BenchmarkApply(b *testing.B) {
 	const suspendedCount, contractCount, batchSize = 300_000, 100_000, 100
 	c := newCluster(b, 1)
-	c.deposit("shipper", 1<<60)
+	c.depositFunds("shipper", 1<<60)
 	for i := range suspendedCount {
 		if c.startContract(fmt.Sprint("suspended-", i), "shipper", "", 0); i%batchSize == 0 {
 			c.runRound()
 		}
 	}
-	c.run()
+	c.runUntilIdle()
 	loadEntryCount := len(c.logs[0])
 	for i := range contractCount {
 		c.startContract(fmt.Sprint("c-", i), "shipper", "", 0)
@@ -201,7 +201,7 @@ func BenchmarkApply(b *testing.B) {
 			c.runRound()
 		}
 	}
-	c.run()
+	c.runUntilIdle()
 	log := c.logs[0]
 	c = nil
 	b.ReportAllocs()

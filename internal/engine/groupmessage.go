@@ -71,8 +71,8 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	return wire.EndField(buffer, offset)
 }
 
-// decode fills a zero message from what appendField wrote. Its parts live in memory until its reset.
-func (m *groupMessage) decode(encoded []byte, memory *scratch) {
+// decodeFields fills a zero message from what appendField wrote. Its parts live in memory until its reset.
+func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 	reader, firstEffect := wire.NewReader(encoded), len(memory.effects)
 	for reader.Next() {
 		switch reader.Tag {
@@ -81,7 +81,7 @@ func (m *groupMessage) decode(encoded []byte, memory *scratch) {
 		case messageTransactionTag:
 			m.transaction = reader.Number
 		case messageOperationTag:
-			m.request = memory.requests.allocate()
+			m.request = memory.requests.allocateElement()
 			*m.request = decodeRequest(reader.Bytes)
 		case messageOperationIDTag:
 			m.operationID = uint32(reader.Number)
@@ -91,14 +91,14 @@ func (m *groupMessage) decode(encoded []byte, memory *scratch) {
 		case messageTimestampTag:
 			m.timestamp = int64(reader.Number)
 		case messageChoiceTag:
-			m.choice = memory.choices.allocate()
-			decode(reader.Bytes, m.choice)
+			m.choice = memory.choices.allocateElement()
+			decodeMessage(reader.Bytes, m.choice)
 		case messageFailureTag:
 			m.failure = &enginepb.Failure{}
-			decode(reader.Bytes, m.failure)
+			decodeMessage(reader.Bytes, m.failure)
 		case messageTopicTag:
 			m.topic = &enginepb.TopicMessage{}
-			decode(reader.Bytes, m.topic)
+			decodeMessage(reader.Bytes, m.topic)
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)

@@ -62,7 +62,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	return c
 }
 
-func (c *cluster) start(id, program string, input any, duration int64) {
+func (c *cluster) startTransaction(id, program string, input any, duration int64) {
 	encoded, err := payload.Marshal(input)
 	if err != nil {
 		c.Fatal(err)
@@ -74,18 +74,18 @@ func (c *cluster) start(id, program string, input any, duration int64) {
 	})
 }
 
-func (c *cluster) deposit(account string, amount int64) {
-	c.start("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount}, 0)
-	c.run()
+func (c *cluster) depositFunds(account string, amount int64) {
+	c.startTransaction("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount}, 0)
+	c.runUntilIdle()
 }
 
 // startContract starts a contract that reserves 100 and pays 60.
 func (c *cluster) startContract(id, shipper, voyage string, duration int64) {
-	c.start(id, settlement.SettleProgram,
+	c.startTransaction(id, settlement.SettleProgram,
 		settlement.Contract{Shipper: shipper, Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 50, FuelLitres: 1, Escrow: 100, Voyage: voyage}, duration)
 }
 
-func (c *cluster) send(address []byte, sender string, ttl int64) {
+func (c *cluster) sendMessage(address []byte, sender string, ttl int64) {
 	entry := c.next[keyspace.GetOwner(address, len(c.states))]
 	entry.Messages = append(entry.Messages, &enginepb.Message{
 		Content: &enginepb.MessageContent{Address: address, Id: "message", Sender: sender}, Ttl: ttl, Digest: make([]byte, 16),
@@ -93,15 +93,15 @@ func (c *cluster) send(address []byte, sender string, ttl int64) {
 }
 
 func (c *cluster) sendProof(id, sender string) {
-	c.send(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, id), sender, 0)
+	c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, id), sender, 0)
 }
 
 func (c *cluster) publishArrival(voyage string, ttl int64) {
-	c.send(keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, "carrier", voyage), "carrier", ttl)
+	c.sendMessage(keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, "carrier", voyage), "carrier", ttl)
 }
 
-// run applies entries until no group has work left.
-func (c *cluster) run() {
+// runUntilIdle applies entries until no group has work left.
+func (c *cluster) runUntilIdle() {
 	for c.runRound(); slices.ContainsFunc(c.states, func(s *State) bool {
 		return c.next[s.group].SizeVT() > 0 || s.HasWakeUps() || s.HasDueTimer(c.time)
 	}); {
@@ -131,7 +131,7 @@ func (c *cluster) runRound() {
 func applyEncoded(state *State, encoded []byte) *Result {
 	entry := enginepb.EntryFromVTPool()
 	defer entry.ReturnToVTPool()
-	decode(encoded, entry)
+	decodeMessage(encoded, entry)
 	return state.Apply(entry)
 }
 
@@ -157,7 +157,7 @@ func (c *cluster) applyNext(group int) {
 		}
 	}
 	var block historypb.Block
-	decode(result.EncodedBlock, &block)
+	decodeMessage(result.EncodedBlock, &block)
 	for _, outcome := range block.Outcomes {
 		if _, exists := c.outcomes[outcome.Id]; exists {
 			c.Fatalf("transaction %s has a second outcome", outcome.Id)
@@ -191,7 +191,7 @@ func (c *cluster) requireNoLeak() {
 	// The first interval ends the transactions, and the second their idle subscriptions.
 	for range 2 {
 		c.time += 30 * 24 * 3600 * 1_000_000
-		c.run()
+		c.runUntilIdle()
 	}
 	for group, state := range c.states {
 		state.flushCaches()

@@ -22,14 +22,14 @@ func (t *numberedTable[T, P]) appendRecord(buffer []byte, number uint64) ([]byte
 		return record.appendEncoding(buffer), true
 	}
 	var key numberKey
-	encoded, exists := t.table.Get(key.encode(number))
+	encoded, exists := t.table.Get(key.encodeKey(number))
 	return append(buffer, encoded...), exists
 }
 
 // copyRecord decodes a copy of a record into target and reports whether the record exists.
 func (t *numberedTable[T, P]) copyRecord(number uint64, target wire.Message) bool {
 	encoded, exists := t.appendRecord(nil, number)
-	decode(encoded, target)
+	decodeMessage(encoded, target)
 	return exists
 }
 
@@ -72,7 +72,7 @@ func (s *State) CopyScannedTransactions(cursor *ScanCursor, timerLimit, byteLimi
 		if i%PrefetchBatchSize == 0 {
 			for _, next := range scanned[i:min(i+PrefetchBatchSize, len(scanned))] {
 				var key numberKey
-				s.transactions.table.AddPrefetch(key.encode(next.Timer.Value))
+				s.transactions.table.AddPrefetch(key.encodeKey(next.Timer.Value))
 			}
 			s.transactions.table.Prefetch()
 		}
@@ -105,7 +105,7 @@ type TentativeAmounts struct {
 
 // GetTentativeAmounts returns the amounts of one address.
 func (s *State) GetTentativeAmounts(address []byte) TentativeAmounts {
-	reserved, preparedCredit := s.counters.get(address)
+	reserved, preparedCredit := s.counters.getAmounts(address)
 	return TentativeAmounts{address, reserved, preparedCredit}
 }
 
@@ -113,7 +113,7 @@ func (s *State) GetTentativeAmounts(address []byte) TentativeAmounts {
 // memory.Table.ScanPart. It stops after the part in which it has visited visitLimit addresses.
 func (s *State) ScanTentativeAddresses(prefix []byte, part, visitLimit int) (addresses [][]byte, nextPart int) {
 	if part == 0 {
-		s.counters.flush()
+		s.counters.flushCache()
 	}
 	for ; part < memory.PartCount && visitLimit > 0; part++ {
 		s.counters.table.ScanPart(part, func(address, _ []byte) {
@@ -136,7 +136,7 @@ type LockHolder struct {
 // of its holders, so this visits every participation. A scan that begins with part 0 finds each lasting holder.
 func (s *State) ScanLockHolders(addresses [][]byte, part, visitLimit int) (holders []LockHolder, nextPart int) {
 	if part == 0 {
-		s.participations.flush(s)
+		s.participations.flushCache(s)
 	}
 	for ; part < memory.PartCount && visitLimit > 0; part++ {
 		s.participations.table.ScanPart(part, func(key, encoded []byte) {

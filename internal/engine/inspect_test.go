@@ -14,11 +14,11 @@ func newSleepingCluster(t testing.TB, transactionCount int) *cluster {
 	c := newCluster(t, 1)
 	c.runtime = newRuntime(func(tx *reprise.Tx) { tx.Sleep(time.Hour) })
 	for number := range transactionCount {
-		if c.start(fmt.Sprint("t-", number), "program", 0, 0); number%1000 == 999 {
-			c.run()
+		if c.startTransaction(fmt.Sprint("t-", number), "program", 0, 0); number%1000 == 999 {
+			c.runUntilIdle()
 		}
 	}
-	c.run()
+	c.runUntilIdle()
 	return c
 }
 
@@ -27,7 +27,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	c := newSleepingCluster(t, transactionCount-1)
 	// This one waits for its verdict, and exists only in the cache.
 	c.withholdVerdicts = true
-	c.deposit("account", 1)
+	c.depositFunds("account", 1)
 	s := c.states[0]
 	residentCount := len(s.transactions.residents)
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
@@ -37,7 +37,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 			scanned, isComplete = s.CopyScannedTransactions(&cursor, limits[0], limits[1])
 			for _, next := range scanned {
 				var decoded enginepb.Transaction
-				decode(next.Encoded, &decoded)
+				decodeMessage(next.Encoded, &decoded)
 				if ids = append(ids, decoded.Id); s.CopyTransaction(next.Timer.Value).Id != decoded.Id {
 					t.Fatalf("the copy of %q has another ID", decoded.Id)
 				}

@@ -28,7 +28,7 @@ func (t *Transaction) writeIndexes(s *State) {
 // ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a verdict, and
 // the sequences of the scheduled starts.
 func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
-	s.transactions.flush(s)
+	s.transactions.flushCache(s)
 	s.leaderWork.Scan(func(item memory.Item) bool {
 		if item.Key == workTransaction {
 			transactions = append(transactions, item.Rank)
@@ -44,7 +44,7 @@ func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
 func (s *State) scheduleStart(start *enginepb.Start) {
 	sequence := s.takeSequence()
 	var key numberKey
-	s.scheduledStarts.Put(key.encode(sequence), s.encode(start))
+	s.scheduledStarts.Put(key.encodeKey(sequence), s.encodeMessage(start))
 	s.leaderWork.Insert(memory.Item{Key: workScheduledStart, Rank: sequence})
 	s.result.ScheduledStarts = append(s.result.ScheduledStarts, sequence)
 }
@@ -52,17 +52,17 @@ func (s *State) scheduleStart(start *enginepb.Start) {
 // GetScheduledStart returns a copy of a scheduled start, or nil if it is resolved.
 func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	var key numberKey
-	encoded, exists := s.scheduledStarts.Get(key.encode(sequence))
+	encoded, exists := s.scheduledStarts.Get(key.encodeKey(sequence))
 	if !exists {
 		return nil
 	}
 	start := &enginepb.Start{}
-	decode(slices.Clone(encoded), start)
+	decodeMessage(slices.Clone(encoded), start)
 	return start
 }
 
 func (s *State) removeScheduledStart(sequence uint64) {
 	var key numberKey
-	s.scheduledStarts.Delete(key.encode(sequence))
+	s.scheduledStarts.Delete(key.encodeKey(sequence))
 	s.leaderWork.Delete(memory.Item{Key: workScheduledStart, Rank: sequence})
 }

@@ -7,16 +7,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
-// newcomerPosition is added to the queue position of a transaction that does not yet hold the lock.
+// nonHolderPosition is added to the queue position of a transaction that does not yet hold the lock.
 // An upgrade thus precedes the waiters that could not proceed without it anyway.
-const newcomerPosition = 1 << 62
+const nonHolderPosition = 1 << 62
 
 func (s *State) requestLock(p *participation, h *hold) {
 	address := h.address
 	h.position = s.takeSequence()
 	ownCount, _, _ := p.countGranted(operationLock, address)
 	if ownCount == 0 {
-		h.position += newcomerPosition
+		h.position += nonHolderPosition
 	} else if s.tryLock(p, h) {
 		return
 	}
@@ -38,7 +38,7 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 	}
 	s.storeRecord(&s.locks, h.address, &lock)
 	h.position = 0
-	s.answer(p, h, &programpb.Choice{Value: s.data.Get(h.address)})
+	s.answerHold(p, h, &programpb.Choice{Value: s.data.Get(h.address)})
 	return true
 }
 

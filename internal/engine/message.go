@@ -32,11 +32,11 @@ func (m *storedMessage) isDormant(*State) bool { return m.Listed && !m.Waking }
 
 func (*storedMessage) writeIndexes(*State) {}
 
-func (*storedMessage) initialize() {}
+func (*storedMessage) initializeFields() {}
 
 func (m *storedMessage) appendEncoding(buffer []byte) []byte { return wire.Append(buffer, m) }
 
-func (m *storedMessage) decode(encoded []byte) { decode(encoded, m) }
+func (m *storedMessage) decodeFields(encoded []byte) { decodeMessage(encoded, m) }
 
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
@@ -64,21 +64,21 @@ func hasAttributes(content *enginepb.MessageContent, c selectCase) bool {
 }
 
 func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase) *programpb.Choice {
-	choice := s.scratch.choices.allocate()
+	choice := s.scratch.choices.allocateElement()
 	choice.CaseIndex, choice.Value, choice.MessageId = c.index, content.Payload, content.Id
 	choice.Sender, choice.Attributes = content.Sender, content.Attributes
 	return choice
 }
 
 func (s *State) acceptClientMessage(message *enginepb.Message) {
-	receipt := s.scratch.receipts.allocate()
+	receipt := s.scratch.receipts.allocateElement()
 	receipt.Digest, receipt.ExpiryTime = message.Digest, s.acceptMessage(message.Content, message.Ttl, message.Consumers)
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 }
 
 // acceptMessage stores a message for a key that this group owns, and returns its expiry time.
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32) int64 {
-	m := s.messages.create(s.takeSequence())
+	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime = content, s.root.Time+s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
 	if isTopic(content.Address) {
 		s.setListed(m, true)
@@ -126,7 +126,7 @@ func (s *State) settleMessage(m *storedMessage) {
 func (s *State) scanMessages(index orderedIndex, address []byte, minimumRank uint64, visit func(*storedMessage) bool) {
 	addressHash := hashAddress(address)
 	for item, exists := index.SeekKey(addressHash, minimumRank); exists; item, exists = index.SeekKey(addressHash, item.Rank+1) {
-		if m := s.messages.find(item.Value); bytes.Equal(m.Content.Address, address) && !visit(m) {
+		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) && !visit(m) {
 			return
 		}
 	}
@@ -193,11 +193,11 @@ func (s *State) grantMessage(p *participation, h *hold, c *selectCase, m *stored
 		m.modified = true
 		h.position, h.message, h.cases = 0, m.Number, nil
 	}
-	s.answer(p, h, choice)
+	s.answerHold(p, h, choice)
 }
 
 func (s *State) releaseMessage(sequence uint64, consumed bool) {
-	m := s.messages.modify(sequence)
+	m := s.messages.modifyRecord(sequence)
 	m.HeldCount--
 	if !consumed {
 		m.RemainingCount++

@@ -25,10 +25,10 @@ func newRuntime(run body) *execution.Runtime {
 func startProgram(t *testing.T, run body) *cluster {
 	c := newCluster(t, 1)
 	c.runtime = newRuntime(run)
-	c.deposit("account", 100)
-	c.start("t", "program", 0, 0)
+	c.depositFunds("account", 100)
+	c.startTransaction("t", "program", 0, 0)
 	c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("target"), Manifest: c.runtime.GetManifest()}}
-	c.run()
+	c.runUntilIdle()
 	return c
 }
 
@@ -49,12 +49,14 @@ func (c *cluster) requireCounts(deployment uint32, openCount, heldCount uint64) 
 	}
 }
 
-func reserve(tx *reprise.Tx, amount int64) { _, _ = settlement.Accounts.Reserve(tx, "account", amount) }
+func reserveFunds(tx *reprise.Tx, amount int64) {
+	_, _ = settlement.Accounts.Reserve(tx, "account", amount)
+}
 
 func startSleeper(tx *reprise.Tx) { tx.Go(func() error { tx.Sleep(time.Hour); return nil }) }
 
 func TestCheckReplay(t *testing.T) {
-	original := func(tx *reprise.Tx) { reserve(tx, 10); tx.Sleep(time.Hour) }
+	original := func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Sleep(time.Hour) }
 	// race issues the same operations for each winner, and differs only in which sleep it cancels.
 	race := func(winner int) body {
 		return func(tx *reprise.Tx) {
@@ -75,12 +77,12 @@ func TestCheckReplay(t *testing.T) {
 		expectedReason string
 	}{
 		"later code differs":           {original, func(tx *reprise.Tx) { original(tx); panic("later") }, ""},
-		"answered operation differs":   {original, func(tx *reprise.Tx) { reserve(tx, 11) }, "replay differs at choice 0"},
-		"pending operation differs":    {original, func(tx *reprise.Tx) { reserve(tx, 10); tx.Sleep(time.Minute) }, "pending operation 1"},
-		"pending kind differs":         {original, func(tx *reprise.Tx) { reserve(tx, 10); tx.Now() }, "issues now"},
-		"pending operation is missing": {original, func(tx *reprise.Tx) { reserve(tx, 10) }, "issued 1 operations"},
-		"additional operation":         {original, func(tx *reprise.Tx) { reserve(tx, 10); startSleeper(tx); tx.Sleep(time.Hour) }, "more than the 2 operations"},
-		"panic":                        {original, func(tx *reprise.Tx) { reserve(tx, 10); panic("bug") }, "panic: bug"},
+		"answered operation differs":   {original, func(tx *reprise.Tx) { reserveFunds(tx, 11) }, "replay differs at choice 0"},
+		"pending operation differs":    {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Sleep(time.Minute) }, "pending operation 1"},
+		"pending kind differs":         {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Now() }, "issues now"},
+		"pending operation is missing": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10) }, "issued 1 operations"},
+		"additional operation":         {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); startSleeper(tx); tx.Sleep(time.Hour) }, "more than the 2 operations"},
+		"panic":                        {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); panic("bug") }, "panic: bug"},
 		"same cancellation":            {race(0), race(0), ""},
 		"other cancellation":           {race(0), race(1), "had cancelled others"},
 		"no cancellation":              {race(0), race(2), "cancelled 0 operations"},
@@ -100,14 +102,14 @@ func TestMigrationOfAnotherRecordIsVoid(t *testing.T) {
 	c := startProgram(t, run)
 	stale, _ := c.checkReplay(run)
 	c.time += 2_000_000
-	c.run()
+	c.runUntilIdle()
 	c.next[0].Migrations = []*enginepb.Migration{stale}
-	c.run()
+	c.runUntilIdle()
 	c.requireCounts(1, 1, 0)
 
 	current, _ := c.checkReplay(run)
 	c.next[0].Migrations = []*enginepb.Migration{current, current}
-	c.run()
+	c.runUntilIdle()
 	c.requireCounts(1, 0, 0)
 	c.requireCounts(2, 1, 0)
 	c.requireNoLeak()
@@ -119,7 +121,7 @@ func TestHeldTransaction(t *testing.T) {
 		return func(tx *reprise.Tx) {
 			tx.HoldOnPanic()
 			startSleeper(tx)
-			reserve(tx, 100)
+			reserveFunds(tx, 100)
 			tx.Go(func() error {
 				if panics {
 					panic("bug")
@@ -148,14 +150,14 @@ func TestHeldTransaction(t *testing.T) {
 			}
 			c.requireCounts(1, 1, 1)
 			c.startContract("competitor", "account", "", 0)
-			c.run()
+			c.runUntilIdle()
 			c.requireOutcome("competitor", "insufficient_funds")
 			c.time += 2 * time.Hour.Microseconds() // The pending sleep is answered meanwhile.
-			c.run()
+			c.runUntilIdle()
 			c.requireCounts(1, 1, 1)
 
 			expected := end(c)
-			c.run()
+			c.runUntilIdle()
 			c.requireOutcome("t", expected)
 			c.requireCounts(1, 0, 0)
 			c.requireCounts(2, 0, 0)
@@ -171,7 +173,7 @@ func TestRemovalIsVoidUnlessUnusedAndUnchanged(t *testing.T) {
 		c.next[0].DeploymentChanges = append(c.next[0].DeploymentChanges, &enginepb.DeploymentChange{
 			Digest: []byte("digest"), Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE, Revision: state.GetDeployment(1).Revision - revisionOffset,
 		})
-		c.run()
+		c.runUntilIdle()
 		return state.GetDeployment(1) == nil
 	}
 	c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("target")}}

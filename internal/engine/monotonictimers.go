@@ -112,11 +112,11 @@ func (s *State) fireMonotonicTimer() {
 	timer.Rank &^= monotonicRankFlag
 	switch timerKind(timer.Rank >> 32) {
 	case timerDeadline:
-		s.removeDeadlineMargin(s.transactions.modify(timer.Value))
+		s.removeDeadlineMargin(s.transactions.modifyRecord(timer.Value))
 	case timerOperation:
-		timer.Key = uint64(s.transactions.modify(timer.Value).FindPending(uint32(timer.Rank)).TimeoutTime)
+		timer.Key = uint64(s.transactions.modifyRecord(timer.Value).FindPending(uint32(timer.Rank)).TimeoutTime)
 	case timerMessage:
-		m := s.messages.modify(timer.Value)
+		m := s.messages.modifyRecord(timer.Value)
 		timer.Key, m.ExpiryTime = uint64(m.ExpiryTime), min(m.ExpiryTime, s.root.Time)
 	}
 	s.deleteTimer(timer)

@@ -54,12 +54,12 @@ func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 			entry := c.next[0]
 			entry.FormatVersion, entry.LatestTime = formatversion.TimerMargins, c.time+margin
 			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10, Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
-			c.run()
+			c.runUntilIdle()
 			if number, _ := c.states[0].FindTransactionNumber("sleeping"); len(c.states[0].FindTransaction(number).Record) > 0 {
 				t.Error("the operation has timed out although no time has elapsed")
 			}
 			c.next[0].ElapsedTime = 10
-			c.run()
+			c.runUntilIdle()
 			c.requireOutcome("sleeping", abortcode.Deadline)
 			if count := c.states[0].root.MonotonicTimerCount; count != 0 {
 				t.Errorf("MonotonicTimerCount is %d, expected 0", count)
@@ -74,35 +74,35 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 	const duration, margin = 1000, 1_000_000
 	newClusterWithMargin := func(t *testing.T) *cluster {
 		c := newCluster(t, 1)
-		c.deposit("shipper", 100)
+		c.depositFunds("shipper", 100)
 		c.next[0].FormatVersion, c.next[0].LatestTime = formatversion.TimerMargins, c.time+margin
 		return c
 	}
 	t.Run("deadline", func(t *testing.T) {
 		c := newClusterWithMargin(t)
-		c.start("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
+		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
 		c.runRound()
 		c.next[0].ElapsedTime = duration
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("late", abortcode.Deadline)
 		c.requireNoLeak()
 	})
 	t.Run("deadline that a restore holds", func(t *testing.T) {
 		c := newClusterWithMargin(t)
-		c.start("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
+		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
 		c.runRound()
 		c.states[0].MarkRestored("backup")
 		c.next[0].ElapsedTime = duration
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("late", "committed")
 	})
 	t.Run("TTL", func(t *testing.T) {
 		c := newClusterWithMargin(t)
-		c.send(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, "contract"), "carrier", duration)
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, "contract"), "carrier", duration)
 		c.startContract("contract", "shipper", "", 0)
 		c.runRound()
 		c.next[0].ElapsedTime = duration
-		c.run()
+		c.runUntilIdle()
 		c.requireOutcome("contract", "")
 		c.requireNoLeak()
 	})

@@ -53,8 +53,8 @@ type operation struct {
 	endpoint, body []byte
 }
 
-// decode reports whether the fields are well-formed. It does not look into the cases.
-func (o *operation) decode(encoded []byte) bool {
+// decodeFields reports whether the fields are well-formed. It does not look into the cases.
+func (o *operation) decodeFields(encoded []byte) bool {
 	reader, casesEnd := wire.NewReader(encoded), 0
 	for reader.Next() {
 		switch reader.Tag {
@@ -88,7 +88,7 @@ func (o *operation) decode(encoded []byte) bool {
 
 func decodeRequest(encoded []byte) request {
 	var decoded operation
-	requireWellFormed(decoded.decode(encoded))
+	requireWellFormed(decoded.decodeFields(encoded))
 	return decoded.request
 }
 
@@ -192,6 +192,6 @@ func appendEffect(effects []effect, encoded []byte) []effect {
 
 func (e *effect) decodeDetails() *programpb.Effect {
 	details := &programpb.Effect{}
-	decode(e.encoded, details)
+	decodeMessage(e.encoded, details)
 	return details
 }

@@ -19,8 +19,8 @@ const (
 // outgoingChunk holds the encoded messages of the current entry for one group.
 type outgoingChunk []byte
 
-// send queues a message. Messages from one group to another arrive exactly once and in order.
-func (s *State) send(group int, message *groupMessage) {
+// sendMessage queues a message. Messages from one group to another arrive exactly once and in order.
+func (s *State) sendMessage(group int, message *groupMessage) {
 	if group == s.group {
 		s.localQueue = append(s.localQueue, message)
 		return
@@ -35,12 +35,12 @@ func (s *State) drainLocalQueue() {
 	for i := 0; i < len(s.localQueue); i++ {
 		s.handleGroupMessage(s.group, s.localQueue[i])
 	}
-	s.localQueue = truncate(s.localQueue)
+	s.localQueue = truncateSlice(s.localQueue)
 }
 
 type chunkKey [10]byte
 
-func (k *chunkKey) encode(group int, sequence uint64) []byte {
+func (k *chunkKey) encodeKey(group int, sequence uint64) []byte {
 	binary.BigEndian.PutUint16(k[:], uint16(group))
 	binary.BigEndian.PutUint64(k[2:], sequence)
 	return k[:]
@@ -55,7 +55,7 @@ func (s *State) sealChunk(group int) {
 	stream.LastSent++
 	stream.UnacknowledgedBytes += uint64(len(content))
 	var key chunkKey
-	s.outbox.Put(key.encode(group, stream.LastSent), content)
+	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
 	s.outgoing[group] = content[:0]
 }
 
@@ -65,7 +65,7 @@ func (s *State) GetStream(group int) *enginepb.Stream { return s.root.Streams[gr
 // GetChunk returns the content of an unacknowledged chunk, which is valid until the next Apply.
 func (s *State) GetChunk(group int, sequence uint64) []byte {
 	var key chunkKey
-	content, _ := s.outbox.Get(key.encode(group, sequence))
+	content, _ := s.outbox.Get(key.encodeKey(group, sequence))
 	return content
 }
 
@@ -76,7 +76,7 @@ func (s *State) trimOutbox(acknowledgment *enginepb.Acknowledgment) {
 	for stream.LastAcknowledged < min(acknowledgment.Sequence, stream.LastSent) {
 		stream.LastAcknowledged++
 		stream.UnacknowledgedBytes -= uint64(len(s.GetChunk(group, stream.LastAcknowledged)))
-		s.outbox.Delete(key.encode(group, stream.LastAcknowledged))
+		s.outbox.Delete(key.encodeKey(group, stream.LastAcknowledged))
 	}
 }
 
@@ -99,8 +99,8 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 		if reader.Tag != chunkMessagesTag {
 			continue
 		}
-		batch = append(batch, s.scratch.groupMessages.allocate())
-		if batch[len(batch)-1].decode(reader.Bytes, &s.scratch); len(batch) == len(storage) {
+		batch = append(batch, s.scratch.groupMessages.allocateElement())
+		if batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch); len(batch) == len(storage) {
 			s.handleGroupMessages(int(chunk.Group), batch)
 			batch = batch[:0]
 		}

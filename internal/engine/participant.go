@@ -19,10 +19,10 @@ const (
 )
 
 func (s *State) openParticipation(transaction reference) *participation {
-	if p := s.participations.modify(transaction); p != nil {
+	if p := s.participations.modifyRecord(transaction); p != nil {
 		return p
 	}
-	return s.participations.create(transaction)
+	return s.participations.createRecord(transaction)
 }
 
 func newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
@@ -31,7 +31,7 @@ func newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
 
 // findWaiter resolves an item of one of the waiter sets.
 func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
-	if p := s.participations.find(item.Value); p != nil {
+	if p := s.participations.findRecord(item.Value); p != nil {
 		for _, h := range p.holds {
 			if h.position == item.Rank {
 				return p, h
@@ -41,14 +41,14 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 	panic(fmt.Sprintf("engine: waiter %d of transaction reference %#x has no hold", item.Rank, item.Value))
 }
 
-// answer sends the choice for a hold to the transaction's home group.
-func (s *State) answer(p *participation, h *hold, choice *programpb.Choice) {
+// answerHold sends the choice for a hold to the transaction's home group.
+func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice) {
 	p.modified = true
 	choice.Operation = h.id
 	home, number := splitReference(p.Number)
 	message := s.newGroupMessage(kindAnswer, number)
 	message.choice = choice
-	s.send(home, message)
+	s.sendMessage(home, message)
 }
 
 func (s *State) handleRequest(transaction reference, requested *request) {
@@ -66,7 +66,7 @@ func (s *State) handleRequest(transaction reference, requested *request) {
 }
 
 func (s *State) handleRelease(transaction reference, operationID uint32) {
-	p := s.participations.modify(transaction)
+	p := s.participations.modifyRecord(transaction)
 	if p == nil {
 		return
 	}
@@ -102,7 +102,7 @@ func (s *State) releaseHold(h *hold, committed bool) {
 	case h.kind == operationLock:
 		s.releaseLock(h, isGranted)
 	case h.kind == operationReserve && isGranted:
-		s.counters.add(h.address, -h.amount, 0)
+		s.counters.addAmounts(h.address, -h.amount, 0)
 	case h.kind == operationSelect && isGranted:
 		s.releaseMessage(h.message, committed)
 	}
@@ -115,7 +115,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 	reply := s.newGroupMessage(kindPrepared, number)
 	for _, e := range effects {
 		if reply.failure = s.checkEffect(p, &e); reply.failure != nil {
-			s.send(home, reply)
+			s.sendMessage(home, reply)
 			return
 		}
 	}
@@ -123,12 +123,12 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
 	for _, e := range effects {
 		if e.kind == effectAdd && e.delta > 0 {
-			s.counters.add(e.address, 0, e.delta)
+			s.counters.addAmounts(e.address, 0, e.delta)
 		}
 	}
 	p.visitPreparedItems(s.prepared.Insert)
 	reply.timestamp = p.prepareTimestamp
-	s.send(home, reply)
+	s.sendMessage(home, reply)
 }
 
 func (s *State) checkEffect(p *participation, e *effect) *enginepb.Failure {
@@ -167,7 +167,7 @@ func (p *participation) visitPreparedItems(visit func(memory.Item)) {
 }
 
 func (s *State) handleCommit(transaction reference, timestamp int64) {
-	p := s.participations.modify(transaction)
+	p := s.participations.modifyRecord(transaction)
 	if p == nil || p.prepareTimestamp == 0 {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
 	}
@@ -192,11 +192,11 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 }
 
 func (s *State) handleAbort(transaction reference) {
-	if p := s.participations.modify(transaction); p != nil {
+	if p := s.participations.modifyRecord(transaction); p != nil {
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)
-	s.send(home, s.newGroupMessage(kindAborted, number))
+	s.sendMessage(home, s.newGroupMessage(kindAborted, number))
 }
 
 func (s *State) endParticipation(p *participation, committed bool) {
@@ -213,7 +213,7 @@ func (s *State) endParticipation(p *participation, committed bool) {
 	}
 	for _, e := range p.effects {
 		if e.kind == effectAdd && e.delta > 0 {
-			s.counters.add(e.address, 0, -e.delta)
+			s.counters.addAmounts(e.address, 0, -e.delta)
 		}
 	}
 	p.visitPreparedItems(func(item memory.Item) {

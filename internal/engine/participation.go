@@ -42,7 +42,9 @@ type hold struct {
 	blockingTimestamp int64
 }
 
-func (p *participation) initialize() { p.holds, p.effects = p.holdPointers[:0], p.effectStorage[:0] }
+func (p *participation) initializeFields() {
+	p.holds, p.effects = p.holdPointers[:0], p.effectStorage[:0]
+}
 
 // isDormant holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
 func (p *participation) isDormant(s *State) bool {
@@ -102,12 +104,12 @@ func (p *participation) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
-func (p *participation) decode(encoded []byte) {
+func (p *participation) decodeFields(encoded []byte) {
 	reader := wire.NewReader(encoded)
 	for reader.Next() {
 		switch reader.Tag {
 		case participationHoldsTag:
-			p.addHold().decode(reader.Bytes)
+			p.addHold().decodeFields(reader.Bytes)
 		case participationTimestampTag:
 			p.prepareTimestamp = int64(reader.Number)
 		case participationEffectsTag:
@@ -117,7 +119,7 @@ func (p *participation) decode(encoded []byte) {
 	requireWellFormed(!reader.IsMalformed)
 }
 
-func (h *hold) decode(encoded []byte) {
+func (h *hold) decodeFields(encoded []byte) {
 	reader := wire.NewReader(encoded)
 	for reader.Next() {
 		switch reader.Tag {

@@ -32,7 +32,7 @@ func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []
 		if !matchesCase(content, &c) {
 			continue
 		}
-		t := s.transactions.find(number)
+		t := s.transactions.findRecord(number)
 		if t == nil || !t.IsSuspended() || t.FindPending(h.id) == nil {
 			break
 		}
@@ -53,8 +53,8 @@ func (s *State) PredictAnswers(content []byte, visit func(*Transaction, []byte))
 			continue
 		}
 		var message groupMessage
-		message.decode(chunk.Bytes, &s.scratch)
-		if t := s.transactions.find(message.transaction); t != nil && t.IsSuspended() {
+		message.decodeFields(chunk.Bytes, &s.scratch)
+		if t := s.transactions.findRecord(message.transaction); t != nil && t.IsSuspended() {
 			if pending := t.FindPending(message.choice.Operation); pending != nil {
 				visit(t, s.PredictRecord(t, pending, message.choice))
 			}
@@ -67,7 +67,7 @@ func (s *State) PredictAnswers(content []byte, visit func(*Transaction, []byte))
 // in this group answers at once, it returns the record with that answer, as from PredictRecord. Otherwise it returns nil.
 func (s *State) PredictSelect(record, encodedStep []byte) (predicted []byte) {
 	step := &s.scratch.steps[0]
-	step.decode(encodedStep)
+	step.decodeFields(encodedStep)
 	if step.isMalformed || step.held || len(step.cancelledOperations) > 0 || len(step.operations) != 1 || step.operations[0].kind != operationSelect {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 	c := newCluster(t, 5)
-	c.deposit("shipper", 100)
+	c.depositFunds("shipper", 100)
 	home := keyspace.GetHome("c-1", 5)
 	state := c.states[home]
 	c.sendProof("c-1", "carrier")

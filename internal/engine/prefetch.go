@@ -162,7 +162,7 @@ func (s *State) prefetchRecords() {
 		s.addEffectPrefetch(p.effects)
 	}
 	addresses := s.scratch.addresses
-	if s.counters.prefetch(addresses); s.dataPrefetcher != nil {
+	if s.counters.prefetchAddresses(addresses); s.dataPrefetcher != nil {
 		s.dataPrefetcher.Prefetch(addresses)
 	}
 	s.counters.prefetchMisses(addresses)

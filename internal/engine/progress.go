@@ -35,8 +35,8 @@ type progress struct {
 	effects                         []effect
 }
 
-// decode reuses the lists of p.
-func (p *progress) decode(encoded []byte) {
+// decodeFields reuses the lists of p.
+func (p *progress) decodeFields(encoded []byte) {
 	*p = progress{operations: p.operations[:0], cancelledOperations: p.cancelledOperations[:0], effects: p.effects[:0]}
 	reader := wire.NewReader(encoded)
 	for !p.isMalformed && reader.Next() {
@@ -62,7 +62,7 @@ func (p *progress) decode(encoded []byte) {
 func (p *progress) decodeOperation(encoded []byte) {
 	p.operations = append(p.operations, operation{})
 	decoded := &p.operations[len(p.operations)-1]
-	p.isMalformed = !decoded.decode(encoded)
+	p.isMalformed = !decoded.decodeFields(encoded)
 	for c := range decoded.visitCases {
 		p.isMalformed = p.isMalformed || c.isMalformed
 		if c.hasAttributes {
@@ -107,7 +107,7 @@ func (p *progress) decodeCompletion() (isWellFormed bool) {
 // ListInvolvedGroups returns the owners of the keys of an encoded programpb.Step's operations and effects.
 func (s *State) ListInvolvedGroups(encoded []byte) (groups []int) {
 	var decoded progress
-	if decoded.decode(encoded); decoded.isMalformed || decoded.isCompletionMalformed {
+	if decoded.decodeFields(encoded); decoded.isMalformed || decoded.isCompletionMalformed {
 		return nil // Apply aborts the transaction.
 	}
 	for _, operation := range decoded.operations {

@@ -148,11 +148,11 @@ func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 			c.isCutOff[group] = generator.IntN(8) == 0
 			_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
 		}
-		c.send(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(), generator.Int64N(30))
+		c.sendMessage(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(), generator.Int64N(30))
 		c.runRound()
 	}
 	clear(c.isCutOff)
-	c.run()
+	c.runUntilIdle()
 	for group, entry := range c.next {
 		_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
 	}

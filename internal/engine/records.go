@@ -9,14 +9,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
-// encode returns the encoding of message in a buffer that the next call overwrites.
-func (s *State) encode(message wire.Message) []byte {
+// encodeMessage returns the encoding of message in a buffer that the next call overwrites.
+func (s *State) encodeMessage(message wire.Message) []byte {
 	s.encodeBuffer = wire.Append(s.encodeBuffer[:0], message)
 	return s.encodeBuffer
 }
 
-// decode fills message from bytes that Apply wrote. The message shares memory with encoded.
-func decode(encoded []byte, message wire.Message) { requireDecoded(message.UnmarshalVTUnsafe(encoded)) }
+// decodeMessage fills message from bytes that Apply wrote. The message shares memory with encoded.
+func decodeMessage(encoded []byte, message wire.Message) {
+	requireDecoded(message.UnmarshalVTUnsafe(encoded))
+}
 
 func requireDecoded(err error) {
 	if err != nil {
@@ -33,13 +35,13 @@ func requireWellFormed(isWellFormed bool) {
 // loadRecord decodes the value of key into message and reports whether it exists.
 func loadRecord(table *memory.Table, key []byte, message wire.Message) bool {
 	encoded, exists := table.Get(key)
-	decode(encoded, message)
+	decodeMessage(encoded, message)
 	return exists
 }
 
 // storeRecord writes message under key. A message with only zero fields is deleted instead.
 func (s *State) storeRecord(table *memory.Table, key []byte, message wire.Message) {
-	if encoded := s.encode(message); len(encoded) > 0 {
+	if encoded := s.encodeMessage(message); len(encoded) > 0 {
 		table.Put(key, encoded)
 	} else {
 		table.Delete(key)
@@ -48,4 +50,4 @@ func (s *State) storeRecord(table *memory.Table, key []byte, message wire.Messag
 
 type numberKey [binary.MaxVarintLen64]byte
 
-func (k *numberKey) encode(number uint64) []byte { return k[:binary.PutUvarint(k[:], number)] }
+func (k *numberKey) encodeKey(number uint64) []byte { return k[:binary.PutUvarint(k[:], number)] }

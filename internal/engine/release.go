@@ -77,7 +77,7 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 // leader. A series of calls that begins with 0 covers every transaction that has waited throughout.
 func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) {
 	if first == 0 {
-		s.transactions.flush(s)
+		s.transactions.flushCache(s)
 	}
 	for len(numbers) < limit {
 		var item memory.Item

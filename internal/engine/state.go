@@ -122,13 +122,13 @@ func (s *State) listSets() [9]*memory.Set {
 // flushCaches makes every container exact.
 func (s *State) flushCaches() {
 	s.flushRecords()
-	s.counters.flush()
+	s.counters.flushCache()
 }
 
 func (s *State) flushRecords() {
-	s.transactions.flush(s)
-	s.participations.flush(s)
-	s.messages.flush(s)
+	s.transactions.flushCache(s)
+	s.participations.flushCache(s)
+	s.messages.flushCache(s)
 }
 
 // GetHash returns the hash of the whole state: the memory, the committed data and, through the root's
@@ -148,7 +148,7 @@ func (s *State) hashState(includeCached bool) uint64 {
 	if includeCached {
 		firstTable, firstSet = 0, 0
 	}
-	buffer := s.encode(s.root)
+	buffer := s.encodeMessage(s.root)
 	for _, table := range tables[firstTable:] {
 		hash := table.GetHash()
 		if table == &s.counters.table {

@@ -18,7 +18,7 @@ func (s *State) addSubscriptionWaiter(address []byte) {
 		s.sendSubscriptionChange(kindSubscribe, address, subscription.Generation)
 	} else if subscription.WaiterCount == 0 {
 		var key numberKey
-		s.idleSubscriptions.Delete(key.encode(subscription.Generation))
+		s.idleSubscriptions.Delete(key.encodeKey(subscription.Generation))
 		s.timers.Delete(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 		subscription.IdleTimeoutTime = 0
 	}
@@ -32,7 +32,7 @@ func (s *State) removeSubscriptionWaiter(address []byte) {
 	if subscription.WaiterCount--; subscription.WaiterCount == 0 {
 		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
 		var key numberKey
-		s.idleSubscriptions.Put(key.encode(subscription.Generation), address)
+		s.idleSubscriptions.Put(key.encodeKey(subscription.Generation), address)
 		s.timers.Insert(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 	}
 	s.storeRecord(&s.subscriptions, address, &subscription)
@@ -40,8 +40,8 @@ func (s *State) removeSubscriptionWaiter(address []byte) {
 
 func (s *State) endIdleSubscription(generation uint64) {
 	var key numberKey
-	address, _ := s.idleSubscriptions.Get(key.encode(generation))
-	s.idleSubscriptions.Delete(key.encode(generation))
+	address, _ := s.idleSubscriptions.Get(key.encodeKey(generation))
+	s.idleSubscriptions.Delete(key.encodeKey(generation))
 	s.subscriptions.Delete(address)
 	s.scanMessages(&s.copyIndex, address, 0, func(m *storedMessage) bool {
 		s.setListed(m, false)
@@ -53,7 +53,7 @@ func (s *State) endIdleSubscription(generation uint64) {
 }
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
-	s.send(s.getOwner(address), &groupMessage{
+	s.sendMessage(s.getOwner(address), &groupMessage{
 		kind:  kind,
 		topic: &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}},
 	})
@@ -93,7 +93,7 @@ func (s *State) forwardPublication(m *storedMessage) {
 }
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
-	s.send(int(subscriber.Group), &groupMessage{
+	s.sendMessage(int(subscriber.Group), &groupMessage{
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
 			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
@@ -108,7 +108,7 @@ func (s *State) handlePublication(publication *enginepb.TopicMessage) {
 	if subscription.Generation != publication.Generation {
 		return
 	}
-	m := s.messages.create(s.takeSequence())
+	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
 	s.limitCopyTTL(m, publication.RemainingTtl)
 	s.setListed(m, true)

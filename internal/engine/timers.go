@@ -54,9 +54,9 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerOperation:
 		s.handleAnswer(noGroup, subject, &programpb.Choice{Operation: uint32(timer.Rank), Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
 	case timerRelease:
-		s.reportAbort(s.transactions.modify(subject))
+		s.reportAbort(s.transactions.modifyRecord(subject))
 	case timerMessage:
-		s.settleMessage(s.messages.modify(subject))
+		s.settleMessage(s.messages.modifyRecord(subject))
 	case timerSubscription:
 		s.endIdleSubscription(subject)
 	}

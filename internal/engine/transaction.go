@@ -47,7 +47,7 @@ type Transaction struct {
 	endingStorage                      enginepb.Ending
 }
 
-func (t *Transaction) initialize() {
+func (t *Transaction) initializeFields() {
 	t.pendingPointers[0], t.pendingStorage.Groups = &t.pendingStorage, t.groupStorage[:0]
 	t.Pending, t.Participants = t.pendingPointers[:0], t.participantStorage[:0]
 }
@@ -56,7 +56,7 @@ func (t *Transaction) appendEncoding(buffer []byte) []byte {
 	return wire.Append(buffer, &t.Transaction)
 }
 
-func (t *Transaction) decode(encoded []byte) { decode(encoded, &t.Transaction) }
+func (t *Transaction) decodeFields(encoded []byte) { decodeMessage(encoded, &t.Transaction) }
 
 func (t *Transaction) addPending(issued *operation) (pending *enginepb.PendingOperation) {
 	if len(t.Pending) == 0 && t.pendingStorage.Kind != operationFetch {
@@ -136,7 +136,7 @@ func (t *Transaction) addParticipant(group int) {
 
 // FindTransaction returns an open transaction, or nil. It is valid until the next Apply, and the caller
 // must not modify it.
-func (s *State) FindTransaction(number uint64) *Transaction { return s.transactions.find(number) }
+func (s *State) FindTransaction(number uint64) *Transaction { return s.transactions.findRecord(number) }
 
 // FindTransactionNumber returns the number of the open transaction with the given id.
 func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
@@ -148,7 +148,7 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 // modifyUndecided returns a transaction that may still commit, or nil. It aborts one whose deadline has
 // passed, so that the outcome does not depend on a backlog of timers.
 func (s *State) modifyUndecided(number uint64) *Transaction {
-	t := s.transactions.modify(number)
+	t := s.transactions.modifyRecord(number)
 	if t == nil || t.Phase == phaseAborting {
 		return nil
 	}
@@ -156,7 +156,7 @@ func (s *State) modifyUndecided(number uint64) *Transaction {
 		s.removeDeadlineMargin(t)
 	}
 	if s.getExpiryTime() >= t.getDeadline() {
-		s.abort(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
+		s.abortTransaction(t, abortcode.Deadline, fmt.Sprintf("the deadline of %d ms has passed", t.Duration/1000))
 		return nil
 	}
 	return t
@@ -165,7 +165,7 @@ func (s *State) modifyUndecided(number uint64) *Transaction {
 func (s *State) applyStarts(starts []*enginepb.Start) {
 	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
 		for i, start := range batch {
-			s.scratch.steps[i].decode(start.Step.GetProgress())
+			s.scratch.steps[i].decodeFields(start.Step.GetProgress())
 			s.addProgressPrefetch(&s.scratch.steps[i])
 		}
 		s.PrefetchStarts(batch)
@@ -181,11 +181,11 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress) {
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
 		return
 	}
-	t := s.transactions.create(s.takeSequence())
+	t := s.transactions.createRecord(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
 	t.StartTime, t.Duration = s.root.Time, s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
 	var key numberKey
-	s.transactionNumbers.Put([]byte(t.Id), key.encode(t.Number))
+	s.transactionNumbers.Put([]byte(t.Id), key.encodeKey(t.Number))
 	s.timers.Insert(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
@@ -196,7 +196,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress) {
 			return
 		}
 	}
-	s.advance(t, start.Step.Failure, step)
+	s.advanceTransaction(t, start.Step.Failure, step)
 }
 
 func (s *State) cancelTransaction(id string) {
@@ -206,7 +206,7 @@ func (s *State) cancelTransaction(id string) {
 			status = CancelDisabled
 		} else if t != nil {
 			status = CancelAccepted
-			s.abort(t, abortcode.Cancelled, "a client cancelled the transaction")
+			s.abortTransaction(t, abortcode.Cancelled, "a client cancelled the transaction")
 		}
 	}
 	s.result.Cancellations = append(s.result.Cancellations, status)
@@ -216,7 +216,7 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 	for batch := range slices.Chunk(steps, PrefetchBatchSize) {
 		for i, step := range batch {
 			s.addWaiterPrefetch(newReference(s.group, step.Transaction))
-			s.scratch.steps[i].decode(step.Progress)
+			s.scratch.steps[i].decodeFields(step.Progress)
 			s.addProgressPrefetch(&s.scratch.steps[i])
 		}
 		s.prefetchRecords()
@@ -233,21 +233,21 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress) {
 		return
 	}
 	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
-		s.advance(t, step.Failure, decoded)
+		s.advanceTransaction(t, step.Failure, decoded)
 	} else {
 		s.result.Runnable = append(s.result.Runnable, t)
 	}
 }
 
-// advance applies a step that ran on the transaction's present record.
-func (s *State) advance(t *Transaction, failure *enginepb.Failure, step *progress) {
+// advanceTransaction applies a step that ran on the transaction's present record.
+func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *progress) {
 	t.Runnable = false
 	if failure != nil {
-		s.abort(t, failure.Code, failure.Message)
+		s.abortTransaction(t, failure.Code, failure.Message)
 		return
 	}
 	if step.isMalformed {
-		s.abort(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
+		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
 		return
 	}
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
@@ -270,7 +270,7 @@ func (s *State) advance(t *Transaction, failure *enginepb.Failure, step *progres
 	}
 	if len(step.completion) > 0 {
 		// The counts stay as they were, so that every replay is the same task as this step.
-		s.finish(t, step)
+		s.finishTransaction(t, step)
 		return
 	}
 	t.OperationCount += uint32(len(step.operations))
@@ -298,7 +298,7 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 		seed := sha256.Sum256(fmt.Appendf(slices.Clone(s.randomSeed), "/%d/%d", t.Number, pending.Id))
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: seed[:]})
 	default:
-		s.abort(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
+		s.abortTransaction(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
 	}
 }
 
@@ -315,7 +315,7 @@ func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, 
 	pending.Groups = append(pending.Groups, uint32(group))
 	message := s.newGroupMessage(kindRequest, t.Number)
 	message.request = requested
-	s.send(group, message)
+	s.sendMessage(group, message)
 }
 
 // sendSelectRequests sends each group its share of the cases. A topic's waiters stay in the home group.
@@ -366,7 +366,7 @@ func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptG
 		if int(group) != exceptGroup {
 			release := s.newGroupMessage(kindRelease, t.Number)
 			release.operationID = id
-			s.send(int(group), release)
+			s.sendMessage(int(group), release)
 		}
 	}
 }
@@ -399,7 +399,7 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	record := append(append(s.recordBytes.New(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
 	if len(record) > limits.MaxRecordBytes {
-		s.abort(t, abortcode.LimitExceeded,
+		s.abortTransaction(t, abortcode.LimitExceeded,
 			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", len(record), limits.MaxRecordBytes))
 		return
 	}

@@ -63,7 +63,7 @@ func (s *State) checkCounterChange(p *participation, e *effect) *enginepb.Failur
 		}
 		return nil
 	}
-	_, preparedCredit := s.counters.get(e.address)
+	_, preparedCredit := s.counters.getAmounts(e.address)
 	if e.delta > math.MaxInt64-DecodeCounter(s.data.Get(e.address))-preparedCredit {
 		return newFailure(abortcode.Overflow, "adding %d to %s would exceed the limit of %d",
 			e.delta, describeAddress(e.address), int64(math.MaxInt64))
@@ -85,18 +85,18 @@ func (s *State) requestCommittedValue(p *participation, h *hold) {
 func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp int64) bool {
 	value := s.data.Get(h.address)
 	if h.kind == operationReserve {
-		reserved, _ := s.counters.get(h.address)
+		reserved, _ := s.counters.getAmounts(h.address)
 		if h.amount >= 0 && h.amount <= DecodeCounter(value)-reserved {
-			s.counters.add(h.address, h.amount, 0)
+			s.counters.addAmounts(h.address, h.amount, 0)
 			h.position, h.blockingTimestamp = 0, 0
-			s.answer(p, h, s.scratch.choices.allocate())
+			s.answerHold(p, h, s.scratch.choices.allocateElement())
 			return true
 		}
 	}
 	if _, isBlocked := s.FindPrepared(h.address, blockingTimestamp); isBlocked {
 		return false
 	}
-	choice := s.scratch.choices.allocate()
+	choice := s.scratch.choices.allocateElement()
 	switch {
 	case h.kind == operationReserve:
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
@@ -106,7 +106,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		choice.Value = value
 	}
 	p.removeHold(h)
-	s.answer(p, h, choice)
+	s.answerHold(p, h, choice)
 	return true
 }
 

@@ -99,7 +99,7 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		step := newRandomStep(random)
-		view.decode(wire.Encode(step))
+		view.decodeFields(wire.Encode(step))
 		converted, completion := convertProgress(&view)
 		if view.isMalformed || view.isCompletionMalformed || !proto.Equal(converted, step) || !bytes.Equal(wire.Encode(completion), step.Completion) {
 			t.Fatalf("seed %d: the view of %v is %+v", seed, step, view)
@@ -110,8 +110,8 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 			h.Operation = trimToRequest(h.Operation)
 		}
 		var p participation
-		p.initialize()
-		if p.decode(wire.Encode(stored)); !bytes.Equal(p.appendEncoding(nil), wire.Encode(stored)) {
+		p.initializeFields()
+		if p.decodeFields(wire.Encode(stored)); !bytes.Equal(p.appendEncoding(nil), wire.Encode(stored)) {
 			t.Fatalf("seed %d: the participation %v changes its encoding", seed, stored)
 		}
 
@@ -120,7 +120,7 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 			trimToRequest(sent.Operation)
 		}
 		var message groupMessage
-		message.decode(wire.Encode(sent), &scratch{})
+		message.decodeFields(wire.Encode(sent), &scratch{})
 		if !bytes.Equal(message.appendField(nil, chunkMessagesTag), wire.Encode(&enginepb.ChunkContent{Messages: []*enginepb.GroupMessage{sent}})) {
 			t.Fatalf("seed %d: the group message %v changes its encoding", seed, sent)
 		}
@@ -157,10 +157,10 @@ func TestCounterCacheMatchesPlainTable(t *testing.T) {
 	for range 200_000 {
 		address := fmt.Appendf(bytes.Repeat([]byte{'c'}, 1+90*random.IntN(2)), "%d", random.IntN(1<<random.IntN(16)))
 		previous, next := expected[string(address)], [2]int64{random.Int64N(3), random.Int64N(2)}
-		if reserved, credit := cached.get(address); [2]int64{reserved, credit} != previous {
+		if reserved, credit := cached.getAmounts(address); [2]int64{reserved, credit} != previous {
 			t.Fatalf("%s has %d and %d, expected %v", address, reserved, credit, previous)
 		}
-		cached.add(address, next[0]-previous[0], next[1]-previous[1])
+		cached.addAmounts(address, next[0]-previous[0], next[1]-previous[1])
 		expected[string(address)] = next
 		if plain.Put(address, wire.Encode(&enginepb.CounterState{Reserved: next[0], PreparedCredit: next[1]})); slices.Max(next[:]) == 0 {
 			plain.Delete(address)
@@ -169,7 +169,7 @@ func TestCounterCacheMatchesPlainTable(t *testing.T) {
 			t.Fatalf("the hashes differ after a change of %s", address)
 		}
 	}
-	if cached.flush(); cached.table.GetHash() != plain.GetHash() || cached.correction != (memory.Contribution{}) {
+	if cached.flushCache(); cached.table.GetHash() != plain.GetHash() || cached.correction != (memory.Contribution{}) {
 		t.Fatal("the flushed table differs")
 	}
 }

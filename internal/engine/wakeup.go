@@ -71,7 +71,7 @@ func (s *State) continueWakeUps(budget int) {
 		s.wakeUps.Delete(turn)
 		budget--
 		// A copy is deleted with its subscription.
-		if m := s.messages.find(turn.Rank); m != nil {
+		if m := s.messages.findRecord(turn.Rank); m != nil {
 			budget -= s.runWakeUpTurn(m, turn.Value)
 			s.drainLocalQueue()
 		}

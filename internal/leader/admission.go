@@ -29,7 +29,7 @@ type admission struct {
 	transactionLookups, messageLookups []*write
 }
 
-func (a *admission) initialize(l *Leader) {
+func (a *admission) attachLeader(l *Leader) {
 	a.Leader = l
 	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*Request{}
 }
@@ -43,16 +43,16 @@ func (l *Leader) Submit(r *Request, done func(*reprisev1.SubmitResponse)) {
 	load := l.measureLoad()
 	for i := range r.writes {
 		if i%engine.PrefetchBatchSize == 0 {
-			a.prefetch(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
+			a.prefetchWrites(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
 		}
 		w := &r.writes[i]
-		w.refusal = load.check(w)
-		a.add(w)
+		w.refusal = load.checkWrite(w)
+		a.addWrite(w)
 	}
 	a.releaseRequest(r)
 }
 
-func (a *admission) prefetch(writes []write) {
+func (a *admission) prefetchWrites(writes []write) {
 	starts := make([]*enginepb.Start, 0, engine.PrefetchBatchSize)
 	messages := make([]*enginepb.Message, 0, engine.PrefetchBatchSize)
 	for i := range writes {
@@ -69,20 +69,20 @@ func (a *admission) prefetch(writes []write) {
 func (a *admission) admitScheduledStart(sequence uint64) {
 	start := a.State.GetScheduledStart(sequence)
 	start.Step = &enginepb.Step{}
-	a.add(&write{start: start, scheduledSequence: sequence})
+	a.addWrite(&write{start: start, scheduledSequence: sequence})
 }
 
-func (a *admission) add(w *write) {
+func (a *admission) addWrite(w *write) {
 	a.writeCount++
 	a.byteCount += w.getByteCount()
 	if w.refusal != nil {
-		a.finish(w)
+		a.finishWrite(w)
 	} else {
-		a.admit(w)
+		a.admitWrite(w)
 	}
 }
 
-func (a *admission) admit(w *write) {
+func (a *admission) admitWrite(w *write) {
 	switch {
 	case w.start != nil:
 		a.admitStart(w)
@@ -91,7 +91,7 @@ func (a *admission) admit(w *write) {
 	case a.starts[w.cancelledID] != nil:
 		a.starts[w.cancelledID].addSuccessor(w)
 	default:
-		w.proposal = a.proposer.reserve(len(w.cancelledID))
+		w.proposal = a.proposer.reserveBytes(len(w.cancelledID))
 		w.proposal.entry.Cancellations = append(w.proposal.entry.Cancellations, w.cancelledID)
 		w.proposal.cancellations = append(w.proposal.cancellations, w)
 	}
@@ -105,14 +105,14 @@ func (a *admission) admitStart(w *write) {
 		return
 	}
 	if _, w.isDuplicate = a.State.FindTransactionNumber(start.Id); w.isDuplicate {
-		a.finish(w)
+		a.finishWrite(w)
 		return
 	}
 	a.starts[start.Id], w.ownsID = w, true
 	w.checkCount = 1
 	a.transactionLookups = append(a.transactionLookups, w)
 	if start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program); start.Deployment == 0 {
-		w.reject("program: no active deployment has a program named %q", start.Program)
+		w.rejectArgument("program: no active deployment has a program named %q", start.Program)
 		return
 	}
 	if w.request != nil && a.State.IsPaused(start.Deployment) {
@@ -123,7 +123,7 @@ func (a *admission) admitStart(w *write) {
 	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
 	a.Tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
-			w.reject("%s", result.Rejection)
+			w.rejectArgument("%s", result.Rejection)
 		}
 		fillStep(start.Step, result)
 		if w.request != nil && w.refusal == nil {
@@ -144,28 +144,28 @@ func (a *admission) admitMessage(w *write) {
 	a.messageLookups = append(a.messageLookups, w)
 	deployment := a.State.FindRoute(w.validation, w.name)
 	if deployment == 0 {
-		w.reject("name: no active deployment declares a %s named %q", w.getObjectKind(), w.name)
+		w.rejectArgument("name: no active deployment declares a %s named %q", w.getObjectKind(), w.name)
 		return
 	}
 	w.checkCount++
 	content := w.message.Content
 	a.Tasks.Add(deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: content.Payload}, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
-			w.reject("%s", result.Rejection)
+			w.rejectArgument("%s", result.Rejection)
 		} else if result.FailureCode != "" {
-			w.reject("payload: decoding it failed with %s: %s", result.FailureCode, result.FailureMessage)
+			w.rejectArgument("payload: decoding it failed with %s: %s", result.FailureCode, result.FailureMessage)
 		}
 		a.completeCheck(w)
 	})
 	if t, record := a.State.PredictMatch(content); t != nil {
-		w.prediction = a.steps.predict(t, record, false)
+		w.prediction = a.steps.predictStep(t, record, false)
 		if t.Deployment != deployment {
 			a.validateForReceiver(w, t)
 		}
 	}
 }
 
-func (a *admission) flush() {
+func (a *admission) flushWrites() {
 	transactions, messages := a.transactionLookups, a.messageLookups
 	if len(transactions)+len(messages) == 0 {
 		return
@@ -203,38 +203,38 @@ func (a *admission) completeCheck(w *write) {
 	}
 	switch {
 	case w.isDuplicate || w.refusal != nil:
-		a.finish(w)
+		a.finishWrite(w)
 	case w.start != nil:
 		if w.rejection != nil && w.request != nil {
-			a.finish(w)
+			a.finishWrite(w)
 			return
 		}
 		if w.rejection != nil {
 			// A scheduled start has no client to refuse, so its outcome reports the rejection.
 			w.start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}}
 		}
-		w.proposal = a.proposer.reserve(w.getByteCount() + len(w.start.Step.Progress))
+		w.proposal = a.proposer.reserveBytes(w.getByteCount() + len(w.start.Step.Progress))
 		w.proposal.entry.Starts = append(w.proposal.entry.Starts, w.start)
 		w.proposal.starts = append(w.proposal.starts, w)
 	case w.message != nil && w.rejection == nil:
-		w.proposal = a.proposer.reserve(w.getByteCount())
+		w.proposal = a.proposer.reserveBytes(w.getByteCount())
 		w.proposal.entry.Messages = append(w.proposal.entry.Messages, w.message)
 		w.proposal.messages = append(w.proposal.messages, w)
-		a.steps.confirm(w.prediction)
+		a.steps.confirmRun(w.prediction)
 	case w.message != nil:
-		a.finish(w)
+		a.finishWrite(w)
 	default:
 		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: no transaction has the ID %q", w.cancelledID)
-		a.finish(w)
+		a.finishWrite(w)
 	}
 }
 
 func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
 	for _, w := range applied.starts {
-		a.finish(w)
+		a.finishWrite(w)
 	}
 	for _, w := range applied.messages {
-		a.finish(w)
+		a.finishWrite(w)
 	}
 	for i, w := range applied.cancellations {
 		a.finishCancellation(w, result.Cancellations[i])
@@ -259,11 +259,11 @@ func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
 		}
 	case engine.CancelAccepted:
 	}
-	a.finish(w)
+	a.finishWrite(w)
 }
 
-// finish answers a write, and admits the writes with the same ID that waited for it.
-func (a *admission) finish(w *write) {
+// finishWrite answers a write, and admits the writes with the same ID that waited for it.
+func (a *admission) finishWrite(w *write) {
 	a.writeCount--
 	a.byteCount -= w.getByteCount()
 	if w.ownsID && w.start != nil {
@@ -272,7 +272,7 @@ func (a *admission) finish(w *write) {
 		delete(a.messages, w.digest)
 	}
 	if w.proposal == nil {
-		a.steps.discard(w.prediction)
+		a.steps.discardRun(w.prediction)
 	}
 	if w.request != nil {
 		w.setResult()
@@ -283,19 +283,19 @@ func (a *admission) finish(w *write) {
 	exists := w.isDuplicate || w.proposal != nil
 	for _, successor := range w.successors {
 		if successor.isDuplicate = exists && successor.cancelledID == ""; successor.isDuplicate {
-			a.finish(successor)
+			a.finishWrite(successor)
 		} else {
-			a.admit(successor)
+			a.admitWrite(successor)
 		}
 	}
 }
 
 func (a *admission) finishScheduledStart(w *write) {
 	if w.refusal != nil {
-		a.after(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
+		a.scheduleCallback(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
 		return
 	}
-	entry := &a.proposer.reserve(0).entry
+	entry := &a.proposer.reserveBytes(0).entry
 	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
 }
 

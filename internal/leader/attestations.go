@@ -27,7 +27,7 @@ type Attestations [platform.GroupSize]struct {
 	Detail string
 }
 
-func (a *Attestations) set(slot int, state reprisev1.AttestationState, detail string) {
+func (a *Attestations) setAnswer(slot int, state reprisev1.AttestationState, detail string) {
 	a[slot].State, a[slot].Detail = state, strings.Clone(detail)
 }
 
@@ -59,9 +59,9 @@ func (v *verdictCollector) describeMismatch(r *round, position int, matching, di
 	var agreeing, reasons []string
 	for slot := range platform.GroupSize {
 		node := platform.NodeID{Group: v.Self.Group, Slot: slot}
-		if matching.contains(slot) {
+		if matching.containsSlot(slot) {
 			agreeing = append(agreeing, node.String())
-		} else if dissenting.contains(slot) {
+		} else if dissenting.containsSlot(slot) {
 			reasons = append(reasons, fmt.Sprintf(dissenterFormat, node)+r.describeDissent(slot, position))
 		}
 	}
@@ -79,9 +79,9 @@ func (a *Attestations) parseMismatch(group int, message string) {
 		node := platform.NodeID{Group: group, Slot: slot}
 		marker := dissentSeparator + fmt.Sprintf(dissenterFormat, node)
 		if slices.Contains(agreeing, node.String()) {
-			a.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
+			a.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
 		} else if start := strings.LastIndex(reasons, marker); start >= 0 {
-			a.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, reasons[start+len(marker):])
+			a.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, reasons[start+len(marker):])
 			reasons = reasons[:start]
 		}
 	}
@@ -95,17 +95,17 @@ func (l *Leader) GetPendingAttestations(transaction uint64) (answers Attestation
 		if position < 0 {
 			continue
 		}
-		matching, dissenting := r.tally(position)
+		matching, dissenting := r.countAttestations(position)
 		for slot := range platform.GroupSize {
 			switch {
-			case matching.contains(slot):
-				answers.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
-			case dissenting.contains(slot):
-				answers.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, r.describeDissent(slot, position))
-			case r.counted.contains(slot):
-				answers.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_ABSTAINED, "its replay could not run to the end")
-			case r.answered.contains(slot):
-				answers.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_ABSTAINED, "its group state differs from the leader's")
+			case matching.containsSlot(slot):
+				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
+			case dissenting.containsSlot(slot):
+				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, r.describeDissent(slot, position))
+			case r.counted.containsSlot(slot):
+				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ABSTAINED, "its replay could not run to the end")
+			case r.answered.containsSlot(slot):
+				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ABSTAINED, "its group state differs from the leader's")
 			}
 		}
 	}
@@ -120,12 +120,12 @@ func (l *Leader) GetDecidedAttestations(hash engine.Digest, attesters uint32, er
 	}
 	for _, dissent := range l.verdicts.dissents {
 		if dissent.hash == hash {
-			answers.set(dissent.slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, dissent.description)
+			answers.setAnswer(dissent.slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, dissent.description)
 		}
 	}
 	for slot := range answers {
-		if slotSet(attesters).contains(slot) {
-			answers.set(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
+		if slotSet(attesters).containsSlot(slot) {
+			answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
 		}
 	}
 	if attesters == 0 {

@@ -41,8 +41,8 @@ func newBackgroundBudget(now time.Duration) backgroundBudget {
 	return backgroundBudget{itemCount: minBackgroundItems, baseCommitDelay: time.Second, clearTime: now}
 }
 
-// adapt is called for each applied entry. hasBacklog covers timers and fetches.
-func (b *backgroundBudget) adapt(now, commitDelay time.Duration, hasWakeUps, hasBacklog bool) {
+// adaptToDelay is called for each applied entry. hasBacklog covers timers and fetches.
+func (b *backgroundBudget) adaptToDelay(now, commitDelay time.Duration, hasWakeUps, hasBacklog bool) {
 	b.baseCommitDelay = min(commitDelay, b.baseCommitDelay+(commitDelay-b.baseCommitDelay)/1024)
 	switch b.excessDelay = commitDelay - b.baseCommitDelay; {
 	case !hasWakeUps && !hasBacklog:

@@ -8,12 +8,12 @@ import (
 func TestSustainedTimersKeepUpOnBusyGroup(t *testing.T) {
 	const entryInterval, timersPerEntry = 6 * time.Millisecond, 120
 	budget, dueCount, maxDueCount := newBackgroundBudget(0), 0, 0
-	budget.adapt(0, time.Millisecond, false, false)
+	budget.adaptToDelay(0, time.Millisecond, false, false)
 	for now := entryInterval; now < 10*time.Minute; now += entryInterval {
 		dueCount = max(0, dueCount+timersPerEntry-budget.getTimerBudget(0))
 		maxDueCount = max(maxDueCount, dueCount)
 		// The delay stays above its target, whatever the base has become.
-		budget.adapt(now, budget.baseCommitDelay+2*commitDelayTarget, false, dueCount > 0)
+		budget.adaptToDelay(now, budget.baseCommitDelay+2*commitDelayTarget, false, dueCount > 0)
 	}
 	if lateness := time.Duration(maxDueCount/timersPerEntry) * entryInterval; lateness > 8*time.Second {
 		t.Errorf("timers were up to %v late, expected at most 8s", lateness)
@@ -22,8 +22,8 @@ func TestSustainedTimersKeepUpOnBusyGroup(t *testing.T) {
 
 func TestWakeUpYieldsToOverloadButContinues(t *testing.T) {
 	budget, total := newBackgroundBudget(0), 0
-	budget.adapt(0, time.Millisecond, false, false)
-	budget.adapt(0, 100*time.Millisecond, true, false)
+	budget.adaptToDelay(0, time.Millisecond, false, false)
+	budget.adaptToDelay(0, 100*time.Millisecond, true, false)
 	for range 10 * overloadWakePeriod {
 		total += budget.takeWakeBudget(0)
 	}

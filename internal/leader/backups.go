@@ -24,7 +24,7 @@ type backupManager struct {
 	heldTransactions []uint64
 }
 
-func (m *backupManager) initialize(l *Leader) {
+func (m *backupManager) attachLeader(l *Leader) {
 	m.Leader, m.loggedEpoch = l, l.State.GetBackupCut().GetEpoch()
 }
 
@@ -49,7 +49,7 @@ func (l *Leader) BeginBackup(epoch uint64, done func(isApplied bool)) {
 // ResumeRestore proposes resumption. done gets true once it is applied, or false if the term ends first.
 func (l *Leader) ResumeRestore(resumption *enginepb.Resumption, done func(isApplied bool)) {
 	if open := l.proposer.open; open != nil && open.entry.Resumption != nil {
-		l.proposer.seal()
+		l.proposer.sealProposal()
 	}
 	l.proposer.reserveWithCallback(done).entry.Resumption = resumption
 }
@@ -65,7 +65,7 @@ func (m *backupManager) checkNotPaused() *reprisev1.Error {
 // resumeFetches takes over the fetches of a transaction from the previous leader, at once or after the pause.
 func (m *backupManager) resumeFetches(t *engine.Transaction) {
 	if !m.State.GetRestoration().GetIsPaused() {
-		m.fetches.resume(t)
+		m.fetches.takeOverFetches(t)
 	} else if slices.ContainsFunc(t.Pending, engine.IsFetch) {
 		m.heldTransactions = append(m.heldTransactions, t.Number)
 	}
@@ -77,7 +77,7 @@ func (m *backupManager) handleApplied(entry *enginepb.Entry) {
 	}
 	for _, number := range m.heldTransactions {
 		if t := m.State.FindTransaction(number); t != nil {
-			m.fetches.resume(t)
+			m.fetches.takeOverFetches(t)
 		}
 	}
 	m.heldTransactions = nil

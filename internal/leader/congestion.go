@@ -22,7 +22,7 @@ type congestionControl struct {
 	blockingGroups map[uint64]int
 }
 
-func (c *congestionControl) initialize(l *Leader) {
+func (c *congestionControl) attachLeader(l *Leader) {
 	c.Leader, c.blockingGroups = l, map[uint64]int{}
 	c.handleApplied()
 }
@@ -89,15 +89,15 @@ func (c *congestionControl) isBlocked(transaction uint64) bool {
 	return isBlocked
 }
 
-// tick rotates the queue, so that it drops ended transactions and resumes the others at a bounded rate.
-func (c *congestionControl) tick() {
+// handleTick rotates the queue, so that it drops ended transactions and resumes the others at a bounded rate.
+func (c *congestionControl) handleTick() {
 	for range min(c.blocked.Len(), blockedChecksPerTick) {
 		number := c.blocked.Pop()
 		if t := c.State.FindTransaction(number); t != nil && c.isCongested(c.blockingGroups[number]) {
 			c.blocked.Push(number)
 		} else {
 			delete(c.blockingGroups, number)
-			c.steps.schedule(t)
+			c.steps.scheduleStep(t)
 		}
 	}
 }

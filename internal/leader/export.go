@@ -86,7 +86,7 @@ func (l *Leader) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 		e = &counterExport{server: r, id: id, prefix: prefix, lastUseTime: r.Loop.Now(), firstShard: r.Self.Group}
 		e.session = &readSession{id: id, export: e, openTime: r.Loop.Now(), blockingGroup: -1}
 		r.exports = append(r.exports, e)
-		r.open(e.session)
+		r.openSession(e.session)
 	}
 	e.waitUntil(func() bool { return e.scan != nil }, func(err *reprisev1.Error) { done(e.timestamp, err) })
 }
@@ -122,7 +122,7 @@ func (l *Leader) ReadExport(id uint64, timestamp int64, firstShard int, done fun
 // CloseExport ends an export, if it exists.
 func (l *Leader) CloseExport(id uint64) {
 	if e := l.reads.findExport(id); e != nil {
-		e.fail("it was closed")
+		e.failExport("it was closed")
 		l.reads.exports = slices.DeleteFunc(l.reads.exports, func(other *counterExport) bool { return other == e })
 	}
 }
@@ -145,9 +145,9 @@ func (e *counterExport) waitUntil(isReady func() bool, done func(*reprisev1.Erro
 	}
 }
 
-func (e *counterExport) fail(failure string) {
+func (e *counterExport) failExport(failure string) {
 	if e.session != nil {
-		e.server.fail(e.session, failure)
+		e.server.failSession(e.session, failure)
 	} else {
 		e.handleReply(&peerpb.ReadReply{Failure: failure})
 	}
@@ -208,9 +208,9 @@ func (e *counterExport) recordChanges(changes []engine.Change) {
 		}
 	}
 	if err := e.server.Data.Err(); err != nil {
-		e.fail(err.Error())
+		e.failExport(err.Error())
 	} else if e.changedCount+len(e.changes) > maxExportChanges {
-		e.fail(fmt.Sprintf("more than the limit of %d counters have changed before they were exported", maxExportChanges))
+		e.failExport(fmt.Sprintf("more than the limit of %d counters have changed before they were exported", maxExportChanges))
 	}
 }
 

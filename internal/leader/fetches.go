@@ -113,7 +113,7 @@ type fetchJob struct {
 	mayHaveBeenSent bool
 }
 
-func (f *fetchScheduler) initialize(l *Leader) { f.Leader = l }
+func (f *fetchScheduler) attachLeader(l *Leader) { f.Leader = l }
 
 func (f *fetchScheduler) getQueue(name string) *endpointQueue {
 	for _, queue := range f.endpoints {
@@ -125,23 +125,23 @@ func (f *fetchScheduler) getQueue(name string) *endpointQueue {
 	return f.endpoints[len(f.endpoints)-1]
 }
 
-// resume takes over the fetches of a transaction from the previous leader.
-func (f *fetchScheduler) resume(t *engine.Transaction) {
+// takeOverFetches takes over the fetches of a transaction from the previous leader.
+func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
-			f.enqueue(engine.Fetch{Transaction: t, Operation: operation})
+			f.enqueueFetch(engine.Fetch{Transaction: t, Operation: operation})
 		}
 	}
 }
 
-func (f *fetchScheduler) enqueue(fetch engine.Fetch) {
+func (f *fetchScheduler) enqueueFetch(fetch engine.Fetch) {
 	f.getQueue(fetch.Operation.Endpoint).fresh.Push(fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id})
 }
 
 func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
 	f.renewCredit()
 	for _, fetch := range result.Fetches {
-		f.enqueue(fetch)
+		f.enqueueFetch(fetch)
 	}
 	claimed := result.Claimed
 	for _, claim := range entry.FetchClaims {
@@ -150,7 +150,7 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 		if len(claimed) > 0 && claimed[0].Transaction.Number == claim.Transaction && claimed[0].Operation.Id == claim.Operation {
 			claimed = claimed[1:]
 			f.ownedClaimCount++
-			f.start(queue, fetchJob{transaction: claim.Transaction, operation: claim.Operation, ownsClaim: true})
+			f.startFetch(queue, fetchJob{transaction: claim.Transaction, operation: claim.Operation, ownsClaim: true})
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (f *fetchScheduler) hasBacklog() bool {
 	return slices.ContainsFunc(f.endpoints, func(queue *endpointQueue) bool { return queue.backlog.Len() > 0 })
 }
 
-func (f *fetchScheduler) flush() {
+func (f *fetchScheduler) startQueuedFetches() {
 	for _, queue := range f.endpoints {
 		if queue.fresh.Len()+queue.backlog.Len() > 0 {
 			f.startJobs(queue)
@@ -181,9 +181,9 @@ func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 		switch {
 		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
 			queue.backlogCredit--
-			f.start(queue, queue.backlog.Pop())
+			f.startFetch(queue, queue.backlog.Pop())
 		case queue.fresh.Len() > 0:
-			f.start(queue, queue.fresh.Pop())
+			f.startFetch(queue, queue.fresh.Pop())
 		default:
 			return
 		}
@@ -202,7 +202,7 @@ func (f *fetchScheduler) findFetch(job fetchJob) (*engine.Transaction, *enginepb
 	return t, t.FindPending(job.operation)
 }
 
-func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
+func (f *fetchScheduler) startFetch(queue *endpointQueue, job fetchJob) {
 	t, operation := f.findFetch(job)
 	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
 	switch {
@@ -227,7 +227,7 @@ func (f *fetchScheduler) start(queue *endpointQueue, job fetchJob) {
 	case !endpoint.Idempotent && !job.ownsClaim:
 		queue.usedSlotCount++
 		f.claims.Push(queue)
-		entry := &f.proposer.reserve(0).entry
+		entry := &f.proposer.reserveBytes(0).entry
 		entry.FetchClaims = append(entry.FetchClaims, &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation})
 	default:
 		queue.usedSlotCount++
@@ -277,7 +277,7 @@ func (f *fetchScheduler) scheduleRetry(queue *endpointQueue, job fetchJob, resul
 	if delay < maxRetryDelay {
 		job.attemptCount++
 	}
-	f.after(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
+	f.scheduleCallback(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
 }
 
 func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
@@ -287,9 +287,9 @@ func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
 		return
 	}
 	choice.Operation = job.operation
-	entry := &f.proposer.reserve(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
+	entry := &f.proposer.reserveBytes(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.transaction, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)
-	f.steps.predict(t, f.State.PredictRecord(t, operation, choice), true)
+	f.steps.predictStep(t, f.State.PredictRecord(t, operation, choice), true)
 }

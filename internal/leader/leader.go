@@ -85,33 +85,33 @@ type Leader struct {
 // New starts leading, and resumes whatever the previous leader left unfinished.
 func New(config Config) *Leader {
 	l := &Leader{Config: config}
-	l.proposer.initialize(l)
-	l.admission.initialize(l)
-	l.steps.initialize(l)
-	l.fetches.initialize(l)
-	l.verdicts.initialize(l)
-	l.streams.initialize(l)
-	l.reads.initialize(l)
-	l.congestion.initialize(l)
-	l.releases.initialize(l)
-	l.backups.initialize(l)
+	l.proposer.attachLeader(l)
+	l.admission.attachLeader(l)
+	l.steps.attachLeader(l)
+	l.fetches.attachLeader(l)
+	l.verdicts.attachLeader(l)
+	l.streams.attachLeader(l)
+	l.reads.attachLeader(l)
+	l.congestion.attachLeader(l)
+	l.releases.attachLeader(l)
+	l.backups.attachLeader(l)
 
 	transactions, scheduledStarts := l.State.ListLeaderWork()
 	for _, number := range transactions {
 		t := l.State.FindTransaction(number)
-		l.steps.schedule(t)
+		l.steps.scheduleStep(t)
 		l.backups.resumeFetches(t)
 		l.verdicts.requestReplay(number)
 	}
 	for _, sequence := range scheduledStarts {
 		l.admission.admitScheduledStart(sequence)
 	}
-	l.tick()
+	l.handleTick()
 	return l
 }
 
-// after is Loop.After for the lifetime of the Leader.
-func (l *Leader) after(delay time.Duration, callback func()) {
+// scheduleCallback is Loop.After for the lifetime of the Leader.
+func (l *Leader) scheduleCallback(delay time.Duration, callback func()) {
 	l.Loop.After(delay, func() {
 		if !l.closed {
 			callback()
@@ -119,18 +119,18 @@ func (l *Leader) after(delay time.Duration, callback func()) {
 	})
 }
 
-func (l *Leader) tick() {
+func (l *Leader) handleTick() {
 	now := l.Loop.Now()
-	l.proposer.tick(now)
+	l.proposer.handleTick(now)
 	if now-l.proposer.lastProposeTime >= tickInterval {
 		l.fetches.renewCredit()
 	}
-	l.verdicts.tick(now)
-	l.streams.tick(now)
-	l.reads.tick(now)
-	l.congestion.tick()
-	l.releases.tick(now)
-	l.after(tickInterval, l.tick)
+	l.verdicts.handleTick(now)
+	l.streams.handleTick(now)
+	l.reads.handleTick(now)
+	l.congestion.handleTick()
+	l.releases.handleTick(now)
+	l.scheduleCallback(tickInterval, l.handleTick)
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended
@@ -152,25 +152,25 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	if from.Group == l.Self.Group {
 		for _, attestation := range frame.Attestations {
-			l.verdicts.receive(from.Slot, attestation)
+			l.verdicts.receiveAttestation(from.Slot, attestation)
 		}
 	} else {
 		l.backups.observeEpoch(frame.BackupEpoch)
-		l.streams.receive(from, frame, leaderChanged)
+		l.streams.receiveFrame(from, frame, leaderChanged)
 	}
 	for _, request := range frame.ReadRequests {
-		l.reads.receive(from, request)
+		l.reads.receiveRequest(from, request)
 	}
 }
 
 // Flush sends what the last batch of loop events has produced.
 func (l *Leader) Flush() {
-	l.admission.flush()
-	l.steps.flush()
+	l.admission.flushWrites()
+	l.steps.flushTasks()
 	l.Tasks.Flush()
-	l.fetches.flush()
-	l.streams.flush()
-	l.proposer.flush()
+	l.fetches.startQueuedFetches()
+	l.streams.flushStreams()
+	l.proposer.flushProposals()
 }
 
 // Close ends the term. Unfinished requests are answered as refused or of unknown outcome.

@@ -123,7 +123,7 @@ func (c *migrationChunk) proposeMigration(t *engine.Transaction, result *program
 		c.response.MigratedCount++
 		c.finishTransaction()
 	default:
-		next := c.proposer.reserve(0)
+		next := c.proposer.reserveBytes(0)
 		next.entry.Migrations = append(next.entry.Migrations, migration)
 		next.callbacks = append(next.callbacks, func(isApplied bool) {
 			if isApplied {

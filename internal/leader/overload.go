@@ -80,7 +80,7 @@ func (l *Leader) findExceeded(factor int, gauges ...gauge) *reprisev1.Error {
 	return nil
 }
 
-func (l load) check(w *write) *reprisev1.Error {
+func (l load) checkWrite(w *write) *reprisev1.Error {
 	switch {
 	case w.start != nil:
 		return l.start

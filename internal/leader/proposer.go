@@ -51,17 +51,17 @@ type proposer struct {
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
 }
 
-func (p *proposer) initialize(l *Leader) {
+func (p *proposer) attachLeader(l *Leader) {
 	p.Leader, p.background = l, newBackgroundBudget(l.Loop.Now())
 	p.pacer = pacer.New(l.Loop, l.Settings.BatchInterval, entryBurstCount)
 	p.lastProposeTime, p.lastAuditTime = l.Loop.Now(), l.Loop.Now()
-	p.reserve(0)
+	p.reserveBytes(0)
 }
 
-// reserve returns the proposal to which the caller adds one command of about byteCount bytes.
-func (p *proposer) reserve(byteCount int) *proposal {
+// reserveBytes returns the proposal to which the caller adds one command of about byteCount bytes.
+func (p *proposer) reserveBytes(byteCount int) *proposal {
 	if p.open != nil && p.open.byteCount >= entryTargetBytes {
-		p.seal()
+		p.sealProposal()
 	}
 	if p.open == nil {
 		p.open = &proposal{}
@@ -72,14 +72,14 @@ func (p *proposer) reserve(byteCount int) *proposal {
 	return p.open
 }
 
-func (p *proposer) seal() {
+func (p *proposer) sealProposal() {
 	p.sealed.Push(p.open)
 	p.open = nil
 }
 
-func (p *proposer) tick(now time.Duration) {
+func (p *proposer) handleTick(now time.Duration) {
 	if p.unapplied.Len() == 0 && now-p.lastProposeTime >= idleEntryInterval {
-		p.reserve(0)
+		p.reserveBytes(0)
 	}
 	p.requestBackgroundEntry()
 }
@@ -87,27 +87,27 @@ func (p *proposer) tick(now time.Duration) {
 // requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
 func (p *proposer) requestBackgroundEntry() {
 	if p.open == nil && p.sealed.Len()+p.unapplied.Len() == 0 && (p.State.HasWakeUps() || p.hasDueTimer()) {
-		p.reserve(0)
+		p.reserveBytes(0)
 	}
 }
 
-func (p *proposer) flush() {
+func (p *proposer) flushProposals() {
 	for p.unapplied.Len() < maxUnappliedEntries {
 		if p.sealed.Len() == 0 {
 			if p.open == nil || !p.pacer.TryAcquire(p.open.commandCount) {
 				return
 			}
-			p.seal()
+			p.sealProposal()
 		}
-		if !p.propose(p.sealed.Peek()) {
+		if !p.proposeEntry(p.sealed.Peek()) {
 			return
 		}
 		p.unapplied.Push(p.sealed.Pop())
 	}
 }
 
-// propose fails while leadership is being handed over. The next flush tries again.
-func (p *proposer) propose(next *proposal) bool {
+// proposeEntry fails while leadership is being handed over. The next flush tries again.
+func (p *proposer) proposeEntry(next *proposal) bool {
 	now, entry := p.Loop.Now(), &next.entry
 	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
 	p.setTimerFields(entry, now)
@@ -157,7 +157,7 @@ func (p *proposer) handleApplied() *proposal {
 	applied := p.unapplied.Pop()
 	p.queuedBytes -= applied.byteCount
 	hasBacklog := p.State.HasDueTimer(p.State.GetTime()) || p.State.HasDueMonotonicTimer(0) || p.fetches.hasBacklog()
-	p.background.adapt(p.Loop.Now(), p.Loop.Now()-applied.proposeTime, p.State.HasWakeUps(), hasBacklog)
+	p.background.adaptToDelay(p.Loop.Now(), p.Loop.Now()-applied.proposeTime, p.State.HasWakeUps(), hasBacklog)
 	for _, callback := range applied.callbacks {
 		callback(true)
 	}
@@ -167,7 +167,7 @@ func (p *proposer) handleApplied() *proposal {
 
 func (p *proposer) close() {
 	if p.open != nil {
-		p.seal()
+		p.sealProposal()
 	}
 	for _, queue := range []*fifo.Queue[*proposal]{&p.unapplied, &p.sealed} {
 		for queue.Len() > 0 {
@@ -180,14 +180,14 @@ func (p *proposer) close() {
 
 // ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
 func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	next := l.proposer.reserve(change.SizeVT())
+	next := l.proposer.reserveBytes(change.SizeVT())
 	next.entry.DeploymentChanges = append(next.entry.DeploymentChanges, change)
 	next.callbacks = append(next.callbacks, done)
 }
 
 // reserveWithCallback returns a proposal that is not yet proposed, and adds done to its callbacks.
 func (p *proposer) reserveWithCallback(done func(isApplied bool)) *proposal {
-	next := p.reserve(0)
+	next := p.reserveBytes(0)
 	next.callbacks = append(next.callbacks, done)
 	return next
 }

@@ -83,38 +83,38 @@ type sessionChange struct {
 	change   engine.Change
 }
 
-func (r *readServer) initialize(l *Leader) {
+func (r *readServer) attachLeader(l *Leader) {
 	r.Leader, r.sessions, r.watchers = l, map[uint64]*readSession{}, map[string][]readWatcher{}
 }
 
-func (r *readServer) reply(to platform.NodeID, reply *peerpb.ReadReply) {
+func (r *readServer) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
 	r.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
 }
 
-func (r *readServer) answer(session *readSession, reply *peerpb.ReadReply) {
+func (r *readServer) answerSession(session *readSession, reply *peerpb.ReadReply) {
 	if reply.Id = session.id; session.export != nil {
 		session.export.handleReply(reply)
 	} else {
-		r.reply(session.coordinator, reply)
+		r.sendReply(session.coordinator, reply)
 	}
 }
 
-func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) {
+func (r *readServer) receiveRequest(from platform.NodeID, request *peerpb.ReadRequest) {
 	session := r.sessions[request.Id]
 	switch isOpening := len(request.Addresses) > 0; {
 	case isOpening && session == nil && r.addressCount >= maxSessionAddresses:
-		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
+		r.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
 	case isOpening && session == nil:
-		r.open(&readSession{id: request.Id, coordinator: from, addresses: request.Addresses, openTime: r.Loop.Now(), blockingGroup: -1})
+		r.openSession(&readSession{id: request.Id, coordinator: from, addresses: request.Addresses, openTime: r.Loop.Now(), blockingGroup: -1})
 	case isOpening && session.phase == readSampled:
-		r.reply(from, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
+		r.sendReply(from, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
 	case isOpening:
 	case request.Timestamp == AbandonedTimestamp:
 		if session != nil {
-			r.fail(session, "the coordinator has abandoned the read")
+			r.failSession(session, "the coordinator has abandoned the read")
 		}
 	case session == nil:
-		r.reply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
+		r.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: "the read session has expired"})
 	case session.phase == readSampled:
 		r.beginCompletion(session, request.Timestamp)
 	}
@@ -123,17 +123,17 @@ func (r *readServer) receive(from platform.NodeID, request *peerpb.ReadRequest) 
 func (r *readServer) beginCompletion(session *readSession, timestamp int64) {
 	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
 	if timestamp < session.timestamp {
-		r.fail(session, "the read session is later than the read's timestamp")
+		r.failSession(session, "the read session is later than the read's timestamp")
 		return
 	}
 	if timestamp > r.State.GetClock() {
-		entry := &r.proposer.reserve(0).entry
+		entry := &r.proposer.reserveBytes(0).entry
 		entry.MinimumClock = max(entry.MinimumClock, timestamp)
 	}
 	r.beginWait(session, readCompleting, timestamp)
 }
 
-func (r *readServer) open(session *readSession) {
+func (r *readServer) openSession(session *readSession) {
 	r.sessions[session.id] = session
 	r.byAge.Push(session)
 	r.addressCount += len(session.addresses)
@@ -142,7 +142,7 @@ func (r *readServer) open(session *readSession) {
 			return
 		}
 		if err != nil {
-			r.fail(session, "the leader cannot reach a majority")
+			r.failSession(session, "the leader cannot reach a majority")
 			return
 		}
 		r.beginWait(session, readOpening, r.State.GetClock())
@@ -178,14 +178,14 @@ func (r *readServer) tryAdvance(session *readSession) bool {
 	}
 	session.blockingGroup = -1
 	if session.phase == readOpening {
-		r.sample(session)
+		r.sampleValues(session)
 	} else {
-		r.complete(session)
+		r.completeSession(session)
 	}
 	return true
 }
 
-func (r *readServer) sample(session *readSession) {
+func (r *readServer) sampleValues(session *readSession) {
 	session.phase, session.timestamp = readSampled, r.State.GetClock()
 	session.values = make([][]byte, len(session.addresses))
 	byteCount := 0
@@ -197,17 +197,17 @@ func (r *readServer) sample(session *readSession) {
 		r.watchers[string(address)] = append(r.watchers[string(address)], readWatcher{session, i})
 	}
 	if err := r.Data.Err(); err != nil {
-		r.fail(session, err.Error())
+		r.failSession(session, err.Error())
 	} else if byteCount > limits.MaxRequestBytes {
 		r.closeSession(session, &peerpb.ReadReply{
 			Failure: fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes), IsFinal: true,
 		})
 	} else {
-		r.answer(session, &peerpb.ReadReply{Clock: session.timestamp})
+		r.answerSession(session, &peerpb.ReadReply{Clock: session.timestamp})
 	}
 }
 
-func (r *readServer) complete(session *readSession) {
+func (r *readServer) completeSession(session *readSession) {
 	for _, c := range session.changes {
 		if c.change.Timestamp <= session.timestamp {
 			session.values[c.position] = c.change.ApplyTo(session.values[c.position])
@@ -232,18 +232,18 @@ func (r *readServer) handleApplied(result *engine.Result) {
 	r.waiting = slices.DeleteFunc(r.waiting, r.tryAdvance)
 }
 
-func (r *readServer) tick(now time.Duration) {
+func (r *readServer) handleTick(now time.Duration) {
 	r.expireExports(now)
 	for r.byAge.Len() > 0 && (r.byAge.Peek().phase == readClosed || now-r.byAge.Peek().openTime >= ReadSessionTimeout) {
 		if session := r.byAge.Pop(); session.blockingGroup >= 0 {
-			r.fail(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction", session.blockingGroup))
+			r.failSession(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction", session.blockingGroup))
 		} else {
-			r.fail(session, "the read session has expired")
+			r.failSession(session, "the read session has expired")
 		}
 	}
 }
 
-func (r *readServer) fail(session *readSession, failure string) {
+func (r *readServer) failSession(session *readSession, failure string) {
 	r.closeSession(session, &peerpb.ReadReply{Failure: failure})
 }
 
@@ -251,7 +251,7 @@ func (r *readServer) closeSession(session *readSession, reply *peerpb.ReadReply)
 	if session.phase == readClosed {
 		return
 	}
-	r.answer(session, reply)
+	r.answerSession(session, reply)
 	for _, address := range session.addresses[:len(session.values)] {
 		remaining := slices.DeleteFunc(r.watchers[string(address)], func(watcher readWatcher) bool { return watcher.session == session })
 		if len(remaining) == 0 {
@@ -267,6 +267,6 @@ func (r *readServer) closeSession(session *readSession, reply *peerpb.ReadReply)
 
 func (r *readServer) close() {
 	for r.byAge.Len() > 0 {
-		r.fail(r.byAge.Pop(), "the leader has changed")
+		r.failSession(r.byAge.Pop(), "the leader has changed")
 	}
 }

@@ -27,7 +27,7 @@ type releaseManager struct {
 	chunks          []*migrationChunk
 }
 
-func (m *releaseManager) initialize(l *Leader) { m.Leader = l }
+func (m *releaseManager) attachLeader(l *Leader) { m.Leader = l }
 
 func (m *releaseManager) handleApplied(entry *enginepb.Entry, result *engine.Result) {
 	if t := result.LastHeld; t != nil && t.IsHeld() && m.Loop.Now() >= m.nextHoldLogTime {
@@ -41,7 +41,7 @@ func (m *releaseManager) handleApplied(entry *enginepb.Entry, result *engine.Res
 	}
 }
 
-func (m *releaseManager) tick(now time.Duration) {
+func (m *releaseManager) handleTick(now time.Duration) {
 	if m.isResuming {
 		m.resumeTransactions()
 	}
@@ -60,7 +60,7 @@ func (m *releaseManager) resumeTransactions() {
 	limit := min(resumptionsPerTick, max(minWakeItems, wakeWindow-m.getBusyTransactionCount()))
 	numbers := m.State.ListTransactionWork(m.nextResumed, limit)
 	for _, number := range numbers {
-		m.steps.schedule(m.State.FindTransaction(number))
+		m.steps.scheduleStep(m.State.FindTransaction(number))
 		m.nextResumed = number + 1
 	}
 	m.isResuming = len(numbers) == limit
@@ -101,7 +101,7 @@ func (a *admission) validateForReceiver(w *write, receiver *engine.Transaction) 
 	a.Tasks.Add(receiver.Deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: w.message.Content.Payload}, func(result *programpb.TaskResult) {
 		if result.Rejection != "" && w.rejection == nil {
 			// The sender may have no right to know the receiver's ID.
-			w.reject("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)
+			w.rejectArgument("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)
 		}
 		a.completeCheck(w)
 	})

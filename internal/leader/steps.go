@@ -46,7 +46,7 @@ type stepRun struct {
 	step     enginepb.Step
 }
 
-func (s *stepScheduler) initialize(l *Leader) { s.Leader = l }
+func (s *stepScheduler) attachLeader(l *Leader) { s.Leader = l }
 
 func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() }
 
@@ -55,8 +55,8 @@ func (s *stepScheduler) hasCapacity() bool {
 	return taskCount < maxQueuedTasks && byteCount < maxQueuedTaskBytes
 }
 
-// schedule makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
-func (s *stepScheduler) schedule(t *engine.Transaction) {
+// scheduleStep makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
+func (s *stepScheduler) scheduleStep(t *engine.Transaction) {
 	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) || s.State.IsPaused(t.Deployment) {
 		return
 	}
@@ -66,25 +66,25 @@ func (s *stepScheduler) schedule(t *engine.Transaction) {
 		}
 	}
 	if s.hasCapacity() {
-		s.execute(t, t.NewTask(t.Record), true).record = t.Record
+		s.executeStep(t, t.NewTask(t.Record), true).record = t.Record
 	} else {
 		s.deferred.Push(t.Number)
 	}
 }
 
-// predict runs a step on a record that t is expected to get, and returns nil if it does not.
-// An unconfirmed run must be passed to confirm or discard.
-func (s *stepScheduler) predict(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
+// predictStep runs a step on a record that t is expected to get, and returns nil if it does not.
+// An unconfirmed run must be passed to confirmRun or discardRun.
+func (s *stepScheduler) predictStep(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
 	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.State.IsPaused(t.Deployment) {
 		return nil
 	}
-	return s.execute(t, t.NewTask(record), isConfirmed)
+	return s.executeStep(t, t.NewTask(record), isConfirmed)
 }
 
 // predictAnswers is called for a chunk that is queued for the log.
 func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
 	s.State.PredictAnswers(chunk.Content, func(t *engine.Transaction, record []byte) {
-		if run := s.predict(t, record, true); run != nil {
+		if run := s.predictStep(t, record, true); run != nil {
 			run.record = s.records.Clone(record)
 		}
 	})
@@ -102,11 +102,11 @@ func (s *stepScheduler) predictSelect(run *stepRun) {
 	if t := s.State.FindTransaction(run.transaction); t != nil && t.Deployment == run.deployment {
 		task := t.NewTask(record)
 		task.KnownOperationCount++
-		s.execute(t, task, true).predecessorHash = run.recordHash
+		s.executeStep(t, task, true).predecessorHash = run.recordHash
 	}
 }
 
-func (s *stepScheduler) execute(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
+func (s *stepScheduler) executeStep(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, engine.HashTask(task), isConfirmed
 	s.runs.Put(t.Number, run)
@@ -132,19 +132,19 @@ func fillStep(step *enginepb.Step, result *programpb.TaskResult) {
 	}
 }
 
-// confirm reports that the command on which a prediction rests is queued for the log. run may be nil.
-func (s *stepScheduler) confirm(run *stepRun) {
+// confirmRun reports that the command on which a prediction rests is queued for the log. run may be nil.
+func (s *stepScheduler) confirmRun(run *stepRun) {
 	if run != nil {
 		run.isConfirmed = true
 		s.proposeIfReady(run)
 	}
 }
 
-// discard reports that the command on which a prediction rests was dropped. run may be nil.
-func (s *stepScheduler) discard(run *stepRun) {
+// discardRun reports that the command on which a prediction rests was dropped. run may be nil.
+func (s *stepScheduler) discardRun(run *stepRun) {
 	if run != nil && s.runs.Get(run.transaction) == run {
 		s.runs.Delete(run.transaction)
-		s.schedule(s.State.FindTransaction(run.transaction))
+		s.scheduleStep(s.State.FindTransaction(run.transaction))
 	}
 }
 
@@ -156,7 +156,7 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 		s.runs.Delete(run.transaction)
 		return
 	}
-	entry := &s.proposer.reserve(len(run.step.Progress)).entry
+	entry := &s.proposer.reserveBytes(len(run.step.Progress)).entry
 	entry.Steps = append(entry.Steps, &run.step)
 	s.predictSelect(run)
 }
@@ -170,12 +170,12 @@ func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Resu
 		}
 	}
 	for _, t := range result.Runnable {
-		s.schedule(t)
+		s.scheduleStep(t)
 	}
 }
 
-func (s *stepScheduler) flush() {
+func (s *stepScheduler) flushTasks() {
 	for s.deferred.Len() > 0 && s.hasCapacity() {
-		s.schedule(s.State.FindTransaction(s.deferred.Pop()))
+		s.scheduleStep(s.State.FindTransaction(s.deferred.Pop()))
 	}
 }

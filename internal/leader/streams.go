@@ -41,7 +41,7 @@ type stream struct {
 	reportTime                 time.Duration
 }
 
-func (m *streamManager) initialize(l *Leader) {
+func (m *streamManager) attachLeader(l *Leader) {
 	m.Leader, m.streams, m.hasWork = l, make([]stream, l.GroupCount), true
 	for group := range m.streams {
 		position := l.State.GetStream(group)
@@ -55,7 +55,7 @@ func (m *streamManager) initialize(l *Leader) {
 
 func (m *streamManager) handleApplied() { m.hasWork = true }
 
-func (m *streamManager) flush() {
+func (m *streamManager) flushStreams() {
 	if !m.hasWork {
 		return
 	}
@@ -83,12 +83,12 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	return m.Peers.SendToLeader(group, &peerpb.Frame{Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.State.GetBackupCut().GetEpoch()})
 }
 
-func (m *streamManager) rewind(s *stream) {
+func (m *streamManager) rewindStream(s *stream) {
 	s.lastSent, s.sentSizes, s.bytesInFlight, s.progressTime = s.lastAcknowledged, fifo.Queue[int]{}, 0, m.Loop.Now()
 	m.hasWork = true
 }
 
-func (m *streamManager) tick(now time.Duration) {
+func (m *streamManager) handleTick(now time.Duration) {
 	for group := range m.streams {
 		s, position := &m.streams[group], m.State.GetStream(group)
 		if s.lastReported < position.LastReceived && now-s.reportTime >= acknowledgmentDelay {
@@ -98,12 +98,12 @@ func (m *streamManager) tick(now time.Duration) {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.Peers.Probe(group)
-			m.rewind(s)
+			m.rewindStream(s)
 		}
 	}
 }
 
-func (m *streamManager) receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
+func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	s, position := &m.streams[from.Group], m.State.GetStream(from.Group)
 	// The previous leader may have sent chunks that this one has only just applied.
 	if acknowledged := min(frame.AcknowledgedSequence, position.LastSent); acknowledged > s.lastAcknowledged {
@@ -115,7 +115,7 @@ func (m *streamManager) receive(from platform.NodeID, frame *peerpb.Frame, leade
 	}
 	// A leader probes when it starts to lead and when it misses acknowledgments.
 	if leaderChanged || (frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot) {
-		m.rewind(s)
+		m.rewindStream(s)
 		m.sendFrame(from.Group)
 	}
 	for _, chunk := range frame.Chunks {
@@ -124,7 +124,7 @@ func (m *streamManager) receive(from platform.NodeID, frame *peerpb.Frame, leade
 		} else if chunk.Sequence == s.lastProposed+1 && m.proposer.queuedBytes < 2*resumptionFactor*maxQueuedEntryBytes {
 			s.lastProposed++
 			chunk.Group = uint32(from.Group)
-			entry := &m.proposer.reserve(len(chunk.Content)).entry
+			entry := &m.proposer.reserveBytes(len(chunk.Content)).entry
 			entry.Chunks = append(entry.Chunks, chunk)
 			m.steps.predictAnswers(chunk)
 		}

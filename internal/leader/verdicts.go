@@ -27,8 +27,8 @@ const (
 // slotSet has bit i set for slot i.
 type slotSet uint32
 
-func (s slotSet) contains(slot int) bool { return s&(1<<slot) != 0 }
-func (s slotSet) getCount() int          { return bits.OnesCount32(uint32(s)) }
+func (s slotSet) containsSlot(slot int) bool { return s&(1<<slot) != 0 }
+func (s slotSet) getCount() int              { return bits.OnesCount32(uint32(s)) }
 
 // verdictCollector turns attestations into verdicts. A transaction is certified if a majority attests its
 // hash, on the same group state, and no replica has dissented by then. After the majority it waits a
@@ -81,15 +81,15 @@ func (r *round) getHash(slot, position int) engine.Digest {
 	return engine.Digest(r.attestations[slot].Hashes[position*sha256.Size:])
 }
 
-func (v *verdictCollector) initialize(l *Leader) {
+func (v *verdictCollector) attachLeader(l *Leader) {
 	v.Leader, v.rounds = l, map[uint64]*round{}
-	v.exclusion.initialize(l)
+	v.exclusion.attachLeader(l)
 }
 
 // requestReplay makes every replica attest a transaction again, if it still needs a verdict.
 func (v *verdictCollector) requestReplay(number uint64) {
 	if t := v.State.FindTransaction(number); t != nil && t.NeedsVerdict() {
-		entry := &v.proposer.reserve(len(t.Record)).entry
+		entry := &v.proposer.reserveBytes(len(t.Record)).entry
 		entry.ReplayRequests = append(entry.ReplayRequests, number)
 	}
 }
@@ -113,22 +113,22 @@ func (v *verdictCollector) handleApplied(index uint64, entry *enginepb.Entry, re
 		v.young.Push(r)
 		v.undecidedCount += r.undecidedCount
 		if HasExecuted(entry) {
-			v.receive(v.Self.Slot, own)
+			v.receiveAttestation(v.Self.Slot, own)
 		}
 	}
 	early := v.early
 	v.early = nil
 	for _, e := range early {
-		v.receive(e.slot, e.attestation)
+		v.receiveAttestation(e.slot, e.attestation)
 	}
 }
 
-func (v *verdictCollector) receive(slot int, attestation *peerpb.Attestation) {
+func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Attestation) {
 	if attestation.Index > v.appliedIndex && len(v.early) < maxEarlyAttestations {
 		v.early = append(v.early, earlyAttestation{slot, attestation})
 	}
 	r := v.rounds[attestation.Index]
-	if r == nil || r.answered.contains(slot) {
+	if r == nil || r.answered.containsSlot(slot) {
 		return
 	}
 	r.answered |= 1 << slot
@@ -152,9 +152,9 @@ func (v *verdictCollector) receive(slot int, attestation *peerpb.Attestation) {
 	}
 	switch {
 	case r.waitHasEnded || (r.counted.getCount() >= platform.Majority && v.getAwaited(r) == 0):
-		v.decide(r)
+		v.decideRound(r)
 	case startsWaiting:
-		v.after(v.Settings.AttestationWait, func() { v.endWait(r) })
+		v.scheduleCallback(v.Settings.AttestationWait, func() { v.endWait(r) })
 	}
 }
 
@@ -178,17 +178,17 @@ func (v *verdictCollector) endWait(r *round) {
 		return
 	}
 	for slot := range v.lags {
-		if !r.answered.contains(slot) && r.counted.getCount() >= platform.Majority {
+		if !r.answered.containsSlot(slot) && r.counted.getCount() >= platform.Majority {
 			v.lags[slot] = max(v.lags[slot], v.Settings.AttestationWait*3/4)
 		}
 	}
-	v.decide(r)
+	v.decideRound(r)
 }
 
-// tally returns the replicas that attested the logged hash of a candidate, and those that attested another.
-func (r *round) tally(position int) (matching, dissenting slotSet) {
+// countAttestations returns the replicas that attested the logged hash of a candidate, and those that attested another.
+func (r *round) countAttestations(position int) (matching, dissenting slotSet) {
 	for slot := range platform.GroupSize {
-		if !r.counted.contains(slot) {
+		if !r.counted.containsSlot(slot) {
 			continue
 		}
 		if hash := r.getHash(slot, position); hash == r.candidates[position].hash {
@@ -200,13 +200,13 @@ func (r *round) tally(position int) (matching, dissenting slotSet) {
 	return matching, dissenting
 }
 
-func (v *verdictCollector) decide(r *round) {
+func (v *verdictCollector) decideRound(r *round) {
 	for position := range r.candidates {
 		c := &r.candidates[position]
 		if c.isDecided {
 			continue
 		}
-		matching, dissenting := r.tally(position)
+		matching, dissenting := r.countAttestations(position)
 		if dissenting != 0 {
 			v.exclusion.recordDissent(r, position, matching, dissenting)
 			dissenting &^= v.exclusion.getExcluded(c.deployment)
@@ -223,7 +223,7 @@ func (v *verdictCollector) decide(r *round) {
 		if !r.isOld {
 			v.undecidedCount--
 		}
-		entry := &v.proposer.reserve(len(verdict.Mismatch)).entry
+		entry := &v.proposer.reserveBytes(len(verdict.Mismatch)).entry
 		entry.Verdicts = append(entry.Verdicts, verdict)
 	}
 }
@@ -232,13 +232,13 @@ func (v *verdictCollector) decide(r *round) {
 func (v *verdictCollector) reviewLateDissent(r *round, attestation *peerpb.Attestation) {
 	for _, dissent := range attestation.Dissents {
 		if position := int(dissent.Position); position < len(r.candidates) {
-			matching, dissenting := r.tally(position)
+			matching, dissenting := r.countAttestations(position)
 			v.exclusion.recordDissent(r, position, matching, dissenting)
 		}
 	}
 }
 
-func (v *verdictCollector) tick(now time.Duration) {
+func (v *verdictCollector) handleTick(now time.Duration) {
 	for v.young.Len() > 0 && now-v.young.Peek().startTime >= replayRequestDelay+v.Settings.AttestationWait {
 		r := v.young.Pop()
 		if r.undecidedCount == 0 {
@@ -257,5 +257,5 @@ func (v *verdictCollector) tick(now time.Duration) {
 	for v.old.Len() > 0 && now-v.old.Peek().startTime >= roundLifetime+v.Settings.AttestationWait {
 		delete(v.rounds, v.old.Pop().index)
 	}
-	v.exclusion.tick(now)
+	v.exclusion.handleTick(now)
 }

@@ -150,7 +150,7 @@ func (w *write) getByteCount() int {
 
 func (w *write) addSuccessor(successor *write) { w.successors = append(w.successors, successor) }
 
-func (w *write) reject(format string, arguments ...any) {
+func (w *write) rejectArgument(format string, arguments ...any) {
 	w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
 }
 

@@ -41,7 +41,7 @@ func assessGroup(index int, addresses []string, answers [platform.GroupSize]node
 		if replica.State != nil {
 			replica.Lag = group.CommitIndex - min(group.CommitIndex, replica.State.AppliedIndex)
 		}
-		replica.SafeToStop = findStopObstacle(group, slot) == ""
+		replica.SafeToStop = findReasonNotToStop(group, slot) == ""
 	}
 	switch group.Problems = listProblems(group); {
 	case group.LeaderSlot == nil:
@@ -86,8 +86,8 @@ func describeDeficiency(group *reprisev1.GroupReport, replica *reprisev1.Replica
 	}
 }
 
-// findStopObstacle returns why the node in slot should not be stopped now, or "". The text is public.
-func findStopObstacle(group *reprisev1.GroupReport, slot int) string {
+// findReasonNotToStop returns why the node in slot should not be stopped now, or "". The text is public.
+func findReasonNotToStop(group *reprisev1.GroupReport, slot int) string {
 	for otherSlot, other := range group.Replicas {
 		if deficiency := describeDeficiency(group, other); deficiency != "" && otherSlot != slot {
 			return deficiency

@@ -27,7 +27,7 @@ func (m *Monitor) AddRoutes(routes *server.Routes) {
 	routes.HandlePublic("GET /livez", healthCheck(m.findLivenessFailure))
 	routes.HandlePublic("GET /readyz", healthCheck(m.findUnreadyCause))
 	routes.HandlePublic("GET /safe-to-stop", healthCheck(func() string {
-		return findStopObstacle(cluster.groups[m.config.Self.Group].getReport(), m.config.Self.Slot)
+		return findReasonNotToStop(cluster.groups[m.config.Self.Group].getReport(), m.config.Self.Slot)
 	}))
 }
 

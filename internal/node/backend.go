@@ -11,8 +11,8 @@ import (
 // backend implements server.Backend by posting calls to the loop of the present replica instance.
 type backend struct{ *node }
 
-// call runs start on the loop and waits for its answer. If the replica stops first, the error has stopCode.
-func call[T any](ctx context.Context, n *node, stopCode reprisev1.ErrorCode, start func(*replica.Replica, func(T, *reprisev1.Error))) (T, error) {
+// callReplica runs start on the loop and waits for its answer. If the replica stops first, the error has stopCode.
+func callReplica[T any](ctx context.Context, n *node, stopCode reprisev1.ErrorCode, start func(*replica.Replica, func(T, *reprisev1.Error))) (T, error) {
 	type answer struct {
 		value T
 		err   *reprisev1.Error
@@ -46,39 +46,39 @@ const (
 
 func (b backend) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
 	prepared := leader.NewRequest(request)
-	b.writes.enter()
-	defer b.writes.leave()
-	return call(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+	b.writes.beginWrite()
+	defer b.writes.endWrite()
+	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		r.Submit(prepared, done)
 	})
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
-	return call(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
+	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
 		r.Lookup(request, done)
 	})
 }
 
 func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
-	return call(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReadResponse, *reprisev1.Error)) {
+	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReadResponse, *reprisev1.Error)) {
 		r.Read(request, done)
 	})
 }
 
 func (b backend) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
-	return call(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
+	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
 		r.StageDeployment(executable, done)
 	})
 }
 
 func (b backend) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
-	return call(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
+	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
 		r.ActivateDeployment(id, done)
 	})
 }
 
 func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
-	status, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeStatus, *reprisev1.Error)) {
+	status, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeStatus, *reprisev1.Error)) {
 		status := r.GetStatus()
 		status.Alarms = append(status.Alarms, b.listCertificateAlarms()...)
 		if alarm := b.configuration.Load().alarm; alarm != "" {

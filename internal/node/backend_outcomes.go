@@ -35,8 +35,8 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 	return watch
 }
 
-// wait returns when the outcome may have changed, at the deadline, or when ctx ends.
-func (w *outcomeWatch) wait(ctx context.Context, deadline time.Time) {
+// waitForChange returns when the outcome may have changed, at the deadline, or when ctx ends.
+func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	if w.instance == nil {
 		return
 	}
@@ -92,13 +92,13 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 			watch.close()
 			return transaction, nil
 		}
-		watch.wait(ctx, deadline)
+		watch.waitForChange(ctx, deadline)
 		watch.close()
 	}
 }
 
 func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
-	cursor, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
+	cursor, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
 		if err := r.CheckServing(); err != nil || !request.FromLatest {
 			done(request.Cursor, err)
 		} else {
@@ -119,11 +119,11 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
 		watch := b.watchOutcome(replica.AnyTransaction)
-		blocks, err := call(ctx, b.node, notLeader, func(r *replica.Replica, done func([]*historypb.Block, *reprisev1.Error)) {
+		blocks, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func([]*historypb.Block, *reprisev1.Error)) {
 			r.ReadOutcomes(cursor, includeAudit, done)
 		})
 		if err == nil && len(blocks) == 0 {
-			watch.wait(ctx, deadline)
+			watch.waitForChange(ctx, deadline)
 			blocks = watch.getBlock(cursor, includeAudit)
 		}
 		watch.close()

@@ -26,23 +26,23 @@ func (n *node) addBackupRoutes(routes *server.Routes) {
 type backupService struct{ *node }
 
 func (s backupService) GetBackupCut(ctx context.Context, _ *reprisev1.GetBackupCutRequest) (*reprisev1.BackupCut, error) {
-	return server.EncodeResult(call(ctx, s.node, notLeader, (*replica.Replica).GetBackupCut))
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, (*replica.Replica).GetBackupCut))
 }
 
 func (s backupService) BeginBackup(ctx context.Context, request *reprisev1.BeginBackupRequest) (*reprisev1.BackupCut, error) {
-	return server.EncodeResult(call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.BackupCut, *reprisev1.Error)) {
+	return server.EncodeResult(callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.BackupCut, *reprisev1.Error)) {
 		r.BeginBackup(request.Epoch, done)
 	}))
 }
 
 func (s backupService) GetCheckpoint(ctx context.Context, request *reprisev1.GetCheckpointRequest) (*reprisev1.GetCheckpointResponse, error) {
-	return server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.GetCheckpointResponse, *reprisev1.Error)) {
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.GetCheckpointResponse, *reprisev1.Error)) {
 		done(r.GetCheckpoint(request))
 	}))
 }
 
 func (s backupService) ReleaseCheckpoint(ctx context.Context, request *reprisev1.ReleaseCheckpointRequest) (*reprisev1.ReleaseCheckpointResponse, error) {
-	return server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReleaseCheckpointResponse, *reprisev1.Error)) {
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReleaseCheckpointResponse, *reprisev1.Error)) {
 		r.ReleaseCheckpoint(request.Epoch)
 		done(&reprisev1.ReleaseCheckpointResponse{}, nil)
 	}))
@@ -54,7 +54,7 @@ func (s backupService) DownloadFile(ctx context.Context, request *reprisev1.Down
 
 func (s backupService) sendFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
 	locateFile := func() (string, error) {
-		return call(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
+		return callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
 			done(r.LocateCheckpointFile(request.Epoch, request.Path))
 		})
 	}
@@ -87,7 +87,7 @@ func (s backupService) newReadError(cause error) error {
 
 func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.DownloadHistoryRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
 	for sequence := uint64(1); ; {
-		part, err := server.EncodeResult(call(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.HistoryPart, *reprisev1.Error)) {
+		part, err := server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.HistoryPart, *reprisev1.Error)) {
 			r.ReadCheckpointHistory(request.Epoch, sequence, done)
 		}))
 		if err != nil || len(part.Data) == 0 {
@@ -101,7 +101,7 @@ func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.D
 }
 
 func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
-	status, err := call(ctx, s.node, notLeader, (*replica.Replica).GetRestoreStatus)
+	status, err := callReplica(ctx, s.node, notLeader, (*replica.Replica).GetRestoreStatus)
 	if endpoints := s.configuration.Load().endpoints; err == nil {
 		status.NonIdempotentEndpoints = slices.DeleteFunc(slices.Sorted(maps.Keys(endpoints)), func(name string) bool { return endpoints[name].Idempotent })
 	}
@@ -109,7 +109,7 @@ func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRes
 }
 
 func (s backupService) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) (*reprisev1.ResumeRestoreResponse, error) {
-	return server.EncodeResult(call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.ResumeRestoreResponse, *reprisev1.Error)) {
+	return server.EncodeResult(callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.ResumeRestoreResponse, *reprisev1.Error)) {
 		r.ResumeRestore(request, done)
 	}))
 }

@@ -37,7 +37,7 @@ func (s groupInspectionService) getGroup() int { return s.node.config.Self.Group
 
 // callInspector runs start on the loop if this node serves, and waits for its answer. See replica.Replica.Inspect.
 func callInspector[T any](ctx context.Context, n *node, confirmsLeadership bool, start func(replica.Inspector, func(T, *reprisev1.Error))) (T, error) {
-	return call(ctx, n, notLeader, func(r *replica.Replica, done func(T, *reprisev1.Error)) {
+	return callReplica(ctx, n, notLeader, func(r *replica.Replica, done func(T, *reprisev1.Error)) {
 		r.Inspect(confirmsLeadership, func(inspector replica.Inspector) { start(inspector, done) }, func(err *reprisev1.Error) { done(*new(T), err) })
 	})
 }

@@ -84,7 +84,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	return errors.Join(err, opened.Close())
 }
 
-func (n *node) deliver(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
+func (n *node) deliverMessage(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
 	current := n.instance.Load()
 	if current == nil {
 		release()

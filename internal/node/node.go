@@ -92,18 +92,18 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	addresses := n.addresses
-	peerListener, err := n.listen(addresses.Peer)
+	peerListener, err := n.openListener(addresses.Peer)
 	if err != nil {
 		return err
 	}
 	transportConfig := transport.Config{
-		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliver,
+		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliverMessage,
 	}
 	if n.credentials != nil {
 		transportConfig.TLS, transportConfig.VerifyPeer = n.credentials.NewMutualTLSConfig(), n.credentials.VerifyPeer
 	}
 	n.transport = transport.New(transportConfig)
-	clientListener, err := n.listen(addresses.Client)
+	clientListener, err := n.openListener(addresses.Client)
 	if err != nil {
 		return errors.Join(err, n.transport.Close())
 	}
@@ -159,7 +159,7 @@ func (n *node) addRoutes(routes *server.Routes) {
 	addConsoleRoutes(routes)
 }
 
-func (n *node) listen(address string) (net.Listener, error) {
+func (n *node) openListener(address string) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err

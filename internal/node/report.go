@@ -10,7 +10,7 @@ import (
 
 // readReport waits until the loop answers or stops.
 func (n *node) readReport() *reprisev1.NodeReport {
-	report, err := call(context.Background(), n, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeReport, *reprisev1.Error)) {
+	report, err := callReplica(context.Background(), n, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeReport, *reprisev1.Error)) {
 		done(r.GetReport(), nil)
 	})
 	if err == nil {

@@ -26,17 +26,17 @@ type writeGate struct {
 	reopened atomic.Pointer[chan struct{}]
 }
 
-// enter must be followed by leave. It blocks for at most writeDrainTimeout and handoverTimeout.
-func (g *writeGate) enter() {
+// beginWrite must be followed by endWrite. It blocks for at most writeDrainTimeout and handoverTimeout.
+func (g *writeGate) beginWrite() {
 	g.requestCount.Add(1)
 	if reopened := g.reopened.Load(); reopened != nil {
-		g.leave()
+		g.endWrite()
 		<-*reopened
 		g.requestCount.Add(1)
 	}
 }
 
-func (g *writeGate) leave() { g.requestCount.Add(-1) }
+func (g *writeGate) endWrite() { g.requestCount.Add(-1) }
 
 // handOverLeadership finishes what a change of leader would leave with an unknown outcome, and then steps down.
 func (n *node) handOverLeadership(ctx context.Context) {
@@ -60,7 +60,7 @@ func (n *node) waitForReplica(ctx context.Context, subject string, timeout time.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		hasFinished, err := call(ctx, n, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) { done(isFinished(r), nil) })
+		hasFinished, err := callReplica(ctx, n, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) { done(isFinished(r), nil) })
 		if !hasFinished && ctx.Err() != nil {
 			n.config.Logger.Warn("stopping without waiting any longer", "for", subject, "timeout", timeout)
 			return

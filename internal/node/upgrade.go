@@ -19,7 +19,7 @@ func (n *node) addUpgradeRoutes(routes *server.Routes) {
 type upgradeService struct{ *node }
 
 func (s upgradeService) GetNodeVersion(ctx context.Context, _ *reprisev1.GetNodeVersionRequest) (*reprisev1.NodeVersion, error) {
-	activeVersion, err := call(ctx, s.node, notLeader, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
+	activeVersion, err := callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
 		done(r.GetFormatVersion(), nil)
 	})
 	return server.EncodeResult(&reprisev1.NodeVersion{
@@ -28,7 +28,7 @@ func (s upgradeService) GetNodeVersion(ctx context.Context, _ *reprisev1.GetNode
 }
 
 func (s upgradeService) RaiseFormatVersion(ctx context.Context, request *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error) {
-	activeVersion, err := call(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
+	activeVersion, err := callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
 		r.RaiseFormatVersion(request.FormatVersion, done)
 	})
 	return server.EncodeResult(&reprisev1.RaiseFormatVersionResponse{ActiveFormatVersion: activeVersion}, err)

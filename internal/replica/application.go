@@ -30,11 +30,11 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	entry := &a.entry
 	entry.ResetVT()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
-		a.stop(fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err))
+		a.stopForReplacement(fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err))
 		return
 	}
 	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {
-		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
+		a.stopForReplacement(fmt.Errorf("applying log entry %d: %w", index, err))
 		return
 	}
 	if a.state.BeginsBackupEpoch(entry) {
@@ -42,7 +42,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	result := a.state.Apply(entry)
 	if err := a.data.Err(); err != nil {
-		a.stop(fmt.Errorf("applying log entry %d: %w", index, err))
+		a.stopForReplacement(fmt.Errorf("applying log entry %d: %w", index, err))
 		return
 	}
 	if observer != nil {
@@ -63,7 +63,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)
-		a.watchers.notify(result.Block.Outcomes, result.EncodedBlock)
+		a.watchers.notifyWatchers(result.Block.Outcomes, result.EncodedBlock)
 	}
 	if a.history.VerifyNotAhead(a.state.GetTime()); a.stopped {
 		return
@@ -72,7 +72,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		a.monitor.requireExecutables()
 	}
 	if len(result.Replays) > 0 && (a.leader == nil || !leader.HasExecuted(entry)) {
-		a.replayer.replay(index, stateHash, result.Replays)
+		a.replayer.replayTransactions(index, stateHash, result.Replays)
 		a.replayer.tasks.Flush()
 	}
 	if a.leader != nil {
@@ -82,7 +82,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 
 func (a application) ChangeRole() { a.updateLeadership() }
 
-func (a application) CanLead() bool { return a.findLeadershipObstacle() == "" }
+func (a application) CanLead() bool { return a.findReasonNotToLead() == "" }
 
 // CanVote lets a rebuilt replica vote before its history is complete, as long as three others have all of it.
 func (a application) CanVote() bool {

@@ -142,6 +142,6 @@ func (r *Replica) ReadCheckpointHistory(epoch, firstSequence uint64, done func(*
 // ReleaseCheckpoint deletes the checkpoint of an epoch, if this replica has it.
 func (r *Replica) ReleaseCheckpoint(epoch uint64) {
 	if _, err := r.findCheckpoint(epoch, true); err == nil {
-		r.backups.discard("its backup has ended")
+		r.backups.discardCheckpoint("its backup has ended")
 	}
 }

@@ -50,8 +50,8 @@ type checkpoint struct {
 
 func (c *checkpoint) isReady() bool { return c.isWritten && c.isConfirmed }
 
-// initialize deletes what an earlier process has left behind.
-func (c *checkpointer) initialize(r *Replica) {
+// attachReplica deletes what an earlier process has left behind.
+func (c *checkpointer) attachReplica(r *Replica) {
 	c.Replica, c.lastFailure = r, "the node has restarted, or has installed a later snapshot"
 	c.logRemoval(r.config.FileSystem.RemoveAll(filepath.Join(r.config.Directory, backupDirectoryName)))
 }
@@ -79,7 +79,7 @@ func (c *checkpointer) selectSlot() int {
 // time has no backup waiting for it.
 func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry) {
 	cut := next.BackupCut
-	c.discard(fmt.Sprintf("the backup of epoch %d has replaced it", cut.Epoch))
+	c.discardCheckpoint(fmt.Sprintf("the backup of epoch %d has replaced it", cut.Epoch))
 	switch age := c.config.Loop.WallTime().Sub(time.UnixMicro(next.Time)); {
 	case int(cut.Slot) != c.config.Self.Slot:
 		c.lastFailure = fmt.Sprintf("the node in slot %d has the checkpoint of epoch %d", cut.Slot, cut.Epoch)
@@ -161,7 +161,7 @@ func (c *checkpointer) listFiles(target *checkpoint, err error) {
 			if c.current != target {
 				c.removeFiles(target)
 			} else if err != nil {
-				c.discard(fmt.Sprintf("it cannot be written: %v", err))
+				c.discardCheckpoint(fmt.Sprintf("it cannot be written: %v", err))
 			}
 		}
 	})
@@ -190,25 +190,25 @@ func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory st
 	return files, nil
 }
 
-// tick confirms the checkpoint, and enforces its time limits.
-func (c *checkpointer) tick() {
+// handleTick confirms the checkpoint, and enforces its time limits.
+func (c *checkpointer) handleTick() {
 	switch current, now := c.current, c.config.Loop.Now(); {
 	case current == nil:
 	case c.monitor.isDiverged:
-		c.discard("the node's state differs from the majority's")
+		c.discardCheckpoint("the node's state differs from the majority's")
 	case now >= current.idleDeadline:
-		c.discard(fmt.Sprintf("it was not used for %v", checkpointIdleTimeout))
+		c.discardCheckpoint(fmt.Sprintf("it was not used for %v", checkpointIdleTimeout))
 	case now-current.startTime >= maxCheckpointAge:
-		c.discard(fmt.Sprintf("it has reached the age limit of %v", maxCheckpointAge))
+		c.discardCheckpoint(fmt.Sprintf("it has reached the age limit of %v", maxCheckpointAge))
 	case current.isConfirmed || c.monitor.isConfirmedAt(current.index+1):
 		current.isConfirmed = true
 	case now-current.startTime >= checkpointConfirmationTimeout:
-		c.discard(fmt.Sprintf("no peer has confirmed its state hash within %v", checkpointConfirmationTimeout))
+		c.discardCheckpoint(fmt.Sprintf("no peer has confirmed its state hash within %v", checkpointConfirmationTimeout))
 	}
 }
 
-// discard deletes the checkpoint, if there is one, as soon as no job writes to it.
-func (c *checkpointer) discard(reason string) {
+// discardCheckpoint deletes the checkpoint, if there is one, as soon as no job writes to it.
+func (c *checkpointer) discardCheckpoint(reason string) {
 	if discarded := c.current; discarded != nil {
 		c.current, c.lastFailure = nil, reason
 		c.config.Logger.Info("deleting backup checkpoint", "epoch", discarded.epoch, "reason", reason)

@@ -4,4 +4,4 @@ package replica
 func (r *Replica) RequestEntry() { r.leader.RaiseFormatVersion(r.GetFormatVersion(), func(bool) {}) }
 
 // StopWithError stops the replica as a failed read of the data store does.
-func (r *Replica) StopWithError(cause error) { r.stop(cause) }
+func (r *Replica) StopWithError(cause error) { r.stopForReplacement(cause) }

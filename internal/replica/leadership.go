@@ -106,8 +106,8 @@ func (r *Replica) checkExecutor() {
 	}
 }
 
-// findLeadershipObstacle returns why this replica should not lead, or "".
-func (r *Replica) findLeadershipObstacle() string {
+// findReasonNotToLead returns why this replica should not lead, or "".
+func (r *Replica) findReasonNotToLead() string {
 	switch {
 	case r.state == nil:
 		return "its state is not loaded"

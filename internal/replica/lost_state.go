@@ -23,7 +23,7 @@ type lostStateDetector struct {
 	isConfirming  bool
 }
 
-func (d *lostStateDetector) initialize(r *Replica) {
+func (d *lostStateDetector) attachReplica(r *Replica) {
 	d.Replica, d.hasReported = r, make([]bool, r.config.GroupCount)
 }
 
@@ -35,8 +35,8 @@ func (d *lostStateDetector) newProbeReply(group int) *peerpb.Frame {
 	return &peerpb.Frame{ReceivedSequence: new(d.state.GetStream(group).LastReceived)}
 }
 
-// tick repeats a new leader's probes of the groups that it has never written to, until they have answered.
-func (d *lostStateDetector) tick() {
+// handleTick repeats a new leader's probes of the groups that it has never written to, until they have answered.
+func (d *lostStateDetector) handleTick() {
 	if now := d.config.Loop.Now(); d.leader != nil && now >= d.nextProbeTime {
 		d.nextProbeTime = now + receiptProbeInterval
 		for group, hasReported := range d.hasReported {
@@ -47,7 +47,7 @@ func (d *lostStateDetector) tick() {
 	}
 }
 
-func (d *lostStateDetector) receive(group int, frame *peerpb.Frame) {
+func (d *lostStateDetector) observeFrame(group int, frame *peerpb.Frame) {
 	if d.leader == nil || group == d.config.Self.Group {
 		return
 	}

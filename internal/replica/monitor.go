@@ -59,12 +59,12 @@ func (m *member) findStateHash(index uint64) (hash uint64, exists bool) {
 	return m.stateHashes[position].Hash, true
 }
 
-func (g *groupMonitor) initialize(r *Replica) {
+func (g *groupMonitor) attachReplica(r *Replica) {
 	g.Replica = r
-	r.config.Loop.After(0, g.tick)
+	r.config.Loop.After(0, g.handleTick)
 }
 
-func (g *groupMonitor) tick() {
+func (g *groupMonitor) handleTick() {
 	g.requireExecutables()
 	g.deleteUnusedExecutables()
 	g.checkExecutor()
@@ -73,16 +73,16 @@ func (g *groupMonitor) tick() {
 		return
 	}
 	g.checkConfirmation()
-	g.backups.tick()
+	g.backups.handleTick()
 	g.updateLeadership()
 	g.checkStealTime()
-	g.lostState.tick()
+	g.lostState.handleTick()
 	for slot := range platform.GroupSize {
 		if slot != g.config.Self.Slot {
 			g.sendStatus(slot)
 		}
 	}
-	g.config.Loop.After(statusInterval, g.tick)
+	g.config.Loop.After(statusInterval, g.handleTick)
 }
 
 func (g *groupMonitor) sendStatus(slot int) {
@@ -179,7 +179,7 @@ func (g *groupMonitor) checkStateHashes() {
 		break
 	}
 	if g.isDiverged && g.mayRebuild() {
-		g.stop(fmt.Errorf("%w: %s", platform.ErrCorrupt, g.getAlarm(alarmDiverged)))
+		g.stopForReplacement(fmt.Errorf("%w: %s", platform.ErrCorrupt, g.getAlarm(alarmDiverged)))
 	}
 }
 

@@ -53,7 +53,7 @@ type readPart struct {
 	values     [][]byte
 }
 
-func (c *readCoordinator) initialize(r *Replica) { c.Replica, c.attempts = r, map[uint64]*read{} }
+func (c *readCoordinator) attachReplica(r *Replica) { c.Replica, c.attempts = r, map[uint64]*read{} }
 
 // Read returns one snapshot of validated keys in any groups.
 func (r *Replica) Read(request *reprisev1.ReadRequest, done func(*reprisev1.ReadResponse, *reprisev1.Error)) {
@@ -153,7 +153,7 @@ func (c *readCoordinator) failAttempt(pending *read, group int, failure string) 
 	c.config.Loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() { c.startAttempt(pending) })
 }
 
-func (c *readCoordinator) receive(group int, reply *peerpb.ReadReply) {
+func (c *readCoordinator) receiveReply(group int, reply *peerpb.ReadReply) {
 	pending := c.attempts[reply.Id]
 	if pending == nil {
 		return

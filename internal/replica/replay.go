@@ -38,9 +38,9 @@ type entryReplay struct {
 	unfinishedCount int
 }
 
-func (p *replayer) initialize(r *Replica) { p.Replica, p.tasks = r, r.newTaskQueue(0) }
+func (p *replayer) attachReplica(r *Replica) { p.Replica, p.tasks = r, r.newTaskQueue(0) }
 
-func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transaction) {
+func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*engine.Transaction) {
 	taskCount, byteCount := p.tasks.GetBacklog()
 	if p.consensus.GetStatus().CommitIndex > index+maxReplayEntryLag || taskCount >= maxReplayTasks || byteCount >= maxReplayBytes {
 		return
@@ -61,7 +61,7 @@ func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transa
 				hash := engine.HashTransaction(executionHash, step.Completion)
 				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
 				if xxh3.Hash(step.Completion) != loggedHash {
-					p.dissent(replay, position, id, describeDissent(result, &step))
+					p.addDissent(replay, position, id, describeDissent(result, &step))
 				}
 			}
 			if replay.unfinishedCount--; replay.unfinishedCount == 0 {
@@ -71,7 +71,7 @@ func (p *replayer) replay(index, stateHash uint64, transactions []*engine.Transa
 	}
 }
 
-func (p *replayer) dissent(replay *entryReplay, position int, id, description string) {
+func (p *replayer) addDissent(replay *entryReplay, position int, id, description string) {
 	replay.attestation.Dissents = append(replay.attestation.Dissents, &peerpb.Dissent{Position: uint32(position), Description: description})
 	p.recordDissent()
 	p.raiseAlarm(alarmDissent, dissentAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))

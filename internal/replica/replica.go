@@ -121,9 +121,9 @@ func Open(config Config) (*Replica, error) {
 	r.peers = peers.New(config.Self, config.GroupCount, config.Network, func(payload []byte) {
 		config.Loop.After(0, func() { r.receiveFrame(config.Self, payload) })
 	})
-	r.replayer.initialize(r)
-	r.reads.initialize(r)
-	r.lostState.initialize(r)
+	r.replayer.attachReplica(r)
+	r.reads.attachReplica(r)
+	r.lostState.attachReplica(r)
 
 	var err error
 	r.consensus, err = consensus.Open(consensus.Config{
@@ -140,7 +140,7 @@ func Open(config Config) (*Replica, error) {
 	r.history, err = history.Open(history.Config{
 		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Engine: config.Engine,
 		Directory: filepath.Join(config.Directory, history.Subdirectory), Retention: time.Duration(config.Settings.Retention),
-		Logger: config.Logger, OnCorruption: r.stop,
+		Logger: config.Logger, OnCorruption: r.stopForReplacement,
 	})
 	if err != nil {
 		if errors.Is(err, platform.ErrCorrupt) {
@@ -148,8 +148,8 @@ func Open(config Config) (*Replica, error) {
 		}
 		return nil, errors.Join(err, r.consensus.Close())
 	}
-	r.backups.initialize(r)
-	r.monitor.initialize(r)
+	r.backups.attachReplica(r)
+	r.monitor.attachReplica(r)
 	return r, nil
 }
 
@@ -164,8 +164,8 @@ func (r *Replica) getLeaderSettings() leader.Settings {
 	}
 }
 
-// stop replaces the replica by a new one: from its peers if its data is corrupt, and from its disk otherwise.
-func (r *Replica) stop(cause error) {
+// stopForReplacement replaces the replica by a new one: from its peers if its data is corrupt, and from its disk otherwise.
+func (r *Replica) stopForReplacement(cause error) {
 	if r.stopped {
 		return
 	}
@@ -203,12 +203,12 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 		r.monitor.receiveStatus(from.Slot, frame.Status)
 	}
 	for _, reply := range frame.ReadReplies {
-		r.reads.receive(from.Group, reply)
+		r.reads.receiveReply(from.Group, reply)
 	}
 	if frame.Probe || (r.leader == nil && len(frame.Chunks) > 0) {
 		r.peers.Send(from, r.lostState.newProbeReply(from.Group))
 	}
-	r.lostState.receive(from.Group, frame)
+	r.lostState.observeFrame(from.Group, frame)
 	if r.leader != nil {
 		r.leader.Receive(from, frame, leaderChanged)
 		return

@@ -105,7 +105,7 @@ func (r *Replica) GetStatus() *reprisev1.NodeStatus {
 	if status.LeaderSlot != platform.NoSlot {
 		result.LeaderSlot = new(uint32(status.LeaderSlot))
 	}
-	if obstacle := r.findLeadershipObstacle(); obstacle != "" && result.Reason == "" {
+	if obstacle := r.findReasonNotToLead(); obstacle != "" && result.Reason == "" {
 		result.Reason = "the node avoids leadership: " + obstacle
 	}
 	if r.state != nil {

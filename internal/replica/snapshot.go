@@ -88,7 +88,7 @@ func (r *Replica) loadState(directory string) (*engine.State, *datastore.Store, 
 			return nil, nil, errors.Join(err, data.Shutdown())
 		}
 	}
-	r.openData.add(data)
+	r.openData.addStore(data)
 	return state, data, nil
 }
 
@@ -118,7 +118,9 @@ func (r *Replica) installState(state *engine.State, data *datastore.Store) {
 	r.monitor.requireExecutables()
 }
 
-func (r *Replica) closeData(data *datastore.Store) { data.Close(func() { r.openData.remove(data) }) }
+func (r *Replica) closeData(data *datastore.Store) {
+	data.Close(func() { r.openData.removeStore(data) })
+}
 
 // dataRegistry tracks data stores from their loading job on, since the loop may stop before it sees them.
 type dataRegistry struct {
@@ -126,13 +128,13 @@ type dataRegistry struct {
 	stores []*datastore.Store
 }
 
-func (d *dataRegistry) add(store *datastore.Store) {
+func (d *dataRegistry) addStore(store *datastore.Store) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.stores = append(d.stores, store)
 }
 
-func (d *dataRegistry) remove(store *datastore.Store) {
+func (d *dataRegistry) removeStore(store *datastore.Store) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.stores = slices.DeleteFunc(d.stores, func(other *datastore.Store) bool { return other == store })

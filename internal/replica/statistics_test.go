@@ -36,7 +36,7 @@ func (e *countedEntry) addOutcome(id, code string) *countedEntry {
 	return e
 }
 
-func (e *countedEntry) record(s *Statistics, now time.Duration) {
+func (e *countedEntry) recordInto(s *Statistics, now time.Duration) {
 	s.recordOwnEntryLocked(&e.entry, &e.result, now, time.Millisecond)
 }
 
@@ -50,11 +50,11 @@ func getOutcomeLatency(s *Statistics) (count, sumMicros uint64) {
 
 func TestOutcomeLatencyLeavesOutSuspensions(t *testing.T) {
 	s := NewStatistics()
-	new(countedEntry).addStart("resumed").addStart("expired").addStart("resumed elsewhere").record(s, 0)
-	new(countedEntry).addResumption("resumed").record(s, time.Hour)
-	new(countedEntry).addOutcome("resumed", "").addOutcome("expired", abortcode.Deadline).record(s, time.Hour+9*time.Millisecond)
+	new(countedEntry).addStart("resumed").addStart("expired").addStart("resumed elsewhere").recordInto(s, 0)
+	new(countedEntry).addResumption("resumed").recordInto(s, time.Hour)
+	new(countedEntry).addOutcome("resumed", "").addOutcome("expired", abortcode.Deadline).recordInto(s, time.Hour+9*time.Millisecond)
 	s.recordTermLocked(3)
-	new(countedEntry).addOutcome("resumed elsewhere", "").record(s, 2*time.Hour)
+	new(countedEntry).addOutcome("resumed elsewhere", "").recordInto(s, 2*time.Hour)
 	if count, sumMicros := getOutcomeLatency(s); count != 1 || sumMicros != 10_000 {
 		t.Errorf("%d latencies have the sum %d µs, expected one of 10000 µs", count, sumMicros)
 	}
@@ -70,8 +70,8 @@ func TestSampleIsIndependentOfTheHomeGroup(t *testing.T) {
 				outcomes.addOutcome(id, "")
 			}
 		}
-		starts.record(s, 0)
-		outcomes.record(s, time.Millisecond)
+		starts.recordInto(s, 0)
+		outcomes.recordInto(s, time.Millisecond)
 		if count, _ := getOutcomeLatency(s); math.Abs(float64(count)/transactionCount-1) > 0.15 {
 			t.Errorf("group %d has %d observations, expected about %d", group, count, transactionCount)
 		}
@@ -91,7 +91,7 @@ func TestSampleIsWeightedAndBounded(t *testing.T) {
 			previous = append(previous, fmt.Sprint(index, "/", position))
 			entry.addStart(previous[position]).addStart("suspended " + previous[position])
 		}
-		entry.record(s, time.Duration(index)*20*time.Millisecond)
+		entry.recordInto(s, time.Duration(index)*20*time.Millisecond)
 	}
 	if count, _ := getOutcomeLatency(s); math.Abs(float64(count)/(entryCount*entrySize)-1) > 0.05 {
 		t.Errorf("the histogram has %d observations, expected about %d", count, entryCount*entrySize)
@@ -100,8 +100,8 @@ func TestSampleIsWeightedAndBounded(t *testing.T) {
 		t.Errorf("the period is %d with %d and %d samples, expected 16 and two generations of at most %d",
 			s.sampler.getPeriod(), len(s.sampler.current), len(s.sampler.previous), generationCapacity)
 	}
-	new(countedEntry).record(s, time.Hour)
-	new(countedEntry).record(s, time.Hour+samplingWindow)
+	new(countedEntry).recordInto(s, time.Hour)
+	new(countedEntry).recordInto(s, time.Hour+samplingWindow)
 	if period := s.sampler.getPeriod(); period != 1 {
 		t.Errorf("the period of an idle group is %d, expected 1", period)
 	}
@@ -113,7 +113,7 @@ func TestAbortCodesAreBounded(t *testing.T) {
 	for index := range maxProgramCodeCount + 10 {
 		entry.addOutcome("", fmt.Sprint("code_", index))
 	}
-	entry.addOutcome("", abortcode.Panic).addOutcome("", "code_0").record(s, 0)
+	entry.addOutcome("", abortcode.Panic).addOutcome("", "code_0").recordInto(s, 0)
 	counts := s.GetCounts().AbortCounts
 	actual := []uint64{uint64(len(counts)), counts[otherAbortCode], counts[abortcode.Panic], counts["code_0"]}
 	if expected := []uint64{uint64(len(abortcode.BuiltIn)) + 1 + maxProgramCodeCount, 12, 1, 2}; !slices.Equal(actual, expected) {
@@ -136,7 +136,7 @@ func BenchmarkRecordEntry(b *testing.B) {
 	s := NewStatistics()
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		entries[index%len(entries)].record(s, time.Duration(index)*DefaultBatchInterval)
+		entries[index%len(entries)].recordInto(s, time.Duration(index)*DefaultBatchInterval)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/entrySize, "ns/contract")
 }

@@ -29,7 +29,7 @@ func (r *Replica) WatchOutcome(id string, notify func(encodedBlock []byte)) (can
 	}
 }
 
-func (w watcherSet) notify(outcomes []*historypb.Outcome, encodedBlock []byte) {
+func (w watcherSet) notifyWatchers(outcomes []*historypb.Outcome, encodedBlock []byte) {
 	w.notifyID(AnyTransaction, encodedBlock)
 	for i := 0; i < len(outcomes) && len(w) > 0; i++ {
 		w.notifyID(outcomes[i].Id, encodedBlock)

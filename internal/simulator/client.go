@@ -164,10 +164,10 @@ func (c *Cluster) newLookup(ids []string) request[*reprisev1.LookupResponse] {
 }
 
 // Deploy starts to stage and activate a version from 1 to LatestVersion in every group.
-func (c *Cluster) Deploy(version int) { c.deploy(version, nil) }
+func (c *Cluster) Deploy(version int) { c.deployVersion(version, nil) }
 
-// deploy calls onActivation, unless it is nil, for each group.
-func (c *Cluster) deploy(version int, onActivation func(group int)) {
+// deployVersion calls onActivation, unless it is nil, for each group.
+func (c *Cluster) deployVersion(version int, onActivation func(group int)) {
 	c.logEvent(fmt.Sprintf("deployment of version %d", version))
 	for group := range c.groups {
 		drawNode := func() *Node { return c.drawTarget(group) }

@@ -131,12 +131,12 @@ func newCluster(options Options) *Cluster {
 
 func (c *Cluster) startNodes() {
 	for _, node := range c.ListNodes() {
-		node.initialize()
+		node.initializeAndStart()
 	}
 	c.repeatEvery(supervisionInterval, func() {
 		for _, nodes := range c.groups {
 			for _, node := range nodes {
-				node.supervise()
+				node.superviseProcess()
 			}
 		}
 	})

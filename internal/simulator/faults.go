@@ -341,13 +341,13 @@ func (f *faultInjector) rollBackDisk(node *Node) {
 // The rolled-back nodes and the two that missed the commits must not elect a leader.
 func (f *faultInjector) loseBareMajority(node *Node) {
 	majority := f.drawSide(node, platform.Majority-1)
-	victims := majority[1+f.random.IntN(2):]
-	if slices.ContainsFunc(victims, func(victim *Node) bool { return victim.loss.isUnrecovered }) {
+	faultTargets := majority[1+f.random.IntN(2):]
+	if slices.ContainsFunc(faultTargets, func(faultTarget *Node) bool { return faultTarget.loss.isUnrecovered }) {
 		return
 	}
 	var images []*simulation.Image
-	for _, victim := range victims {
-		images = append(images, victim.GetDisk().SaveImage())
+	for _, faultTarget := range faultTargets {
+		images = append(images, faultTarget.GetDisk().SaveImage())
 	}
 	separate := func(side []*Node) func(from, to *Node) bool {
 		return func(from, to *Node) bool { return slices.Contains(side, from) != slices.Contains(side, to) }
@@ -355,13 +355,13 @@ func (f *faultInjector) loseBareMajority(node *Node) {
 	f.blockLinks("bare majority", node, separate(majority))
 	f.runAfter(f.drawLength()/2, func() {
 		f.World.Heal()
-		f.blockLinks("isolated minority", node, separate(majority[:len(majority)-len(victims)]))
-		for i, victim := range victims {
-			if f.mayLoseData(victim) {
-				victim.RollBackDisk(images[i])
+		f.blockLinks("isolated minority", node, separate(majority[:len(majority)-len(faultTargets)]))
+		for i, faultTarget := range faultTargets {
+			if f.mayLoseData(faultTarget) {
+				faultTarget.RollBackDisk(images[i])
 			}
 			if f.drawChance(0.5) {
-				victim.LosePower()
+				faultTarget.LosePower()
 			}
 		}
 	})

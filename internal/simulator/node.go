@@ -51,7 +51,7 @@ func newNode(c *Cluster, id platform.NodeID) *Node {
 	return &Node{Machine: c.World.GetMachine(id), ID: id, cluster: c}
 }
 
-func (n *Node) initialize() {
+func (n *Node) initializeAndStart() {
 	err := consensus.Initialize(n.GetFileSystem(), dataDirectory, clusterID, n.ID)
 	if err = errors.Join(err, n.Start(n.openReplica)); err != nil {
 		checker.Fail(checker.CheckLiveness, "node %v does not start: %v", n.ID, err)
@@ -122,7 +122,7 @@ func (n *Node) isServing() bool {
 // HoldDown keeps a stopped process from being restarted for duration, or until Restart or Finish.
 func (n *Node) HoldDown(duration time.Duration) { n.downUntil = n.cluster.World.Now() + duration }
 
-func (n *Node) supervise() {
+func (n *Node) superviseProcess() {
 	if !n.IsRunning() && n.cluster.World.Now() >= n.downUntil {
 		_ = n.Restart() // openReplica has reported a failure, and the next call tries again.
 	}

@@ -66,7 +66,7 @@ func (w *workload) changeRelease() {
 		return
 	}
 	version, isPause := drawElement(w.random, 1, 2, 3, 3), w.drawChance(0.3)
-	w.deploy(version, func(group int) {
+	w.deployVersion(version, func(group int) {
 		if !isPause {
 			w.Migrate(group, version, w.drawChance(0.2))
 			return

@@ -51,20 +51,20 @@ type Download struct {
 func StartDownload(config DownloadConfig) *Download {
 	d := &Download{config: config}
 	if err := validatePaths(config.Remote); err != nil {
-		d.fail(err)
+		d.failWithError(err)
 	} else {
-		d.advance()
+		d.startNextTransfers()
 	}
 	return d
 }
 
 // Cancel makes the download fail with ErrCanceled, unless it is already ending.
-func (d *Download) Cancel() { d.fail(ErrCanceled) }
+func (d *Download) Cancel() { d.failWithError(ErrCanceled) }
 
-func (d *Download) advance() {
+func (d *Download) startNextTransfers() {
 	files := d.config.Remote.Files
 	if d.verifiedCount == len(files) {
-		d.publish()
+		d.publishSnapshot()
 	}
 	for len(d.cancelTransfers) < min(len(files), d.verifiedCount+maxConcurrentFiles) {
 		d.cancelTransfers = append(d.cancelTransfers, nil)
@@ -85,9 +85,9 @@ func (d *Download) transferFile(fileIndex, attempt int) {
 			d.transferFile(fileIndex, attempt+1)
 		case errors.Is(err, fs.ErrNotExist):
 			// The peer has either deleted the snapshot or lost the file. Only the peer can tell.
-			d.fail(classifyMissingFile(err))
+			d.failWithError(classifyMissingFile(err))
 		default:
-			d.fail(err)
+			d.failWithError(err)
 		}
 	})
 }
@@ -98,16 +98,16 @@ func (d *Download) verifyFile(file *consensuspb.SnapshotFile) {
 		err := store.verifyFile(store.GetStagingDirectory(name), file)
 		return func() {
 			if err != nil {
-				d.fail(err)
+				d.failWithError(err)
 			} else if !d.isEnding {
 				d.verifiedCount++
-				d.advance()
+				d.startNextTransfers()
 			}
 		}
 	})
 }
 
-func (d *Download) publish() {
+func (d *Download) publishSnapshot() {
 	d.isEnding = true
 	remote := d.config.Remote
 	manifest := &Manifest{
@@ -115,12 +115,12 @@ func (d *Download) publish() {
 		Membership: remote.Membership, Directories: remote.Directories, Files: remote.Files,
 	}
 	d.config.Loop.Submit(platform.QueueSnapshot, func() func() {
-		err := d.config.Store.publish(manifest)
-		return func() { d.finish(manifest, err) }
+		err := d.config.Store.publishSnapshot(manifest)
+		return func() { d.reportResult(manifest, err) }
 	})
 }
 
-func (d *Download) fail(err error) {
+func (d *Download) failWithError(err error) {
 	if d.isEnding {
 		return
 	}
@@ -134,13 +134,13 @@ func (d *Download) fail(err error) {
 	d.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		return func() {
 			d.config.Loop.Submit(platform.QueueSnapshot, func() func() {
-				return func() { d.finish(nil, err) }
+				return func() { d.reportResult(nil, err) }
 			})
 		}
 	})
 }
 
-func (d *Download) finish(manifest *Manifest, err error) {
+func (d *Download) reportResult(manifest *Manifest, err error) {
 	if err != nil {
 		manifest, err = nil, fmt.Errorf("download snapshot %s from node %s: %w", d.config.Remote.Name, d.config.From, err)
 	}

@@ -38,7 +38,7 @@ func (s Store) Seal(manifest, previous *Manifest) error {
 	}
 	err := sealer.addDirectory("")
 	if err == nil {
-		err = s.publish(manifest)
+		err = s.publishSnapshot(manifest)
 	}
 	if err != nil {
 		return fmt.Errorf("seal snapshot %s: %w", manifest.Name, err)

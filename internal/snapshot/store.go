@@ -139,8 +139,8 @@ func (s Store) CreateStagingDirectory(name string) error {
 	return s.FileSystem.MakeDirectories(s.GetStagingDirectory(name))
 }
 
-// publish gives a staged snapshot, whose files are synced, its manifest and its final name.
-func (s Store) publish(manifest *Manifest) error {
+// publishSnapshot gives a staged snapshot, whose files are synced, its manifest and its final name.
+func (s Store) publishSnapshot(manifest *Manifest) error {
 	stagingDirectory := s.GetStagingDirectory(manifest.Name)
 	for _, relativePath := range append([]string{"."}, manifest.Directories...) {
 		directory := path.Join(stagingDirectory, relativePath)

@@ -59,7 +59,7 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 	}
 	if len(entries) == 0 && state == l.hardState {
 		if mustSync && l.active != nil {
-			return l.active.sync()
+			return l.active.syncRecords()
 		}
 		return nil
 	}
@@ -86,7 +86,7 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 	offset := firstSector*sectorPayloadBytes + recordHeaderBytes
 	for _, entry := range entries {
 		added := location{term: entry.GetTerm(), segment: s, offset: uint32(offset), dataBytes: uint32(len(entry.GetData())), cached: entry}
-		l.index.add(added)
+		l.index.addLocation(added)
 		offset = added.getEndOffset()
 	}
 	l.index.endPosition = s.startPosition + l.active.getEndBytes()
@@ -130,7 +130,7 @@ func (l *Log) replaceManifestLocked(next manifest) error {
 func (l *Log) rotateSegment() error {
 	var buffer []byte
 	if l.active != nil {
-		if err := l.active.sync(); err != nil {
+		if err := l.active.syncRecords(); err != nil {
 			return err
 		}
 		buffer = l.active.unsynced

@@ -103,8 +103,8 @@ func (x *entryIndex) discardThrough(index uint64) {
 	x.locations = x.locations[count:]
 }
 
-// add appends a location, which must be cached unless the cache is empty.
-func (x *entryIndex) add(added location) {
+// addLocation appends a location, which must be cached unless the cache is empty.
+func (x *entryIndex) addLocation(added location) {
 	x.locations = append(x.locations, added)
 	if added.cached != nil {
 		x.cachedCount++

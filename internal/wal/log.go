@@ -158,7 +158,7 @@ func (l *Log) Close() error {
 	}
 	var err error
 	if l.active != nil && l.active.hasNewRecords {
-		if err = l.active.sync(); err == nil {
+		if err = l.active.syncRecords(); err == nil {
 			_, err = l.active.appendRecord(l.hardState, nil, true)
 		}
 	}

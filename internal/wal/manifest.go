@@ -35,7 +35,7 @@ type manifest struct {
 	segments []*segment
 }
 
-func (m *manifest) encode() []byte {
+func (m *manifest) encodeFields() []byte {
 	data := appendUint64s(nil, m.base.index, m.base.term, m.hardState.term, m.hardState.vote, m.hardState.commit, m.nextSequence)
 	for i, s := range m.segments {
 		var sectorCount uint64
@@ -47,7 +47,7 @@ func (m *manifest) encode() []byte {
 	return data
 }
 
-func (m *manifest) decode(data []byte) error {
+func (m *manifest) decodeFields(data []byte) error {
 	if len(data) < manifestHeaderBytes || (len(data)-manifestHeaderBytes)%manifestSegmentBytes != 0 {
 		return fmt.Errorf("%w: log manifest has the invalid length %d", platform.ErrCorrupt, len(data))
 	}
@@ -62,7 +62,7 @@ func (m *manifest) decode(data []byte) error {
 
 // writeManifestLocked stores next and makes it current. After an error, the disk may hold either one.
 func (l *Log) writeManifestLocked(next manifest) error {
-	if err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), formatVersion, next.encode()); err != nil {
+	if err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), formatVersion, next.encodeFields()); err != nil {
 		return fmt.Errorf("write log manifest: %w", err)
 	}
 	l.manifest = next

@@ -25,8 +25,8 @@ type logModel struct {
 
 func (m *logModel) getLastIndex() uint64 { return m.base.index + uint64(len(m.entries)) }
 
-// matches reports whether log is the model without a prefix that ends at or before compactedIndex.
-func (m *logModel) matches(t *testing.T, log *Log, compactedIndex uint64) bool {
+// matchesLog reports whether log is the model without a prefix that ends at or before compactedIndex.
+func (m *logModel) matchesLog(t *testing.T, log *Log, compactedIndex uint64) bool {
 	baseIndex := log.GetFirstIndex() - 1
 	if log.hardState != m.hardState || log.GetLastIndex() != m.getLastIndex() || baseIndex < m.base.index || baseIndex > max(compactedIndex, m.base.index) {
 		return false
@@ -120,7 +120,7 @@ func (r *modelRun) runOperation() {
 	} else if err != nil && !isInjected(err) {
 		r.t.Fatalf("seed %d: %v", r.seed, err)
 	}
-	if current := r.getCurrent(); !current.matches(r.t, r.log, r.compactedIndex) {
+	if current := r.getCurrent(); !current.matchesLog(r.t, r.log, r.compactedIndex) {
 		r.t.Fatalf("seed %d: open log differs from the model after error %v", r.seed, err)
 	}
 }
@@ -192,7 +192,7 @@ func (r *modelRun) recoverLog(losesPower bool) {
 		losesPower = r.random.IntN(2) == 0
 	}
 	for _, candidate := range slices.Concat(r.acknowledged, r.failed) {
-		if candidate.matches(r.t, r.log, r.compactedIndex) {
+		if candidate.matchesLog(r.t, r.log, r.compactedIndex) {
 			r.acknowledged, r.failed = []logModel{candidate}, nil
 			r.compactedIndex = r.log.GetFirstIndex() - 1
 			return

@@ -24,15 +24,15 @@ func Open(config Config) (*Log, error) {
 		config.SegmentBytes = DefaultSegmentBytes
 	}
 	l := &Log{config: config}
-	if err := l.load(); err != nil {
+	if err := l.loadSegments(); err != nil {
 		_ = closeSegments(l.manifest.segments)
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, err)
 	}
 	return l, nil
 }
 
-// load has exclusive access to l, and so needs no mutex.
-func (l *Log) load() error {
+// loadSegments has exclusive access to l, and so needs no mutex.
+func (l *Log) loadSegments() error {
 	if err := disk.MakeDirectoriesDurably(l.config.FileSystem, l.config.Directory); err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (l *Log) load() error {
 	case err != nil:
 		return err
 	}
-	if err := l.manifest.decode(data); err != nil {
+	if err := l.manifest.decodeFields(data); err != nil {
 		return err
 	}
 	l.index.base, l.hardState = l.manifest.base, l.manifest.hardState
@@ -64,7 +64,7 @@ func (l *Log) load() error {
 		return err
 	}
 	if l.active != nil {
-		if err := l.active.sync(); err != nil {
+		if err := l.active.syncRecords(); err != nil {
 			return err
 		}
 	}
@@ -121,7 +121,7 @@ func (l *Log) replayRecords(scanner *segmentScanner) error {
 		if !isComplete {
 			return err
 		}
-		if err := decoded.decode(data); err != nil {
+		if err := decoded.decodeFields(data); err != nil {
 			return s.newCorruptionError(firstSector, err.Error())
 		}
 		if len(decoded.locations) > 0 {
@@ -134,7 +134,7 @@ func (l *Log) replayRecords(scanner *segmentScanner) error {
 		for _, entry := range decoded.locations {
 			entry.segment = s
 			entry.offset += uint32(firstSector * sectorPayloadBytes)
-			l.index.add(entry)
+			l.index.addLocation(entry)
 		}
 		l.hardState = decoded.hardState
 	}

@@ -208,8 +208,8 @@ func FuzzOpen(f *testing.F) {
 	segmentPath, manifestPath := log.active.segment.path, log.getManifestPath()
 	segmentData, err := disk.ReadFile(device.Mount(), segmentPath)
 	testkit.RequireNoError(f, err)
-	f.Add(log.manifest.encode(), segmentData, true)
-	f.Add(log.manifest.encode(), segmentData[:700], false)
+	f.Add(log.manifest.encodeFields(), segmentData, true)
+	f.Add(log.manifest.encodeFields(), segmentData[:700], false)
 
 	f.Fuzz(func(t *testing.T, manifestData, segmentData []byte, hasValidChecksums bool) {
 		segmentData = slices.Clone(segmentData)

@@ -56,8 +56,8 @@ func appendRecord(sectors []byte, state hardState, entries []*raftpb.Entry) []by
 // getRecordBytes returns the length of the record whose first payload is given.
 func getRecordBytes(payload []byte) int64 { return int64(binary.LittleEndian.Uint32(payload)) }
 
-// decode reads a record of exactly len(data) bytes, reusing r.locations.
-func (r *record) decode(data []byte) error {
+// decodeFields reads a record of exactly len(data) bytes, reusing r.locations.
+func (r *record) decodeFields(data []byte) error {
 	if len(data) < recordHeaderBytes {
 		return fmt.Errorf("record has %d bytes, its header needs %d", len(data), recordHeaderBytes)
 	}

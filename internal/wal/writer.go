@@ -44,7 +44,7 @@ func (w *segmentWriter) isFull() bool { return w.getEndBytes() >= w.targetBytes 
 // not part of the segment.
 func (w *segmentWriter) appendRecord(state hardState, entries []*raftpb.Entry, mustSync bool) (int64, error) {
 	if w.needsRepair {
-		if err := w.sync(); err != nil {
+		if err := w.syncRecords(); err != nil {
 			return 0, err
 		}
 	}
@@ -91,8 +91,8 @@ func (w *segmentWriter) computeWriteEnd(start, end int64) int64 {
 
 func roundUpToPage(offset int64) int64 { return (offset + pageBytes - 1) / pageBytes * pageBytes }
 
-// sync makes all records durable, and repairs the file if necessary.
-func (w *segmentWriter) sync() error {
+// syncRecords makes all records durable, and repairs the file if necessary.
+func (w *segmentWriter) syncRecords() error {
 	file := w.segment.file
 	if w.needsRepair {
 		if err := file.Truncate(w.getEndBytes()); err != nil {

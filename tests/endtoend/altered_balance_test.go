@@ -41,7 +41,7 @@ func (h *harness) stopAfterSnapshot(node platform.NodeID) storedSnapshot {
 	fillerCount := 0
 	h.waitUntil("the node has a snapshot", func() bool {
 		fillerCount++
-		h.deposit(fmt.Sprint("filler-", leaderStatus.CommitIndex, "-", fillerCount), 1)
+		h.depositFunds(fmt.Sprint("filler-", leaderStatus.CommitIndex, "-", fillerCount), 1)
 		status, err := h.cluster.GetNodeStatus(h.ctx, node)
 		return err == nil && status.SnapshotIndex >= leaderStatus.CommitIndex
 	})
@@ -110,7 +110,7 @@ func TestBalanceAlteredOnDiskIsDetectedAndRebuilt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startCluster(t, localcluster.Config{GroupCount: 1, Settings: topology.Settings{SnapshotLogBytes: 1 << 10}})
-			h.deposit("alice", storedBalance)
+			h.depositFunds("alice", storedBalance)
 			node, err := h.cluster.FindLeader(h.ctx, 0)
 			h.requireNoError(err)
 			test.alter(h.stopAfterSnapshot(node))
@@ -133,7 +133,7 @@ func TestBalanceAlteredOnDiskIsDetectedAndRebuilt(t *testing.T) {
 			for _, other := range h.cluster.GetRunningFollowers(node)[:2] {
 				h.requireNoError(h.cluster.Kill(other))
 			}
-			h.start("payment", "pay", payment{From: "alice", To: "bob", Amount: 789})
+			h.startTransaction("payment", "pay", payment{From: "alice", To: "bob", Amount: 789})
 			h.requireOutcome("payment", "")
 			if _, _, balance := h.stopAfterSnapshot(node).openCopy(); balance != storedBalance-789 {
 				t.Errorf("the rebuilt node stores the balance %d, expected %d", balance, storedBalance-789)

@@ -30,7 +30,7 @@ func TestMeasureBackup(t *testing.T) {
 	h := startCluster(t, config)
 	c := &programCluster{TB: t, ctx: h.ctx, nodes: h.cluster, client: h.client}
 	for _, account := range listLoadAccounts() {
-		h.deposit(account, loadDeposit)
+		h.depositFunds(account, loadDeposit)
 	}
 	for first := 0; first < *backupContractCount; first += batchSize {
 		var contracts []client.StartRequest

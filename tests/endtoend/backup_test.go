@@ -57,13 +57,13 @@ func (h *harness) createBackupWithFailures(directory string) {
 	var notices []string
 	var killErr error
 	killNodes := sync.OnceFunc(func() {
-		victims := h.listNodesWithCheckpoint()
+		faultTargets := h.listNodesWithCheckpoint()
 		for group := range h.cluster.GetTopology().Groups {
 			leader, err := h.cluster.FindLeader(h.ctx, group)
-			victims, killErr = append(victims, leader), errors.Join(killErr, err)
+			faultTargets, killErr = append(faultTargets, leader), errors.Join(killErr, err)
 		}
-		for _, victim := range victims {
-			killErr = errors.Join(killErr, h.cluster.Kill(victim))
+		for _, faultTarget := range faultTargets {
+			killErr = errors.Join(killErr, h.cluster.Kill(faultTarget))
 		}
 	})
 	_, err := h.client.CreateBackup(h.ctx, directory, client.BackupOptions{
@@ -90,7 +90,7 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 	acknowledged = append(acknowledged, load.getAcknowledged())
 	h.createBackupWithFailures(directories[1])
 	load.waitForCommits(100)
-	contracts := load.stop()
+	contracts := load.stopLoad()
 
 	// A cancelled backup leaves nothing behind, and neither do the killed nodes once they have restarted.
 	ctx, cancel := context.WithCancel(h.ctx)
@@ -176,7 +176,7 @@ func (h *harness) checkPausedCluster(c *programCluster, acknowledged acknowledge
 func TestBackupOutlastsItsLeaderAndNeedsAnAdministrator(t *testing.T) {
 	config := localcluster.Config{Secure: true}
 	h := startCluster(t, config)
-	h.deposit("account", 7)
+	h.depositFunds("account", 7)
 	token, _ := h.createToken("auditor", "--scope=read")
 	_, err := h.connectWithToken(token).CreateBackup(h.ctx, t.TempDir(), client.BackupOptions{})
 	if !errors.Is(err, client.ErrPermissionDenied) {
@@ -210,7 +210,7 @@ func TestBackupOutlastsItsLeaderAndNeedsAnAdministrator(t *testing.T) {
 	h, _ = startRestoredCluster(t, directory, config)
 	h.requireBalances([]string{"account"}, 7)
 	h.requireNoError(h.client.ResumeRestore(h.ctx, &reprisev1.ResumeRestoreRequest{}))
-	h.deposit("other", 1)
+	h.depositFunds("other", 1)
 }
 
 func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
@@ -219,11 +219,11 @@ func TestOperatorDecidesAboutDeadlinesAndRequests(t *testing.T) {
 	config := feed.newConfig(1)
 	source := startCluster(t, config)
 	for _, account := range listLoadAccounts() {
-		source.deposit(account, loadDeposit)
+		source.depositFunds(account, loadDeposit)
 	}
 	source.requireCommand(false, "was not restored", "restore", "status")
 	suspended, directory := newLoadContract(0), ""
-	source.start(suspended.ID, suspended.Program, suspended.Input)
+	source.startTransaction(suspended.ID, suspended.Program, suspended.Input)
 	// A slow machine gets another pair of contracts with a longer deadline.
 	var overdue []client.StartRequest
 	for index, deadline := 1, 2*time.Second; len(overdue) == 0 || source.lookUpContracts(overdue)[0].Status != client.StatusOpen; index, deadline = index+2, 2*deadline {

@@ -107,7 +107,7 @@ func TestClusterStatusAndHealthEndpointsThroughFailures(t *testing.T) {
 
 func TestJSONLogOfFailoverAndRebuild(t *testing.T) {
 	h := startCluster(t, localcluster.Config{GroupCount: 1, NodeArguments: []string{"--log-format", "json"}})
-	h.deposit("alice", 1000)
+	h.depositFunds("alice", 1000)
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
 	h.requireNoError(h.cluster.Erase(leader))

@@ -70,7 +70,7 @@ func startConfiguredCluster(t *testing.T, config localcluster.Config) (*harness,
 		}
 		h.cluster.Stop()
 	})
-	h.connect(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
+	h.connectClient(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	return h, &programCluster{TB: t, ctx: h.ctx, nodes: h.cluster, client: h.client}
 }
 
@@ -116,7 +116,7 @@ type acknowledgedWrites struct {
 func startContractLoad(h *harness) *contractLoad {
 	load := &contractLoad{harness: h, acknowledged: acknowledgedWrites{commits: map[string]client.Transaction{}}}
 	for _, account := range listLoadAccounts() {
-		h.deposit(account, loadDeposit)
+		h.depositFunds(account, loadDeposit)
 	}
 	load.workers, load.workerContext = errgroup.WithContext(h.ctx)
 	for range loadWorkerCount {
@@ -183,8 +183,8 @@ func (l *contractLoad) waitForCommits(count int) {
 	})
 }
 
-// stop returns every contract of the load.
-func (l *contractLoad) stop() []client.StartRequest {
+// stopLoad returns every contract of the load.
+func (l *contractLoad) stopLoad() []client.StartRequest {
 	l.Helper()
 	l.isStopping.Store(true)
 	l.requireNoError(l.workers.Wait())

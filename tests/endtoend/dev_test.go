@@ -36,8 +36,8 @@ func TestDevDeploysDirectoryAndLeavesNoProcess(t *testing.T) {
 				address = match[1]
 			}
 		}
-		h.connect([]string{address})
-		h.deposit(accounts[i], 7)
+		h.connectClient([]string{address})
+		h.depositFunds(accounts[i], 7)
 		// The second run finds the data of the first.
 		h.requireBalances(accounts, 7, int64(7*i))
 		if count := countProcesses(directory); count < 6 {

@@ -12,7 +12,7 @@ import (
 func TestStatusGivesTheRemedyForThreeEmptyDisks(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, localcluster.Config{})
-	h.deposit("account", 1)
+	h.depositFunds("account", 1)
 	for slot := range platform.Majority {
 		h.requireNoError(h.cluster.Erase(platform.NodeID{Slot: slot}))
 	}

@@ -33,7 +33,7 @@ func (h *harness) reloadEndpoints(endpoints map[string]topology.Endpoint) {
 // deliverContracts starts contracts from the first account and sends their proofs, so that each fetches a quote.
 func (h *harness) deliverContracts(count int) (contracts []client.StartRequest) {
 	h.Helper()
-	h.deposit("account-0", loadDeposit)
+	h.depositFunds("account-0", loadDeposit)
 	for index := range count {
 		contracts = append(contracts, newLoadContract(index*loadAccountCount))
 		h.getProgramCluster().sendAll(newProof(contracts[index]))
@@ -142,8 +142,8 @@ func TestRestoreWithoutEndpointsAbortsNothing(t *testing.T) {
 	t.Parallel()
 	source, directory := startCluster(t, startCountedFeed(t).newConfig(1)), t.TempDir()
 	contract := newLoadContract(0)
-	source.deposit("account-0", loadDeposit)
-	source.start(contract.ID, contract.Program, contract.Input)
+	source.depositFunds("account-0", loadDeposit)
+	source.startTransaction(contract.ID, contract.Program, contract.Input)
 	source.requireCommand(true, "Created backup", "backup", "create", directory)
 	source.cluster.Stop()
 

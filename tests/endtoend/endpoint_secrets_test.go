@@ -51,9 +51,9 @@ func TestEndpointSecretsAreInNoFileLogOrAnswer(t *testing.T) {
 			HeaderFiles: map[string]string{"Authorization": secretPath}, HeaderVariables: map[string]string{"X-Tenant": "FEED_TENANT"},
 		}},
 	})
-	h.deposit("shipper", 100_000)
+	h.depositFunds("shipper", 100_000)
 	startContract := func(id string) {
-		h.start(id, "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000})
+		h.startTransaction(id, "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000})
 		_, err := h.client.Send(h.ctx, client.Message{ID: "p", Name: "proofs", Key: []string{id}, Sender: "carrier"})
 		h.requireNoError(err)
 	}

@@ -55,7 +55,7 @@ func newHarness(t *testing.T) *harness {
 	return &harness{T: t, ctx: ctx}
 }
 
-func (h *harness) connect(addresses []string, options ...client.Option) {
+func (h *harness) connectClient(addresses []string, options ...client.Option) {
 	h.Helper()
 	connected, err := client.New(h.ctx, addresses, options...)
 	h.requireNoError(err)
@@ -76,7 +76,7 @@ func startCluster(t *testing.T, config localcluster.Config) *harness {
 		}
 		h.cluster.Stop()
 	})
-	h.connect(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
+	h.connectClient(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	executable, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, executable)
@@ -91,7 +91,7 @@ func (h *harness) requireNoError(err error) {
 	}
 }
 
-func (h *harness) start(id, program string, input any) {
+func (h *harness) startTransaction(id, program string, input any) {
 	h.Helper()
 	_, err := h.client.Start(h.ctx, client.StartRequest{ID: id, Program: program, Input: input})
 	h.requireNoError(err)
@@ -108,9 +108,9 @@ func (h *harness) requireOutcome(id, expectedCode string) client.Transaction {
 	return transaction
 }
 
-func (h *harness) deposit(account string, amount int64) {
+func (h *harness) depositFunds(account string, amount int64) {
 	h.Helper()
-	h.start("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount})
+	h.startTransaction("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount})
 	h.requireOutcome("deposit-"+account, "")
 }
 

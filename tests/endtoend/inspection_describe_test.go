@@ -133,8 +133,8 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 
 	// A contract whose reservation is in another group gets a proof and an arrival from the wrong sender.
 	contract, shipper := h.findName("contract", 0), h.findName("shipper", 1)
-	h.deposit(shipper, 1000)
-	h.start(contract, settlement.SettleProgram, settlement.Contract{Shipper: shipper, Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300, Voyage: "v1"})
+	h.depositFunds(shipper, 1000)
+	h.startTransaction(contract, settlement.SettleProgram, settlement.Contract{Shipper: shipper, Carrier: "carrier", Base: 100, FuelLitres: 10, Escrow: 300, Voyage: "v1"})
 	h.requireOutput(0, []string{"tx", "send", "proofs", contract, "--id=forged", "--sender=other"})
 	h.requireOutput(0, []string{"tx", "publish", "arrivals", "carrier", "v1", "--id=rumor"})
 	h.waitUntil("the home group has both messages", func() bool { return len(h.waitForDescription(contract, "proofs").Waits[0].UnmatchedMessages) == 2 })
@@ -161,7 +161,7 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 
 	// Attribute filters and a timeout, asked with JSON of a node in another group.
 	waiter := h.findName("waiter", 0)
-	h.start(waiter, "await", h.findName("key", 1))
+	h.startTransaction(waiter, "await", h.findName("key", 1))
 	h.requireOutput(0, []string{"tx", "send", "signals", h.findName("key", 1), "--sender=trusted", "--attribute=color=red", "--payload=7"})
 	h.waitForDescription(waiter, `from "trusted" with color="green"; until 2`)
 	h.requireTexts(h.postInspection(platform.NodeID{Group: 1, Slot: 3}, "DescribeTransaction", fmt.Sprintf(`{"id":%q}`, waiter)),
@@ -170,17 +170,17 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 
 	// The lock, its holder and its last waiter are not all in one group.
 	slot, holder, last := h.findName("slot", 0), h.findName("holder", 1), h.findName("last", 0)
-	h.start(holder, "lock", slot)
+	h.startTransaction(holder, "lock", slot)
 	h.waitForDescription(holder, "signals")
-	h.start("next", "lock", slot)
+	h.startTransaction("next", "lock", slot)
 	h.waitForDescription("next", "held by")
-	h.start(last, "lock", slot)
+	h.startTransaction(last, "lock", slot)
 	h.waitForDescription(last, fmt.Sprintf(`an exclusive lock on map slots[%q]; held by transaction %q (exclusive); earlier waiters: 1`, slot, holder))
 	h.requireDescription(holder, fmt.Sprintf(`group 0: an exclusive lock on map slots[%q]`, slot))
 
-	h.start("sleeper", "sleep", nil)
+	h.startTransaction("sleeper", "sleep", nil)
 	h.waitForDescription("sleeper", "the end of a sleep; until")
-	h.start("faulty", "hold", "\x1b[2Jbug")
+	h.startTransaction("faulty", "hold", "\x1b[2Jbug")
 	deployment := h.waitForDescription("faulty", "a migration").Summary.Deployment
 	h.requireDescription("faulty", "held", `\u001b[2Jbug`, "main.go")
 
@@ -195,15 +195,15 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
 	h := startInspectedCluster(t, localcluster.Config{GroupCount: 2})
 	key, waiter, deposit, remote := h.findName("key", 1), h.findName("waiter", 0), h.findName("deposit", 0), h.findName("remote", 1)
-	h.start(waiter, "await", key)
-	h.start(remote, "sleep", nil)
-	h.deposit(h.findName("source", 0), 1)
+	h.startTransaction(waiter, "await", key)
+	h.startTransaction(remote, "sleep", nil)
+	h.depositFunds(h.findName("source", 0), 1)
 	h.waitForDescription(waiter, key)
 	h.programs.runTransaction("fill", "fill", map[string]int{"Count": 20, "Amount": 5}, "")
 	for slot := range platform.Majority {
 		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
 	}
-	h.start(deposit, "fill", map[string]int{"Count": 20, "Amount": 2})
+	h.startTransaction(deposit, "fill", map[string]int{"Count": 20, "Amount": 2})
 
 	t.Run("commands", func(t *testing.T) {
 		for name, test := range map[string]struct {
@@ -235,12 +235,12 @@ func TestDescribeShowsEachAttestation(t *testing.T) {
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
 	follower := h.cluster.GetRunningFollowers(leader)[0]
-	h.start("refused", "pay", newFaultyPayment(follower, "effect"))
+	h.startTransaction("refused", "pay", newFaultyPayment(follower, "effect"))
 	h.requireOutcome("refused", "replay_mismatch")
 
 	// The leader waits a minute for the paused replica.
 	h.requireNoError(h.cluster.Pause(follower))
-	h.start("undecided", "pay", payment{From: "alice", To: "bob", Amount: 1})
+	h.startTransaction("undecided", "pay", payment{From: "alice", To: "bob", Amount: 1})
 	h.waitUntil("four replicas have attested", func() bool {
 		return len(slices.DeleteFunc(h.waitForDescription("undecided", "the verdict").Attestations, func(attestation *reprisev1.ReplicaAttestation) bool {
 			return attestation.State != reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED

@@ -102,7 +102,7 @@ func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
 	// Each export includes the deposit that was acknowledged before it. Some are slow, so that keys change under them.
 	const roundCount = 15
 	for round := range int64(roundCount) {
-		h.deposit(fmt.Sprint("account-", round), 1)
+		h.depositFunds(fmt.Sprint("account-", round), 1)
 		requireExport("", keyCount*amount+round+1, func(number int) {
 			if count := committedCount.Load(); round%10 == 0 && number == 1 {
 				h.waitUntil("200 movements have committed", func() bool { return committedCount.Load() >= count+200 })

@@ -47,8 +47,8 @@ func TestListPagesInOrderAcrossGroupsAndLeaders(t *testing.T) {
 	}
 	h.programs.startAll(append(newSleepers("open-", openCount-2), finished...)...)
 	h.programs.waitForAll(finished...)
-	h.start("faulty", "hold", "bug")
-	h.start("waiter", "await", "key")
+	h.startTransaction("faulty", "hold", "bug")
+	h.startTransaction("waiter", "await", "key")
 	deployment := h.waitForDescription("waiter", "signals").Summary.Deployment
 
 	listed := h.programs.listAllPages(&reprisev1.ListTransactionsRequest{PageSize: 137}, func(number int) {

@@ -13,8 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// post calls a method as curl would, on a different node each time, and checks the status and the body.
-func (h *harness) post(method, body string, expectedStatus int, expectedTexts ...string) {
+// postJSON calls a method as curl would, on a different node each time, and checks the status and the body.
+func (h *harness) postJSON(method, body string, expectedStatus int, expectedTexts ...string) {
 	h.Helper()
 	addresses := h.cluster.GetClientAddresses()
 	url := fmt.Sprintf("http://%s/reprise.v1.RepriseService/%s", addresses[len(body)%len(addresses)], method)
@@ -46,34 +46,34 @@ func TestContractWithJSONAndBadInput(t *testing.T) {
 		return `{"id":"` + id + `","name":"proofs","key":"c-1","sender":"` + sender + `","payload":` + payload + `}`
 	}
 
-	h.post("Start", `{"id":"d","program":"deposit","input":{"account":"alice","amount":9007199254740993}}`, ok, "{")
-	h.post("Wait", `{"id":"d"}`, ok, `"committed"`)
+	h.postJSON("Start", `{"id":"d","program":"deposit","input":{"account":"alice","amount":9007199254740993}}`, ok, "{")
+	h.postJSON("Wait", `{"id":"d"}`, ok, `"committed"`)
 
-	h.post("Start", `{"id":"c-1",`, bad, "invalid_argument")
-	h.post("Start", `{"id":"c-1","program":"absent"}`, bad, "program", "absent")
-	h.post("Start", newContract("c-1", "-1"), bad, "escrow", "-1")
-	h.post("Start", newContract("c-1", "9223372036854775808"), bad, "escrow", "int64")
-	h.post("Start", newContract(strings.Repeat("x", 257), "5000"), bad, "id", "256")
-	h.post("Send", newProof("p", "bob", `"`+strings.Repeat("x", 70_000)+`"`), bad, "payload", "65536")
-	h.post("Send", `{"id":"p","name":"absent","key":"c-1"}`, bad, "name", "absent")
-	h.post("Cancel", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
-	h.post("Wait", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
+	h.postJSON("Start", `{"id":"c-1",`, bad, "invalid_argument")
+	h.postJSON("Start", `{"id":"c-1","program":"absent"}`, bad, "program", "absent")
+	h.postJSON("Start", newContract("c-1", "-1"), bad, "escrow", "-1")
+	h.postJSON("Start", newContract("c-1", "9223372036854775808"), bad, "escrow", "int64")
+	h.postJSON("Start", newContract(strings.Repeat("x", 257), "5000"), bad, "id", "256")
+	h.postJSON("Send", newProof("p", "bob", `"`+strings.Repeat("x", 70_000)+`"`), bad, "payload", "65536")
+	h.postJSON("Send", `{"id":"p","name":"absent","key":"c-1"}`, bad, "name", "absent")
+	h.postJSON("Cancel", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
+	h.postJSON("Wait", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
 
-	h.post("Start", newContract("c-1", "5000"), ok, "{")
-	h.post("Start", newContract("c-1", "1"), ok, `"duplicate":true`)
-	h.post("Send", newProof("p", "bob", `[1,2]`), bad, "payload")
-	h.post("Send", newProof("p", "mallory", `{}`), ok, "{")
-	h.post("Wait", `{"id":"c-1","timeout_ms":200}`, ok, `"open"`)
+	h.postJSON("Start", newContract("c-1", "5000"), ok, "{")
+	h.postJSON("Start", newContract("c-1", "1"), ok, `"duplicate":true`)
+	h.postJSON("Send", newProof("p", "bob", `[1,2]`), bad, "payload")
+	h.postJSON("Send", newProof("p", "mallory", `{}`), ok, "{")
+	h.postJSON("Wait", `{"id":"c-1","timeout_ms":200}`, ok, `"open"`)
 	h.requireBalances(accounts, 9007199254740993, 0)
 
-	h.post("Send", newProof("p", "bob", `{}`), ok, "{")
-	h.post("Wait", `{"id":"c-1"}`, ok, `"committed"`, `"payout":1300`)
-	h.post("Send", newProof("p", "bob", `{}`), ok, `"duplicate":true`)
-	h.post("Start", newContract("c-1", "5000"), ok, `"duplicate":true`)
-	h.post("Read", `{"keys":[{"counter":"accounts","key":"alice"},{"counter":"accounts","key":"bob"}]}`, ok, "9007199254739693", "1300")
+	h.postJSON("Send", newProof("p", "bob", `{}`), ok, "{")
+	h.postJSON("Wait", `{"id":"c-1"}`, ok, `"committed"`, `"payout":1300`)
+	h.postJSON("Send", newProof("p", "bob", `{}`), ok, `"duplicate":true`)
+	h.postJSON("Start", newContract("c-1", "5000"), ok, `"duplicate":true`)
+	h.postJSON("Read", `{"keys":[{"counter":"accounts","key":"alice"},{"counter":"accounts","key":"bob"}]}`, ok, "9007199254739693", "1300")
 
-	h.post("Start", `{"id":"too-much","program":"deposit","input":{"account":"alice","amount":9223372036854775807}}`, ok, "{")
-	h.post("Wait", `{"id":"too-much"}`, ok, "overflow", "alice")
+	h.postJSON("Start", `{"id":"too-much","program":"deposit","input":{"account":"alice","amount":9223372036854775807}}`, ok, "{")
+	h.postJSON("Wait", `{"id":"too-much"}`, ok, "overflow", "alice")
 	h.requireBalances(accounts, 9007199254739693, 1300)
 	if requestCount.Load() != 1 {
 		t.Errorf("the feed got %d requests, expected 1", requestCount.Load())

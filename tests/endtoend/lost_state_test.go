@@ -24,7 +24,7 @@ func TestReinitializedGroupDoesNotServe(t *testing.T) {
 	var accounts [2]string
 	for index := range 16 {
 		account := fmt.Sprint("account-", index)
-		h.deposit(account, 100)
+		h.depositFunds(account, 100)
 		accounts[keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account), 2)] = account
 	}
 	h.requireBalances(accounts[:], 100, 100)

@@ -125,7 +125,7 @@ func TestEndpointsAndKeysChangeUnderLoad(t *testing.T) {
 			t.Fatalf("the header is %q, expected %q", header, tenant)
 		}
 	}
-	contracts := load.stop()
+	contracts := load.stopLoad()
 	h.getProgramCluster().settleContracts(contracts)
 	if requestCount := firstFeed.requestCount.Load() + secondFeed.requestCount.Load(); requestCount != int64(len(contracts)) {
 		t.Fatalf("the feeds got %d requests, expected %d", requestCount, len(contracts))
@@ -157,7 +157,7 @@ func TestRollingRestartFinishesFetchesThatAreNotIdempotent(t *testing.T) {
 		}
 	}
 	t.Log("during the restarts:", load.takeLatencies())
-	h.getProgramCluster().settleContracts(load.stop())
+	h.getProgramCluster().settleContracts(load.stopLoad())
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 		content, err := os.ReadFile(h.cluster.GetPaths(id).LogFile)
 		h.requireNoError(err)
@@ -181,7 +181,7 @@ func TestRequestIsNotRepeatedOnceItsEndpointIsNoLongerIdempotent(t *testing.T) {
 	t.Cleanup(server.Close)
 	h := startCluster(t, localcluster.Config{Endpoints: newFeedEndpoints(topology.Endpoint{URL: server.URL + "/old", Idempotent: true})})
 	contract := newLoadContract(0)
-	h.deposit("account-0", loadDeposit)
+	h.depositFunds("account-0", loadDeposit)
 	h.getProgramCluster().sendAll(newProof(contract))
 	h.getProgramCluster().startAll(contract)
 	h.waitUntil("the request is repeated", func() bool { return oldCount.Load() > 1 })

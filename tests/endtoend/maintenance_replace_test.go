@@ -141,13 +141,13 @@ func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
 	h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: 0}))
 	h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: 1}))
 	load.waitForCommits(200)
-	h.getProgramCluster().settleContracts(load.stop())
+	h.getProgramCluster().settleContracts(load.stopLoad())
 }
 
 func TestClientSurvivesTheReplacementOfAllMachines(t *testing.T) {
 	t.Parallel()
 	h := startReplacementHarness(t, 1)
-	h.deposit("payer", 100)
+	h.depositFunds("payer", 100)
 	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
 		next := h.reserveAddresses()
 		h.requireNoError(h.cluster.Terminate(id))

@@ -89,14 +89,14 @@ func TestMetricsCountEachEventOnce(t *testing.T) {
 	observer := h.cluster.GetTopology().GetNode(h.cluster.GetRunningFollowers(leader)[0]).Client
 	h.waitForClusterStatus(observer, "the cluster is healthy", isClusterHealthy)
 
-	h.deposit("alice", 100_000)
-	h.start("crash", "misbehave", payment{From: "alice", Amount: 1, Fault: "exit"})
+	h.depositFunds("alice", 100_000)
+	h.startTransaction("crash", "misbehave", payment{From: "alice", Amount: 1, Fault: "exit"})
 	h.requireOutcome("crash", "worker_crash")
 	contract := settlement.Contract{Shipper: "alice", Carrier: "bob", Lane: "CNSHA-NLRTM", Base: 1000, FuelLitres: 10, Escrow: 5000}
-	h.start("settled", "settle", contract)
-	h.start("settled", "settle", contract)
-	h.start("suspended", "settle", contract)
-	h.post("Start", `{"id": "refused", "program": "settle", "input": {}}`, http.StatusTooManyRequests)
+	h.startTransaction("settled", "settle", contract)
+	h.startTransaction("settled", "settle", contract)
+	h.startTransaction("suspended", "settle", contract)
+	h.postJSON("Start", `{"id": "refused", "program": "settle", "input": {}}`, http.StatusTooManyRequests)
 	_, err = h.client.Send(h.ctx, client.Message{ID: "proof", Name: "proofs", Key: []string{"settled"}, Sender: "bob"})
 	h.requireNoError(err)
 	h.requireOutcome("settled", "")
@@ -126,7 +126,7 @@ func TestMetricsCountEachEventOnce(t *testing.T) {
 
 	// The restarted node replays the whole log and counts none of it, and the cluster's totals keep its share.
 	h.requireNoError(h.cluster.Kill(leader))
-	h.deposit("bob", 1)
+	h.depositFunds("bob", 1)
 	h.requireNoError(h.cluster.Restart(leader))
 	requireActivity(5, 3, 1)
 	h.waitForMetricSums(map[string]float64{"reprise_starts_total": 1, "reprise_outcomes_total": 1, "reprise_open_transactions": 5})
@@ -140,7 +140,7 @@ func TestDissentIsReportedToAdministratorsOnly(t *testing.T) {
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
 	faulty := h.cluster.GetRunningFollowers(leader)[0]
-	h.start("private-id", "pay", newFaultyPayment(faulty, "effect"))
+	h.startTransaction("private-id", "pay", newFaultyPayment(faulty, "effect"))
 	h.requireOutcome("private-id", "replay_mismatch")
 	h.waitForMetricSums(map[string]float64{
 		"reprise_replay_dissents_total": 1, `reprise_alarm kind="dissent"`: 1, `reprise_outcomes_total code="replay_mismatch"`: 1,

@@ -44,7 +44,7 @@ func buildRelease(t *testing.T, version string) releaseBuild {
 func startReleaseCluster(t *testing.T, first releaseBuild) (*harness, *programCluster) {
 	c := startProgramCluster(t, first.path, localcluster.Config{GroupCount: 2})
 	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
-	h.deposit("account", 1<<40)
+	h.depositFunds("account", 1<<40)
 	return h, c
 }
 
@@ -53,7 +53,7 @@ func (h *harness) requireCommand(expectsSuccess bool, expectedText string, argum
 	requireCommand(h.T, expectsSuccess, expectedText, append(arguments, "--address="+strings.Join(h.cluster.GetClientAddresses(), ","))...)
 }
 
-func (h *harness) approve(id, note string) error {
+func (h *harness) sendApproval(id, note string) error {
 	_, err := h.client.Send(h.ctx, client.Message{ID: "approval", Name: "approvals", Key: []string{id}, Payload: map[string]string{"Note": note}})
 	return err
 }
@@ -97,9 +97,9 @@ func TestReleaseCommands(t *testing.T) {
 	h, _ := startReleaseCluster(t, first)
 	h.requireCommand(false, "no stored deployment precedes", "deployment", "rollback")
 	for _, kind := range []string{"plain", "changed", "faulty"} {
-		h.start(kind, "order", kind)
+		h.startTransaction(kind, "order", kind)
 	}
-	h.start("cancelled", "order", "faulty")
+	h.startTransaction("cancelled", "order", "faulty")
 	for _, id := range []string{"faulty", "cancelled"} {
 		h.waitUntil("Wait reports the hold", func() bool {
 			ctx, cancel := context.WithTimeout(h.ctx, 500*time.Millisecond)
@@ -127,10 +127,10 @@ func TestReleaseCommands(t *testing.T) {
 	h.requireDeployment(first, "draining, 1 open, 0 held")
 	h.requireCommand(true, `"state": "draining"`, "deployment", "list", "--json")
 	h.requireCommand(false, "has 1 open transactions", "deployment", "remove", first.id[:8])
-	if err := h.approve("changed", "note"); !errors.Is(err, client.ErrInvalidArgument) {
+	if err := h.sendApproval("changed", "note"); !errors.Is(err, client.ErrInvalidArgument) {
 		t.Fatalf("a message that the waiting version rejects has the error %v", err)
 	}
-	h.requireNoError(errors.Join(h.approve("changed", ""), h.approve("faulty", "note")))
+	h.requireNoError(errors.Join(h.sendApproval("changed", ""), h.sendApproval("faulty", "note")))
 	h.requireVersion("changed", "1")
 	h.requireVersion("faulty", "2")
 
@@ -138,9 +138,9 @@ func TestReleaseCommands(t *testing.T) {
 	if _, err := h.client.Start(h.ctx, client.StartRequest{ID: "refused", Program: "order"}); !errors.Is(err, client.ErrFailedPrecondition) {
 		t.Fatalf("a start during the pause has the error %v", err)
 	}
-	h.requireNoError(h.approve("plain", ""))
+	h.requireNoError(h.sendApproval("plain", ""))
 	h.requireCommand(true, "Activated deployment "+first.id, "deployment", "rollback")
-	h.start("refused", "order", "immediate")
+	h.startTransaction("refused", "order", "immediate")
 	h.requireVersion("refused", "1")
 	h.requireDeployment(second, "paused, 1 open, 0 held")
 	h.requireCommand(true, "reprise deployment resume "+second.id[:12]+"'", "deployment", "rollback")
@@ -154,7 +154,7 @@ func TestReleaseCommands(t *testing.T) {
 	h.requireDeployment(second, "absent")
 	h.waitUntil("every node has deleted the executable", func() bool { return h.countExecutables(second) == 0 })
 	h.requireCommand(true, second.id, "deploy", second.path)
-	h.start("again", "order", "immediate")
+	h.startTransaction("again", "order", "immediate")
 	h.requireVersion("again", "2")
 
 	// Changing the machine field of the ELF header is much quicker than compiling for another architecture.
@@ -192,7 +192,7 @@ func TestMigrationUnderLoad(t *testing.T) {
 			for index := 0; loadContext.Err() == nil; index++ {
 				id := fmt.Sprint("load-", worker, "-", index)
 				_, startErr := h.client.Start(h.ctx, client.StartRequest{ID: id, Program: "order", Input: "plain"})
-				sendErr := h.approve(id, "")
+				sendErr := h.sendApproval(id, "")
 				outcome, waitErr := h.client.Wait(h.ctx, id)
 				if err := errors.Join(startErr, sendErr, waitErr); err != nil || outcome.Status != client.StatusCommitted {
 					t.Errorf("%s: %v: %+v", id, err, outcome)
@@ -210,6 +210,6 @@ func TestMigrationUnderLoad(t *testing.T) {
 	load.Wait()
 	h.requireDeployment(first, "inactive, 0 open, 0 held")
 	h.requireDeployment(second, fmt.Sprintf("active, %d open, 0 held", len(starts)))
-	h.requireNoError(h.approve(starts[0].ID, ""))
+	h.requireNoError(h.sendApproval(starts[0].ID, ""))
 	h.requireVersion(starts[0].ID, "2")
 }

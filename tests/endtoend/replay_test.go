@@ -17,7 +17,7 @@ var accounts = []string{"alice", "bob"}
 // startReplayCluster makes the leader wait for every replica, however busy the machine is.
 func startReplayCluster(t *testing.T, groupCount int) *harness {
 	h := startCluster(t, localcluster.Config{GroupCount: groupCount, Settings: topology.Settings{AttestationWait: topology.Duration(time.Minute)}})
-	h.deposit("alice", 1000)
+	h.depositFunds("alice", 1000)
 	return h
 }
 
@@ -42,7 +42,7 @@ func TestDifferingReplayIsRefusedAndChangesNoBalance(t *testing.T) {
 		if !test.onLeader {
 			faulty = h.cluster.GetRunningFollowers(faulty)[0]
 		}
-		h.start(id, "pay", newFaultyPayment(faulty, test.fault))
+		h.startTransaction(id, "pay", newFaultyPayment(faulty, test.fault))
 		message := h.requireOutcome(id, "replay_mismatch").ErrorMessage
 		if !strings.Contains(message, faulty.String()) || !strings.Contains(message, test.expectedText) {
 			t.Errorf("%s: message %q does not name replica %v and %q", id, message, faulty, test.expectedText)
@@ -51,7 +51,7 @@ func TestDifferingReplayIsRefusedAndChangesNoBalance(t *testing.T) {
 	}
 
 	// Every reservation was released, and all five replicas attest an ordinary payment.
-	h.start("whole-balance", "pay", payment{From: "alice", To: "bob", Amount: 1000})
+	h.startTransaction("whole-balance", "pay", payment{From: "alice", To: "bob", Amount: 1000})
 	h.requireOutcome("whole-balance", "")
 	h.requireBalances(accounts, 0, 1000)
 	audited, err := h.client.LookupWithAudit(h.ctx, "whole-balance")
@@ -67,14 +67,14 @@ func TestRepeatedSoleDissenterIsExcludedAndGivesUpLeadership(t *testing.T) {
 	h.requireNoError(err)
 	for i := range 3 {
 		id := fmt.Sprint("refused-", i)
-		h.start(id, "pay", newFaultyPayment(faulty, "effect"))
+		h.startTransaction(id, "pay", newFaultyPayment(faulty, "effect"))
 		h.requireOutcome(id, "replay_mismatch")
 	}
 	h.waitUntil("another replica leads", func() bool {
 		leader, err := h.cluster.FindLeader(h.ctx, 0)
 		return err == nil && leader != faulty
 	})
-	h.start("accepted", "pay", newFaultyPayment(faulty, "effect"))
+	h.startTransaction("accepted", "pay", newFaultyPayment(faulty, "effect"))
 	h.requireOutcome("accepted", "")
 	h.requireBalances(accounts, 900, 100)
 	status, err := h.cluster.GetNodeStatus(h.ctx, faulty)
@@ -86,19 +86,19 @@ func TestRepeatedSoleDissenterIsExcludedAndGivesUpLeadership(t *testing.T) {
 
 func TestMisbehavingProgramAbortsAlone(t *testing.T) {
 	h := startCluster(t, localcluster.Config{GroupCount: 1})
-	h.deposit("alice", 1000)
+	h.depositFunds("alice", 1000)
 	expectedCodes := map[string]string{
 		"panic": "panic", "loop": "cpu_limit", "recurse": "stack_overflow", "allocate": "memory_limit", "exit": "worker_crash",
 	}
 	for fault := range expectedCodes {
-		h.start(fault, "misbehave", payment{From: "alice", Amount: 100, Fault: fault})
-		h.start("beside-"+fault, "pay", payment{From: "alice", To: "bob", Amount: 100})
+		h.startTransaction(fault, "misbehave", payment{From: "alice", Amount: 100, Fault: fault})
+		h.startTransaction("beside-"+fault, "pay", payment{From: "alice", To: "bob", Amount: 100})
 	}
 	for fault, code := range expectedCodes {
 		h.requireOutcome("beside-"+fault, "")
 		h.requireOutcome(fault, code)
 	}
-	h.start("rest", "pay", payment{From: "alice", To: "bob", Amount: 500})
+	h.startTransaction("rest", "pay", payment{From: "alice", To: "bob", Amount: 500})
 	h.requireOutcome("rest", "")
 	h.requireBalances(accounts, 0, 1000)
 }

@@ -32,7 +32,7 @@ func TestRequestWhoseBodyFollowsTheRevocationIsRefused(t *testing.T) {
 	h := startCluster(t, localcluster.Config{Secure: true})
 	token, tokenPath := h.createToken("gateway", "--scope=start")
 	const start = `{"id":"late","program":"deposit","input":{"account":"a","amount":1}}`
-	h.deposit("shipper", 1)
+	h.depositFunds("shipper", 1)
 	node := platform.NodeID{}
 	h.requireAnswer(node, token, servicePath+"Submit", "{}", http.StatusOK, "starts")
 

@@ -104,9 +104,9 @@ func TestCarrierTokenIsConfinedOnEveryNode(t *testing.T) {
 		GroupCount: 2, Secure: true, NodeArguments: []string{"--enable-profiling"},
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: startQuoteFeed(t)},
 	})
-	h.deposit("shipper", 100_000)
+	h.depositFunds("shipper", 100_000)
 	for _, carrier := range []string{"carrier-7", "carrier-8"} {
-		h.start(carrier+"/c", "settle", settlement.Contract{Shipper: "shipper", Carrier: carrier, Lane: "CNSHA-NLRTM", Base: 1000, Escrow: 5000})
+		h.startTransaction(carrier+"/c", "settle", settlement.Contract{Shipper: "shipper", Carrier: carrier, Lane: "CNSHA-NLRTM", Base: 1000, Escrow: 5000})
 	}
 	token, _ := h.createToken("carrier-7", "--scope=send:sender=carrier-7", "--scope=read:id=carrier-7/*", ownKeyScope)
 	metricsToken, _ := h.createToken("prometheus", "--scope=metrics")
@@ -167,8 +167,8 @@ func TestCarrierTokenIsConfinedOnEveryNode(t *testing.T) {
 
 func TestRevocationEndsCallsAndReachesANodeWithAnEmptyDisk(t *testing.T) {
 	h := startCluster(t, localcluster.Config{GroupCount: 2, Secure: true})
-	h.deposit("shipper", 5000)
-	h.start("c", "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier-7", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000})
+	h.depositFunds("shipper", 5000)
+	h.startTransaction("c", "settle", settlement.Contract{Shipper: "shipper", Carrier: "carrier-7", Lane: "CNSHA-NLRTM", Base: 1, Escrow: 5000})
 	t.Setenv(credentials.AddressVariable, strings.Join(h.cluster.GetClientAddresses(), ","))
 	t.Setenv(credentials.CAVariable, h.cluster.GetCredentials().CAFile)
 	t.Setenv(credentials.TokenFileVariable, filepath.Join(h.cluster.GetCredentialsDirectory(), credentials.AdministratorTokenFileName))
@@ -249,7 +249,7 @@ func TestThreeRestartedNodesAcceptTokensUntilTheyExpire(t *testing.T) {
 	for _, node := range nodes[1:platform.Majority] {
 		h.requireNoError(h.cluster.Restart(node))
 	}
-	h.deposit("shipper", 1)
+	h.depositFunds("shipper", 1)
 	shortToken, _ := h.createToken("auditor", "--scope=read", "--lifetime=3s")
 	auditor, err := client.New(h.ctx, h.cluster.GetClientAddresses()[:platform.Majority], client.WithCAFile(h.cluster.GetCredentials().CAFile), client.WithToken(shortToken))
 	if err == nil {
@@ -309,7 +309,7 @@ func TestWrongCredentialsAreRefusedAndCertificatesAreRenewed(t *testing.T) {
 		metricsToken, _ := h.createToken("prometheus", "--scope=metrics")
 		h.requireAnswer(node, metricsToken, adminPath+"GetNodeStatus", "{}", http.StatusOK, `"alarms":[]`)
 	}
-	h.deposit("shipper", 1)
+	h.depositFunds("shipper", 1)
 }
 
 func TestWebPageCannotDriveALoopbackNode(t *testing.T) {

@@ -137,7 +137,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.requireRefusal(previous, last, "memory dump")
 	h.restartWith(current, last)
 	load.waitForCommits(100)
-	c.settleContracts(load.stop())
+	c.settleContracts(load.stopLoad())
 	h.requireNoRebuild()
 
 	// With an empty disk it refuses the leader's snapshot. The first release keeps downloading it instead.
@@ -151,7 +151,7 @@ func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
 	previous := buildPreviousRelease(t)
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
 	h.requireCommand(true, "Format version 2 is active", "cluster", "upgrade")
-	h.deposit("account", 7)
+	h.depositFunds("account", 7)
 	id := platform.NodeID{Slot: 2}
 	h.requireNoError(h.cluster.Kill(id))
 	h.requireRefusal(previous, id, "log entry")

@@ -46,8 +46,8 @@ func (b *bucket) mayContain(hash uint64) bool {
 	return result != 0
 }
 
-// seal completes the bucket. The seed binds it to its run and position, which exposes misdirected writes.
-func (b *bucket) seal(firstEntry uint64, encodedEntries []byte, seed uint64) {
+// sealEntries completes the bucket. The seed binds it to its run and position, which exposes misdirected writes.
+func (b *bucket) sealEntries(firstEntry uint64, encodedEntries []byte, seed uint64) {
 	binary.LittleEndian.PutUint64(b[firstEntryOffset:], firstEntry)
 	binary.LittleEndian.PutUint32(b[entryCountOffset:], uint32(len(encodedEntries)/entryBytes))
 	binary.LittleEndian.PutUint32(b[entryChecksumOffset:], uint32(xxh3.Hash(encodedEntries)))

@@ -22,7 +22,7 @@ func FuzzRun(f *testing.F) {
 		for index, firstEntry := range firstEntries {
 			var b bucket
 			b.addHash(decodeEntry(entries[index*entryBytes:]).hash)
-			b.seal(firstEntry, entries[index*entryBytes:][:entryBytes], 0)
+			b.sealEntries(firstEntry, entries[index*entryBytes:][:entryBytes], 0)
 			encoded = append(encoded, b[:]...)
 		}
 		return encoded

@@ -102,8 +102,8 @@ type readBuffers struct {
 	prefetchSum byte
 }
 
-// find appends the run's matches for hashes.
-func (r *run) find(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
+// findMatches appends the run's matches for hashes.
+func (r *run) findMatches(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
 	r.prefetchBuckets(hashes, buffers)
 	for queryIndex, hash := range hashes {
 		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)

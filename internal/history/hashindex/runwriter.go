@@ -47,7 +47,7 @@ func (w *runWriter) addEntry(entry Entry) {
 }
 
 func (w *runWriter) finishBucket() {
-	w.bucket.seal(w.run.EntryCount, w.bucketEntries, w.run.getChecksumSeed(w.bucketIndex))
+	w.bucket.sealEntries(w.run.EntryCount, w.bucketEntries, w.run.getChecksumSeed(w.bucketIndex))
 	_, bucketError := w.bucketWriter.Write(w.bucket[:])
 	_, entryError := w.entryWriter.Write(w.bucketEntries)
 	w.err = cmp.Or(w.err, bucketError, entryError)

@@ -32,7 +32,7 @@ func (c *Checker) getWrite(key writeKey) *writeState {
 	return w
 }
 
-func (w *writeState) apply() {
+func (w *writeState) countApplication() {
 	w.appliedCount++
 	w.checkCounts()
 }

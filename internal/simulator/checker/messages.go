@@ -51,7 +51,7 @@ func (m *messageModel) addMessage(content *enginepb.MessageContent, ttl int64, c
 func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, timerStart timerStart) {
 	content := accepted.Content
 	key := newMessageKey(content.Address, content.Sender, content.Id)
-	c.getWrite(key).apply()
+	c.getWrite(key).countApplication()
 	if earlier := c.messages.byKey[key]; earlier != nil && now < earlier.timerStart.logTime+earlier.ttl {
 		Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its TTL ends", content.Id, earlier.timerStart.logTime+earlier.ttl-now)
 	}

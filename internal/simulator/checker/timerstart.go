@@ -25,8 +25,8 @@ func (c *Checker) newTimerStart(entry *enginepb.Entry, now logTime) timerStart {
 	return timerStart{now.wall, math.MaxInt64, math.MaxInt64}
 }
 
-// merge returns the earlier start of an operation that two entries issue, of which one is void.
-func (s timerStart) merge(other timerStart) timerStart {
+// mergeWith returns the earlier start of an operation that two entries issue, of which one is void.
+func (s timerStart) mergeWith(other timerStart) timerStart {
 	return timerStart{min(s.logTime, other.logTime), min(s.trueTime, other.trueTime), min(s.monotonicTime, other.monotonicTime)}
 }
 

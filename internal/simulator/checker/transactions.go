@@ -119,7 +119,7 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 		c.countEvent("start by a transaction")
 	} else {
 		write := c.getWrite(writeKey{id: t.id})
-		write.apply()
+		write.countApplication()
 		if g.state.GetDeployment(start.Deployment).GetActivation() < write.minimumActivation {
 			Fail(CheckOutcome, "transaction %q starts on deployment %d, but was submitted after the later activation %d", t.id, start.Deployment, write.minimumActivation)
 		}
@@ -173,13 +173,13 @@ func (t *transaction) addOperations(step *enginepb.Step, timerStart timerStart) 
 		if key := (operationKey{operation.Id, operation.Digest}); t.operations[key].Operation == nil {
 			t.operations[key] = issuedOperation{operation, timerStart}
 		} else {
-			t.operations[key] = issuedOperation{t.operations[key].Operation, t.operations[key].timerStart.merge(timerStart)}
+			t.operations[key] = issuedOperation{t.operations[key].Operation, t.operations[key].timerStart.mergeWith(timerStart)}
 		}
 	}
 }
 
 func (c *Checker) applyCancellation(id string, status engine.CancelStatus) {
-	c.getWrite(writeKey{id: id, isCancellation: true}).apply()
+	c.getWrite(writeKey{id: id, isCancellation: true}).countApplication()
 	if status == engine.CancelAccepted {
 		c.transactions[id].isCancelled = true
 	}

@@ -6,7 +6,7 @@ type bug struct{ name, path, original, replacement string }
 // bugs lists what the simulator must catch. The last ones undo fixes that the simulator has led to.
 var bugs = []bug{
 	{"reply-before-fsync", "consensus/writer.go",
-		"log.Append(w.hardState.encode(), w.entries, true)", "log.Append(w.hardState.encode(), w.entries, len(w.entries) == 0)"},
+		"log.Append(w.hardState.encodeHardState(), w.entries, true)", "log.Append(w.hardState.encodeHardState(), w.entries, len(w.entries) == 0)"},
 	{"replay-uncommitted-record", "consensus/writer.go",
 		"w.current, w.next = &write, logWrite{}",
 		`w.current, w.next = &write, logWrite{}
@@ -27,7 +27,7 @@ var bugs = []bug{
 	{"read-without-read-index", "leader/reads.go", "r.Log.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"lookup-without-read-index", "replica/requests.go", "r.consensus.ReadIndex(func(err error) {", "func(done func(error)) { done(nil) }(func(err error) {"},
 	{"resend-claimed-fetch", "leader/fetches.go",
-		"case operation.Claimed && !job.ownsClaim:", "case operation.Claimed && !job.ownsClaim:\njob.ownsClaim = true\nf.start(queue, job)\ncase false:"},
+		"case operation.Claimed && !job.ownsClaim:", "case operation.Claimed && !job.ownsClaim:\njob.ownsClaim = true\nf.startFetch(queue, job)\ncase false:"},
 	{"fetch-without-claim", "leader/fetches.go", "case !endpoint.Idempotent && !job.ownsClaim:", "case !endpoint.Idempotent && false:"},
 	{"commit-with-two-attestations", "leader/verdicts.go", "matching.getCount() < platform.Majority {", "matching.getCount() < 2 {"},
 	{"ignore-attested-hashes", "leader/verdicts.go", "hash == r.candidates[position].hash {", "hash != (engine.Digest{}) {"},
@@ -35,7 +35,7 @@ var bugs = []bug{
 	{"skip-message-deduplication", "leader/admission.go", "w.isDuplicate = exists[i]", "w.isDuplicate = exists[i] && w.message == nil"},
 	{"no-chunk-deduplication", "leader/streams.go",
 		"if chunk.Sequence <= position.LastReceived {", "if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\nchunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
-			"entry := &m.proposer.reserve(0).entry\nentry.Chunks = append(entry.Chunks, chunk)"},
+			"entry := &m.proposer.reserveBytes(0).entry\nentry.Chunks = append(entry.Chunks, chunk)"},
 	{"new-leader-forgets-fetches", "leader/leader.go", "l.backups.resumeFetches(t)", ""},
 	{"trust-local-clock", "groupclock/groupclock.go", "return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
 	{"accept-stale-step", "engine/transaction.go", "&& step.RecordHash == t.HashRecord(t.Record) {", "{"},
