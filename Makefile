@@ -22,7 +22,7 @@ test:
 	$(GO) test -p 1 -timeout 30m ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
-# Takes about five minutes. See docs/promise-check.md.
+# Takes about ten minutes. See docs/promise-check.md.
 promise-check:
 	$(GO) run ./tests/promisecheck run
 
