@@ -39,8 +39,11 @@ func TestGroupWithoutNodeInitRecoversByTheRemedy(t *testing.T) {
 		h.requireNoError(h.cluster.Restart(id))
 	}
 	h.waitForProblem("5 of 5 disks are empty")
+	// All nodes stop first. Three initialized nodes would elect a leader, which rebuilds a running node before its init.
 	for _, id := range ids {
 		h.requireNoError(h.cluster.Terminate(id))
+	}
+	for _, id := range ids {
 		requireCommand(t, true, "Initialized", "node", "init", "--topology", h.cluster.GetTopologyPath(),
 			"--group=0", fmt.Sprint("--slot=", id.Slot), "--data-dir", h.cluster.GetPaths(id).DataDirectory)
 		h.requireNoError(h.cluster.Restart(id))
