@@ -56,7 +56,8 @@ The clocks (slow, correct, correct) and (correct, fast, fast) give three restart
 | Monotonic timer | 34, all late |
 
 Without the survivors' time, `TestSurvivorConfirmsTime` sees a margin of 5 h. The simulator's check now allows no early timer in any case.
-The seeds 400,001 to 406,000 pass, but none of them commits an entry with a margin.
+The seeds 400,001 to 406,000 pass, but none of them commits an entry with a margin. Seeds with outages were added afterwards, and found
+more bugs; see `check-review.md`.
 A temporary build therefore put a margin of 10,000 s into every second entry at random, and verified after each entry that every monotonic timer has a
 live subject. The seeds 1 to 500 passed.
 
