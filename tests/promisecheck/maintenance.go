@@ -46,7 +46,7 @@ func waitUntil(check func() error) error {
 func (j *injector) recordMaintenance(procedure func()) {
 	began := record.GetTime()
 	procedure()
-	j.runCommand(record.WaitForHealth, record.Success, "cluster", "status", "--wait", "--timeout", recoveryTimeout.String())
+	j.recordCommand(record.WaitForHealth, "cluster status", record.Success, func() error { return waitUntil(j.workload.CheckHealth) })
 	for group := range j.cluster.Groups {
 		j.writer.Append(record.Event{Fault: &record.Fault{
 			Name: j.name, Kind: record.Maintenance, Group: group, Began: began, From: began, To: record.GetTime(),

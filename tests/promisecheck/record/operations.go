@@ -123,7 +123,7 @@ type Listing struct {
 // Health holds the answers of Call.Node to GetClusterStatus and to /safe-to-stop.
 type Health struct {
 	Call
-	// HealthyGroups has one element per group.
+	// HealthyGroups has one element per group. The alarm about the feed's forged replies does not count.
 	HealthyGroups []bool `json:"healthy_groups"`
 	IsSafeToStop  bool   `json:"safe_to_stop,omitempty"`
 	ActivityEpoch int64  `json:"activity_epoch"`

@@ -143,6 +143,30 @@ func (w *Workload) listTransactions() {
 	w.writer.Append(record.Event{Listing: listing})
 }
 
+// checkGroupHealth fails unless the group is healthy, or is degraded only by the alarm that the feed's forged replies raise.
+func checkGroupHealth(group *reprisev1.GroupReport) error {
+	otherProblems := slices.DeleteFunc(slices.Clone(group.Problems), func(problem string) bool { return strings.Contains(problem, "has the alarm signature:") })
+	if group.Health == reprisev1.Health_HEALTH_HEALTHY || group.Health == reprisev1.Health_HEALTH_DEGRADED && len(group.Problems) > 0 && len(otherProblems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("group %d has %v, with the problems %q", group.Group, group.Health, otherProblems)
+}
+
+func (w *Workload) getClusterStatus() (*reprisev1.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), rawCallTimeout)
+	defer cancel()
+	return w.client.GetClusterStatus(ctx)
+}
+
+// CheckHealth applies checkGroupHealth to every group.
+func (w *Workload) CheckHealth() error {
+	status, err := w.getClusterStatus()
+	for _, group := range status.GetGroups() {
+		err = errors.Join(err, checkGroupHealth(group))
+	}
+	return err
+}
+
 // recordHealth asks a random node for the cluster's status, and whether it is safe to stop.
 func (w *Workload) recordHealth() {
 	via, node := w.chooseAdministratorRoute()
@@ -158,7 +182,7 @@ func (w *Workload) recordHealth() {
 		return
 	}
 	for _, group := range status.Groups {
-		health.HealthyGroups = append(health.HealthyGroups, group.Health == reprisev1.Health_HEALTH_HEALTHY)
+		health.HealthyGroups = append(health.HealthyGroups, checkGroupHealth(group) == nil)
 	}
 	activity := status.Activity
 	health.ActivityEpoch, health.Counts = status.ActivityEpoch, [3]uint64{activity.GetStartCount(), activity.GetCommitCount(), activity.GetAbortCount()}
@@ -188,9 +212,7 @@ func (w *Workload) scrapeMetrics() {
 
 // GetReplicaStates returns the monitoring state of every node, or an error if one has none.
 func (w *Workload) GetReplicaStates() (map[record.Node]*reprisev1.ReplicaState, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), rawCallTimeout)
-	defer cancel()
-	status, err := w.client.GetClusterStatus(ctx)
+	status, err := w.getClusterStatus()
 	states := map[record.Node]*reprisev1.ReplicaState{}
 	for group, report := range status.GetGroups() {
 		for slot, replica := range report.Replicas {
