@@ -73,14 +73,14 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		httpClient: &http.Client{Transport: &http.Transport{}},
 		exitSignal: make(chan struct{}),
 	}
-	if err := cluster.start(ctx); err != nil {
+	if err := cluster.startAllNodes(ctx); err != nil {
 		cluster.Stop()
 		return nil, fmt.Errorf("start local cluster: %w", err)
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) start(ctx context.Context) error {
+func (c *Cluster) startAllNodes(ctx context.Context) error {
 	if runtime.GOOS != "linux" {
 		return fmt.Errorf("the operating system is %s, expected linux", runtime.GOOS)
 	}

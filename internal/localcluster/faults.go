@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -165,7 +166,7 @@ func (c *Cluster) applyPartition(node *node) error {
 		isRetryable, err := c.postBlockedSlots(ctx, node)
 		if err == nil {
 			node.appliedBlockedSlots = node.blockedSlots
-		} else if !isRetryable || !waitForNextPoll(ctx) {
+		} else if !isRetryable || !contexttime.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("partition node %v: %w", node.id, err)
 		}
 	}

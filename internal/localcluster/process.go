@@ -174,12 +174,12 @@ func killNodes(nodes ...*node) {
 	table := readProcessTable()
 	var kills sync.WaitGroup
 	for _, node := range nodes {
-		kills.Go(func() { node.kill(table) })
+		kills.Go(func() { node.killProcesses(table) })
 	}
 	kills.Wait()
 }
 
-func (n *node) kill(table processTable) {
+func (n *node) killProcesses(table processTable) {
 	n.sampleUsage(table)
 	n.mutex.Lock()
 	process := n.process

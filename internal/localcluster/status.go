@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -45,7 +46,7 @@ func (c *Cluster) FindLeader(ctx context.Context, group int) (platform.NodeID, e
 		if slot := findLeaderSlot(statuses); slot != platform.NoSlot {
 			return nodes[slot].id, nil
 		}
-		if !waitForNextPoll(ctx) {
+		if !contexttime.Sleep(ctx, pollInterval) {
 			return platform.NodeID{}, fmt.Errorf("group %d has no serving leader: %w", group, context.Cause(ctx))
 		}
 	}
@@ -83,7 +84,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			if ctx.Err() == nil {
 				description = describeStatuses(statuses)
 			}
-			if !waitForNextPoll(ctx) {
+			if !contexttime.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("group %d is not ready (%s): %w", nodes[0].id.Group, description, context.Cause(ctx))
 			}
 		}
@@ -118,7 +119,7 @@ func (c *Cluster) WaitUntilCaughtUp(ctx context.Context, id platform.NodeID, nee
 		if slot := findLeaderSlot(statuses); slot != platform.NoSlot {
 			commitIndex = statuses[slot].CommitIndex
 		}
-		if !waitForNextPoll(ctx) {
+		if !contexttime.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("node %v has not caught up: %w", id, context.Cause(ctx))
 		}
 	}
@@ -182,16 +183,6 @@ func (c *Cluster) GetBaseURL(id platform.NodeID) string {
 		return "https://" + c.topology.GetNode(id).Client
 	}
 	return "http://" + c.topology.GetNode(id).Client
-}
-
-// waitForNextPoll returns false if ctx ends first.
-func waitForNextPoll(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pollInterval):
-		return true
-	}
 }
 
 func mapConcurrently[Result any](nodes []*node, function func(*node) Result) []Result {

@@ -41,7 +41,7 @@ func (c *Cluster) GetUsage() ClusterUsage {
 	for _, node := range c.nodes {
 		usage := node.sampleUsage(table)
 		total.Nodes[node.id] = usage
-		total.add(usage)
+		total.addUsage(usage)
 	}
 	return total
 }
@@ -100,14 +100,14 @@ func (t processTable) sumUsage(processID int) Usage {
 	for _, child := range t[processID] {
 		// A child between vfork and exec reports its parent's memory.
 		if child.Flags&forkedWithoutExecFlag == 0 {
-			usage.add(t.sumUsage(child.PID))
+			usage.addUsage(t.sumUsage(child.PID))
 		}
 	}
 	usage.WorkerResidentBytes = usage.ResidentBytes - int64(status.VmRSS)
 	return usage
 }
 
-func (u *Usage) add(other Usage) {
+func (u *Usage) addUsage(other Usage) {
 	u.CPUTime += other.CPUTime
 	u.ResidentBytes += other.ResidentBytes
 	u.WorkerResidentBytes += other.WorkerResidentBytes

@@ -76,7 +76,7 @@ func (c *checker) checkAccount(account *account) {
 	}
 	expected := account.initial
 	for _, posting := range postings {
-		expected = expected.add(newTotal(posting.amount))
+		expected = expected.addTotal(newTotal(posting.amount))
 	}
 	if final := account.final; final.hasAmount && (expected.compareTo(final.amount) != 0 || final.amount < 0) {
 		c.reportViolation(RuleBalance, "account %q ends with %d, but its initial balance %v and its %d commits give %v",
@@ -134,11 +134,11 @@ func (c *checker) checkReservations(account *account, bounds *balanceBounds) {
 		case contract.Outcome == OutcomeInsufficientFunds:
 			refused = append(refused, int(contractIndex))
 		case contract.Outcome == OutcomeSuspended:
-			suspendedEscrow = suspendedEscrow.add(newTotal(terms.Escrow))
+			suspendedEscrow = suspendedEscrow.addTotal(newTotal(terms.Escrow))
 		case contract.firstRequestAt != trace.Never:
 			// A contract that was priced before this one started, and committed, has held its payout since.
-			highest := bounds.initial.add(bounds.possibleCredits.sumUntil(contract.firstRequestAt + c.FeedTolerance)).
-				subtract(bounds.possibleDebits.sumBefore(terms.At - 2*c.FeedTolerance))
+			highest := bounds.initial.addTotal(bounds.possibleCredits.sumUntil(contract.firstRequestAt + c.FeedTolerance)).
+				subtractTotal(bounds.possibleDebits.sumBefore(terms.At - 2*c.FeedTolerance))
 			if highest.compareTo(terms.Escrow) < 0 {
 				c.reportContract(RuleBalance, int(contractIndex), "reserved %d, but account %q had at most %v", terms.Escrow, account.name, highest)
 			}
@@ -155,8 +155,8 @@ func (c *checker) checkReservations(account *account, bounds *balanceBounds) {
 	for _, contractIndex := range refused {
 		terms, contract := c.index.Contracts.Get(contractIndex), &c.Contracts[contractIndex]
 		sentAt := terms.At - c.PlayerTolerance
-		lowest := bounds.initial.add(bounds.acknowledgedCredits.sumBefore(sentAt)).add(releases.sumBefore(sentAt)).
-			subtract(claims.sumUntil(contract.FinishedAt + c.PlayerTolerance))
+		lowest := bounds.initial.addTotal(bounds.acknowledgedCredits.sumBefore(sentAt)).addTotal(releases.sumBefore(sentAt)).
+			subtractTotal(claims.sumUntil(contract.FinishedAt + c.PlayerTolerance))
 		if lowest.compareTo(terms.Escrow) >= 0 || terms.Escrow == 0 {
 			c.reportContract(RuleAbort, contractIndex, "aborted with insufficient_funds for escrow %d, but account %q had at least %v free",
 				terms.Escrow, account.name, lowest)

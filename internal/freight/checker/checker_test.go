@@ -218,8 +218,8 @@ func TestUnfinishedContractIsNoWrongAnswer(t *testing.T) {
 
 func TestTotalExceedsInt64(t *testing.T) {
 	large := newTotal(1 << 62)
-	sum := large.add(large).add(large).add(large)
-	if sum.compareTo(1<<63-1) <= 0 || sum.String() != "18446744073709551616" || newTotal(1).subtract(sum).add(sum).compareTo(1) != 0 {
+	sum := large.addTotal(large).addTotal(large).addTotal(large)
+	if sum.compareTo(1<<63-1) <= 0 || sum.String() != "18446744073709551616" || newTotal(1).subtractTotal(sum).addTotal(sum).compareTo(1) != 0 {
 		t.Errorf("the sum is %v", sum)
 	}
 }

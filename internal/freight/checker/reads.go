@@ -20,8 +20,8 @@ func (c *checker) checkReadBounds(account *account, bounds *balanceBounds) {
 	for _, observed := range account.reads {
 		read := &c.Reads[observed.index]
 		sentAt, receivedAt := read.sentAt-c.PlayerTolerance, read.ReceivedAt+c.PlayerTolerance
-		lowest := bounds.initial.add(bounds.acknowledgedCredits.sumBefore(sentAt)).subtract(bounds.possibleDebits.sumUntil(receivedAt))
-		highest := bounds.initial.add(bounds.possibleCredits.sumUntil(receivedAt)).subtract(bounds.acknowledgedDebits.sumBefore(sentAt))
+		lowest := bounds.initial.addTotal(bounds.acknowledgedCredits.sumBefore(sentAt)).subtractTotal(bounds.possibleDebits.sumUntil(receivedAt))
+		highest := bounds.initial.addTotal(bounds.possibleCredits.sumUntil(receivedAt)).subtractTotal(bounds.acknowledgedDebits.sumBefore(sentAt))
 		if lowest.compareTo(observed.balance) > 0 || highest.compareTo(observed.balance) < 0 || observed.balance < 0 {
 			c.reportRead(account, observed, "but the commits known by then allow only %v to %v, and nothing negative", lowest, highest)
 		}
@@ -53,7 +53,7 @@ func (c *checker) checkSnapshots(account *account, postings []posting) {
 	snapshots[0].balance, snapshots[len(postings)].supersededAt = account.initial, trace.Never
 	for index, posting := range postings {
 		snapshots[index].supersededAt = posting.acknowledgedAt
-		snapshots[index+1].balance = snapshots[index].balance.add(newTotal(posting.amount))
+		snapshots[index+1].balance = snapshots[index].balance.addTotal(newTotal(posting.amount))
 		snapshots[index+1].earliestAt = max(snapshots[index].earliestAt, posting.earliestAt)
 	}
 	for _, observed := range account.reads {

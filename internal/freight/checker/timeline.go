@@ -18,12 +18,12 @@ type total struct {
 
 func newTotal(amount int64) total { return total{amount >> 63, uint64(amount)} }
 
-func (t total) add(other total) total {
+func (t total) addTotal(other total) total {
 	low, carry := bits.Add64(t.low, other.low, 0)
 	return total{t.high + other.high + int64(carry), low}
 }
 
-func (t total) subtract(other total) total {
+func (t total) subtractTotal(other total) total {
 	low, borrow := bits.Sub64(t.low, other.low, 0)
 	return total{t.high - other.high - int64(borrow), low}
 }
@@ -53,7 +53,7 @@ func (t *timeline) addAmount(at trace.Time, amount int64) {
 func (t timeline) accumulateAmounts() {
 	slices.SortFunc(t, func(a, b timelinePoint) int { return cmp.Compare(a.at, b.at) })
 	for index := 1; index < len(t); index++ {
-		t[index].amount = t[index].amount.add(t[index-1].amount)
+		t[index].amount = t[index].amount.addTotal(t[index-1].amount)
 	}
 }
 

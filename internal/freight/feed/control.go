@@ -128,7 +128,7 @@ func (b *barriers) recordPoll(poll barrierPoll, now trace.Time) trace.Time {
 	for other, waiter := range b.waiters {
 		if waiter.openedAt == trace.Never && now-waiter.polledAt < barrierTimeout &&
 			other.Name == poll.Name && other.Shard.Count == poll.Shard.Count {
-			if rival := waitersByShard[other.Shard.Index]; rival == nil || rival.polledAt < waiter.polledAt {
+			if previousWaiter := waitersByShard[other.Shard.Index]; previousWaiter == nil || previousWaiter.polledAt < waiter.polledAt {
 				waitersByShard[other.Shard.Index] = waiter
 			}
 		}

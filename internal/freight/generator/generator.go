@@ -173,26 +173,26 @@ func (g *generator) addSteadyContract() {
 		contract.Escrow = contract.Base + contract.FuelLitres*lowEscrowPrice
 	}
 	startAt, delay := g.now, g.drawDelay()
-	fate := 100 * g.random.Float64()
-	hasFate := func(percent float64) bool {
-		fate -= percent
-		return fate < 0
+	scenarioSample := 100 * g.random.Float64()
+	selectsScenario := func(percent float64) bool {
+		scenarioSample -= percent
+		return scenarioSample < 0
 	}
 	switch {
-	case hasFate(percents.EarlyProof):
+	case selectsScenario(percents.EarlyProof):
 		g.addProof(g.now, contract.Contract, carrier)
 		startAt += g.drawTime(raceWindow)
-	case hasFate(percents.Voyage):
+	case selectsScenario(percents.Voyage):
 		contract.Voyage = g.getOpenVoyage(carrier)
-	case hasFate(percents.Cancel):
+	case selectsScenario(percents.Cancel):
 		// The cancel is added after the contract, which it may follow in the same millisecond.
 		cancelAt := startAt + g.drawTime(g.proofDelay)
 		defer g.addEvent(cancelAt, trace.Event{Operation: trace.OperationCancel, Contract: contract.Contract})
 		g.maybeAddRacingProof(cancelAt, contract.Contract, carrier)
-	case hasFate(percents.Expiry):
+	case selectsScenario(percents.Expiry):
 		contract.Deadline = max(delay-delay%trace.Millisecond, trace.Millisecond)
 		g.maybeAddRacingProof(startAt+delay, contract.Contract, carrier)
-	case hasFate(percents.Replace) && isFunded && len(g.suspended) > 0:
+	case selectsScenario(percents.Replace) && isFunded && len(g.suspended) > 0:
 		oldest := g.suspended[0]
 		g.suspended = append(g.suspended[1:], suspendedContract{contractSerial, carrier})
 		g.addProof(startAt+delay, g.formatName("c-", oldest.serial), oldest.carrier)

@@ -45,7 +45,7 @@ type Options struct {
 type Percents struct {
 	// A contract has at most one of these fates. Otherwise its proof follows it.
 	EarlyProof, Voyage, Cancel, Expiry, Replace float64
-	// These are independent of the fate and of each other.
+	// These are independent of the scenario and of each other.
 	Duplicate, WrongCarrier, Repeat, InsufficientFunds, EscrowExceeded, Read float64
 }
 

@@ -190,7 +190,7 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 		if e.feedProcess, err = startFeedProcess(executable, e.FeedArguments); err != nil {
 			return endpoint, err
 		}
-		e.cleanups, address = append(e.cleanups, e.feedProcess.stop), e.feedProcess.address
+		e.cleanups, address = append(e.cleanups, e.feedProcess.stopProcess), e.feedProcess.address
 	}
 	e.feed = feed.NewClient(address)
 	e.cleanups = append(e.cleanups, e.feed.Close)

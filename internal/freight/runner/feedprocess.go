@@ -46,13 +46,13 @@ func startFeedProcess(executable string, arguments []string) (*feedProcess, erro
 	}()
 	var publicKey string
 	if _, err := fmt.Fscanf(bufio.NewReader(reader), FeedAnnouncementFormat, &process.address, &publicKey); err != nil {
-		process.stop()
+		process.stopProcess()
 		return nil, process.exitErr
 	}
 	return process, nil
 }
 
-func (p *feedProcess) stop() {
+func (p *feedProcess) stopProcess() {
 	p.kill()
 	<-p.exited
 }

@@ -72,8 +72,8 @@ func (i *Interval) formatText() string {
 	return text
 }
 
-// complete fills the fields that follow from the others. failure is nil if the run passed.
-func (r *Report) complete(config *Config, failure error) {
+// completeFields fills the fields that follow from the others. failure is nil if the run passed.
+func (r *Report) completeFields(config *Config, failure error) {
 	r.Version, r.Seed, r.Rate, r.GroupCount = reportVersion, config.Workload.Seed, config.Workload.Rate, config.Environment.GroupCount
 	if r.Passed = failure == nil; !r.Passed {
 		r.Error = failure.Error()

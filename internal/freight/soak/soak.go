@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	} else {
 		err = s.removeNodeData()
 	}
-	s.report.complete(&s.Config, failure)
+	s.report.completeFields(&s.Config, failure)
 	return &s.report, errors.Join(err, s.writeReport(&s.report))
 }
 

@@ -25,7 +25,7 @@ func TestReportNamesGrowingResources(t *testing.T) {
 		for _, mean := range test.means {
 			report.Intervals = append(report.Intervals, Interval{Resources: Resources{AllNodes: Statistics{test.resource: {Mean: mean}}}})
 		}
-		report.complete(&Config{}, nil)
+		report.completeFields(&Config{}, nil)
 		names := report.listGrowingNames()
 		if report.LevelsOff != test.levelsOff || (test.expected == "") != (len(names) == 0) || len(names) > 0 && !slices.Equal(names, []string{test.expected}) {
 			t.Errorf("%s: LevelsOff is %v and %q grow; expected %v and %q", test.name, report.LevelsOff, names, test.levelsOff, test.expected)

@@ -3,6 +3,8 @@ package trace
 import (
 	"context"
 	"time"
+
+	"github.com/gendry-freight/reprise/internal/contexttime"
 )
 
 // Clock maps a trace's times to the local monotonic clock.
@@ -17,10 +19,7 @@ func (c Clock) GetTime() Time { return NewTime(time.Since(c.Origin)) }
 // SleepUntil returns true once GetTime has reached at, or false if ctx ends first.
 func (c Clock) SleepUntil(ctx context.Context, at Time) bool {
 	if remaining := at.ToDuration() - time.Since(c.Origin); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
+		return contexttime.Sleep(ctx, remaining)
 	}
 	return ctx.Err() == nil
 }

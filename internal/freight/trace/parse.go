@@ -77,7 +77,7 @@ type lineParser struct {
 	err  error
 }
 
-func take[T any](field *T) T {
+func takeField[T any](field *T) T {
 	var zero T
 	value := *field
 	*field = zero
@@ -92,7 +92,7 @@ func (p *lineParser) setError(format string, arguments ...any) {
 
 func (p *lineParser) takeEvent(event *Event) {
 	l := &p.line
-	event.Operation = Operation(strings.ToLower(string(take(&l.Operation))))
+	event.Operation = Operation(strings.ToLower(string(takeField(&l.Operation))))
 	switch event.Operation {
 	case OperationAccount:
 		event.Account = p.takeName("account", &l.Account)
@@ -139,7 +139,7 @@ func (p *lineParser) takeContract(event *Event) {
 
 func (p *lineParser) takeFeedChange() *FeedChange {
 	l := &p.line
-	change := &FeedChange{ErrorPercent: take(&l.ErrorPercent)}
+	change := &FeedChange{ErrorPercent: takeField(&l.ErrorPercent)}
 	if l.Latency != nil {
 		change.Latency = new(takeNumber(p, "latency_ms", &l.Latency, maxTime))
 	}
@@ -152,7 +152,7 @@ func (p *lineParser) takeFeedChange() *FeedChange {
 }
 
 func (p *lineParser) takeAccounts() []string {
-	accounts := take(&p.line.Accounts)
+	accounts := takeField(&p.line.Accounts)
 	if len(accounts) == 0 || len(accounts) > limits.MaxReadKeys {
 		p.setError(`field "accounts" has %d names; expected 1 to %d`, len(accounts), limits.MaxReadKeys)
 	}
@@ -165,25 +165,25 @@ func (p *lineParser) takeAccounts() []string {
 
 func (p *lineParser) takeFault() *Fault {
 	l := &p.line
-	fault := &Fault{Action: Action(strings.ToLower(string(take(&l.Action))))}
+	fault := &Fault{Action: Action(strings.ToLower(string(takeField(&l.Action))))}
 	switch fault.Action {
 	case ActionKill, ActionPause:
 		fault.Group = int(takeNumber(p, "group", &l.Group, math.MaxInt32))
 		if l.Leader != nil {
-			fault.Leader = *take(&l.Leader)
+			fault.Leader = *takeField(&l.Leader)
 		}
 		if l.Followers != nil {
 			fault.Followers = int(takeNumber(p, "followers", &l.Followers, platform.GroupSize))
 		}
 		if l.Erase != nil && (fault.Action == ActionKill || !*l.Erase) {
-			fault.Erase = *take(&l.Erase)
+			fault.Erase = *takeField(&l.Erase)
 		}
 		if fault.Leader && fault.Followers == platform.GroupSize {
 			p.setError(`field "followers" is %d; a leader has %d followers`, fault.Followers, platform.GroupSize-1)
 		}
 	case ActionPartition:
 		fault.Group = int(takeNumber(p, "group", &l.Group, math.MaxInt32))
-		fault.Sizes = take(&l.Sizes)
+		fault.Sizes = takeField(&l.Sizes)
 		nodeCount := 0
 		for _, size := range fault.Sizes {
 			nodeCount += min(size, platform.GroupSize+1)
@@ -199,7 +199,7 @@ func (p *lineParser) takeFault() *Fault {
 }
 
 func (p *lineParser) takeName(name string, field *string) string {
-	value := take(field)
+	value := takeField(field)
 	if value == "" {
 		p.setError("field %q is missing or empty", name)
 	} else if len(value) > limits.MaxIDBytes {
@@ -209,7 +209,7 @@ func (p *lineParser) takeName(name string, field *string) string {
 }
 
 func takeNumber[T ~int64](p *lineParser, name string, field **T, maximum T) T {
-	value := take(field)
+	value := takeField(field)
 	switch {
 	case value == nil:
 		p.setError("field %q is missing", name)
