@@ -43,7 +43,7 @@ type Options struct {
 
 // Percents are shares of the contracts in the steady phase.
 type Percents struct {
-	// A contract has at most one of these fates. Otherwise its proof follows it.
+	// A contract has at most one of these scenarios. Otherwise its proof follows it.
 	EarlyProof, Voyage, Cancel, Expiry, Replace float64
 	// These are independent of the scenario and of each other.
 	Duplicate, WrongCarrier, Repeat, InsufficientFunds, EscrowExceeded, Read float64
