@@ -27,7 +27,7 @@ const (
 
 // Defaults for the optional fields of Config.
 const (
-	DefaultSnapshotLogBytes  = 64 << 20
+	DefaultSnapshotLogBytes  = 384 << 20
 	DefaultHeartbeatInterval = 100 * time.Millisecond
 	DefaultElectionTimeout   = 900 * time.Millisecond
 	DefaultDiskStallTimeout  = 2 * time.Second

@@ -11,7 +11,9 @@ const (
 	// minBackgroundItems per second up to maxSustainedItems, so that the backlog cannot grow without bound.
 	backlogGracePeriod = 4 * time.Second
 	maxSustainedItems  = 160
-	commitDelayTarget  = 2 * time.Millisecond
+	// A fetch leads to the rest of its transaction, and a backlog of them ends with their deadlines at the latest.
+	maxSustainedFetches = 32
+	commitDelayTarget   = 2 * time.Millisecond
 	// A client waits for the transactions of a wake-up, so it may cause more delay, and has a higher minimum.
 	wakeCommitDelayTarget = 4 * time.Millisecond
 	minWakeItems          = 32
@@ -29,6 +31,8 @@ const (
 type backgroundBudget struct {
 	// itemCount is the budget of each kind for one entry.
 	itemCount int
+	// sustainedCount is the minimum that a lasting backlog has reached.
+	sustainedCount int
 	// baseCommitDelay follows the lowest recent time from proposal to application, and excessDelay is how much
 	// longer the last entry took.
 	baseCommitDelay, excessDelay time.Duration
@@ -50,14 +54,18 @@ func (b *backgroundBudget) adaptToDelay(now, commitDelay time.Duration, hasWakeU
 	case b.excessDelay <= commitDelayTarget || (hasWakeUps && b.excessDelay <= wakeCommitDelayTarget):
 		b.itemCount = min(maxBackgroundItems, b.itemCount+backgroundItemStep)
 	default:
-		b.itemCount = b.itemCount * 7 / 8
+		b.itemCount = max(minBackgroundItems, b.itemCount*7/8)
 	}
 	overdueSeconds := int(max(0, now-b.clearTime-backlogGracePeriod) / time.Second)
-	b.itemCount = max(b.itemCount, min(maxSustainedItems, (1+overdueSeconds)*minBackgroundItems))
+	b.sustainedCount = min(maxSustainedItems, (1+overdueSeconds)*minBackgroundItems)
 }
 
 func (b *backgroundBudget) getTimerBudget(commandCount int) int {
-	return b.itemCount + commandCount/commandsPerTimer
+	return max(b.itemCount, b.sustainedCount) + commandCount/commandsPerTimer
+}
+
+func (b *backgroundBudget) getFetchBudget() int {
+	return max(b.itemCount, min(b.sustainedCount, maxSustainedFetches))
 }
 
 // takeWakeBudget is called once for each entry.
@@ -65,5 +73,5 @@ func (b *backgroundBudget) takeWakeBudget(busyTransactionCount int) int {
 	if b.entryCount++; b.excessDelay > overloadCommitDelay && b.entryCount%overloadWakePeriod != 0 {
 		return 0
 	}
-	return max(minWakeItems, min(b.itemCount, wakeWindow-busyTransactionCount))
+	return max(minWakeItems, min(max(b.itemCount, b.sustainedCount), wakeWindow-busyTransactionCount))
 }

@@ -158,7 +158,7 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 // renewCredit is called for each applied entry, and for each tick without entries.
 func (f *fetchScheduler) renewCredit() {
 	for _, queue := range f.endpoints {
-		queue.backlogCredit = f.proposer.background.itemCount
+		queue.backlogCredit = f.proposer.background.getFetchBudget()
 	}
 }
 
