@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/tests/promisecheck/checker"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
@@ -40,7 +41,7 @@ func listScenarios() []scenario {
 		{"revoke-and-restore-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore) }},
 		{"revoke-and-restore-two-of-three-holders-with-reboot", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore, reboot) }},
 		{"revoke-and-erase-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, erase) }},
-		{"no-fault", false, func(*injector) { time.Sleep(faultDuration) }},
+		{"no-fault", false, func(*injector) { time.Sleep(checker.SettlingTime + faultDuration) }},
 		{"crash-follower", false, func(j *injector) { j.crashNodes(j.getSlots()[1:2], faultDuration) }},
 		{"pause-follower", false, func(j *injector) { j.pauseNodes(j.getSlots()[1:2]) }},
 		{"slow-follower", false, slowDownFollower},

@@ -141,7 +141,7 @@ func checkDuplicatesHaveOriginals(x *index, v *Verdict) {
 			write.Kind == record.Cancel && (t == nil || t.getCode() != "cancelled") {
 			continue
 		}
-		mayBeRetried := !write.NoForward && x.isDisturbed(write.Sent.Add(-settlingTime), write.Received, nil)
+		mayBeRetried := !write.NoForward && x.isDisturbed(write.Sent.Add(-SettlingTime), write.Received, nil)
 		v.require(mayBeRetried || slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
 			return other != write && other.MayHaveEffect() && other.Sent < write.Received
 		}), "%s %s is a duplicate without an original: %+v", write.Kind, write.ID, write.Call)

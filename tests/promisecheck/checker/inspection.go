@@ -175,7 +175,7 @@ func checkListings(x *index, v *Verdict) {
 			if !strings.HasPrefix(t.id, listing.Prefix) || isListed[entryKey{t.id, true}] || isListed[entryKey{t.id, false}] {
 				continue
 			}
-			mayBeAborting := t.getCode() != "" && listing.Sent < t.outcome.Received && t.outcome.Received < listing.Received.Add(settlingTime)
+			mayBeAborting := t.getCode() != "" && listing.Sent < t.outcome.Received && t.outcome.Received < listing.Received.Add(SettlingTime)
 			if t.starts.getAcknowledgment() < listing.Sent && !mayBeAborting {
 				v.addViolation("the list of %q from %v to %v omits %s, which ended as %+v", listing.Prefix, listing.Sent, listing.Received, t.id, t.outcome)
 			}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// settlingTime is how long after a fault's end the cluster still counts as disturbed for timers.
-	settlingTime = 5 * time.Second
+	// SettlingTime is how long after a fault's end the cluster still counts as disturbed for timers.
+	SettlingTime = 5 * time.Second
 	// minLatencySampleCount is the least number of contracts from which a p99 is computed.
 	minLatencySampleCount = 100
 )
@@ -124,7 +124,7 @@ func measureDeadlineLateness(x *index, v *Verdict) {
 	for _, t := range x.transactions {
 		_, deadline := t.getDeadlineRange()
 		if t.start.Program == schema.ExpireProgram && t.outcome != nil && deadline < never &&
-			!x.isDisturbed(deadline.Add(-settlingTime), deadline.Add(clockTolerance), nil) {
+			!x.isDisturbed(deadline.Add(-SettlingTime), deadline.Add(clockTolerance), nil) {
 			samples = append(samples, sample{t.outcome.Received.Sub(deadline), fmt.Sprintf("%s at %v", t.id, deadline)})
 		}
 	}

@@ -36,7 +36,7 @@ func (x *index) indexTokens() {
 // hasWrongClock reports whether a clock jump can have affected call. Nodes judge expiry by their own clocks.
 func (x *index) hasWrongClock(call record.Call) bool {
 	return slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
-		return fault.Kind == record.ClockJump && fault.Began <= call.Received && call.Sent <= fault.To.Add(settlingTime)
+		return fault.Kind == record.ClockJump && fault.Began <= call.Received && call.Sent <= fault.To.Add(SettlingTime)
 	})
 }
 
