@@ -53,3 +53,33 @@ demand for progress within a fault of no duration.
 On one idle machine (bd3854d) all 40 claims and four measurements passed. On ten machines (1858ea0), the plan that had ended deadlines early violated no claim, but two
 measurements exceeded their limits: the p99 with one follower down was 150 and 169 ms, and 19 deadlines were reported up to 963 ms late while a backlog drained after the
 last power cut. It is not established whether those aborts were committed late or only delivered late. The run was not repeated.
+
+## Security, maintenance, inspection and backups
+
+**A restored cluster is judged as a continuation.** Separate rules for backups would have repeated half of the checker. The source's
+record up to the backup is joined to the restored cluster's, a write that overlaps the backup gets the answer "unknown", and the
+existing claims run on the result. The proofs that settle suspended contracts are sent only after the lookups on the idle cluster,
+and are left out of the joined record, because they would repair a lost message.
+
+**Revocations, exports and queries run all the time**, so they meet every fault, also on separate machines. A revocation takes 5 s while a node is away and most faults last 3.5 s, so
+five scenarios keep nodes away for a whole command. In a group without a leader an admitted and a refused request both end as `unavailable`.
+A third of the probes therefore forbid forwarding: `not_leader` shows that the token was admitted.
+
+**Backups are not continuous.** Restoring and judging one takes about 25 s, and one in the background would change what the p99 measures.
+
+The check's own mistakes:
+
+| Mistake | Symptom | Correction |
+|---|---|---|
+| All nodes had one loopback host | `cluster replace` refused | One host per node |
+| Probes of a revoked token first started a contract through the Go client | Outages lasted a minute, and the probes came after them | Such probes need no earlier write |
+| The joined record had the requests that followed the late proofs | 7,353 contracts seemed stuck after their request | Those requests are left out too |
+| Probes of a whole balance were repeated concurrently after a restore | 105 seemed to find a leaked reservation | They are not repeated. Nor is one judged that began during the backup: a cut need not respect an order that only a client knows. |
+| Maintenance waited for `cluster status --wait` | It timed out once forged replies raised the new alarm `signature` | Every other problem still counts. Without this, `monitoring.faults-shown` could not have failed either. |
+| The scenario without a fault was no longer the first | `deadline-lateness` had no evidence | It lasts 5 s longer |
+
+One answer contradicted the docs. A replaced machine that returned answered a read with `not_leader`, in the 51 ms between listening and learning of
+its replacement, although the request allowed forwarding. That was 1 of 163 answers, at a load average of about 100 on 32 cores. The claim still requires `unavailable`.
+
+The whole check then ran once on 2e977ee, on 32 otherwise idle cores: 55 scenarios, 273,516 finished transactions, 427 exports and three restores. All 73 claims and
+six measurements passed. The old machine's 170 answers were all `unavailable`; nothing shows that the race is gone.
