@@ -144,7 +144,12 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 	if err := getCaller(ctx).checkRead(request.Keys); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	return EncodeResult(s.localRouter.Read(ctx, request))
+	response, err := s.localRouter.Read(ctx, request)
+	// Any replica coordinates a read, so NOT_LEADER means that this node runs none at present.
+	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
+		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
+	}
+	return EncodeResult(response, err)
 }
 
 func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
