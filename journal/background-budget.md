@@ -36,3 +36,6 @@ while commits are 15 ms late. Entries are sealed at 192 KiB instead of 512, so t
 
 Working out those numbers showed a defect. A busy group never meets the delay target, so it stays at the minimum, and a load in which most transactions end by a timer would
 have fallen behind for good. The minimum now rises once a backlog has lasted 4 s.
+
+Two runs afterwards: 75-80 ms in a burst of deadlines, which takes 3.1 s instead of 1.7, and 329-346 ms when a leader dies in a wake-up. The rising minimum made a feed's
+recovery worse in one of them, with 250 ms for two seconds, so it now stops at 32 for fetches.

@@ -24,3 +24,15 @@ A run of 100 s with the disk's counters beside the p99 of each five seconds show
 
 With the first and the last of those, and a faster `Apply`, 130 s with both restarts had a p99 of 97 ms, and the replicas caught up in 15.8 and 26.5 s (one run). Because
 the second figure depends on the age of the snapshot, the interval is now a third of a snapshot's size.
+
+## A third was too often for small states
+
+Three groups at 30,000/s then had a p99 of 651 ms over ten minutes, with half of the seconds above 100 ms. Each of 15 replicas wrote 370 MB after every 150 MB of log. Runs of 70 s,
+one each; the two with frequent snapshots also lost more CPU time to the host, so the cause is likely but not proven:
+
+| Least log between snapshots | Three groups: p99, disk writes | Four groups |
+|---|---|---|
+| 64 MiB | 113 ms, 390-560 MB/s | 118 ms, 300-680 MB/s |
+| 600 MB | 84 ms, 280-400 MB/s | 70 ms, 240-500 MB/s |
+
+Catching up depends on the size of the log, whatever the size of the state. The default is now 384 MiB, about what one group with 3 million contracts already had.
