@@ -2,7 +2,7 @@ package history
 
 import "github.com/gendry-freight/reprise/internal/pb/historypb"
 
-// These bound the time for which ReadBlocksBackward occupies platform.QueueLookup.
+// These bound the time for which ReadBlocksBackward occupies platform.QueueQuery.
 const (
 	maxBackwardBlocks = 256
 	maxBackwardBytes  = 256 << 10

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxIDsPerStep bounds the time for which FindOutcomes occupies platform.QueueLookup.
-	maxIDsPerStep = 128
+	// maxIDsPerStep bounds the time for which FindOutcomes occupies platform.QueueQuery and the index's mutex.
+	maxIDsPerStep = 256
 	// MaxPendingQueryCount limits the unfinished calls of FindOutcomes and ReadBlocks.
 	MaxPendingQueryCount = 1 << 16
 )
@@ -35,12 +35,12 @@ type query struct {
 	done    func(error)
 }
 
-// reader runs the steps of queries one at a time and in rotation, so a Lookup waits for at most one step.
+// reader is the state of look-ups and queries. Every pending query has one step on platform.QueueQuery, so
+// queries take turns, and the number of loop events that one needs does not depend on the others.
 type reader struct {
-	// queries starts with the one whose step is running.
-	queries []query
-	// searcher is confined to platform.QueueLookup.
-	searcher searcher
+	pendingQueryCount int
+	// lookupSearcher is confined to platform.QueueLookup, and querySearcher to platform.QueueQuery.
+	lookupSearcher, querySearcher searcher
 }
 
 // Lookup reports for each transaction ID whether it has an outcome, and for each digest whether it has a
@@ -52,7 +52,7 @@ func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now i
 		if err != nil {
 			return func() { done(nil, nil, err) }
 		}
-		transactionExists, messageExists, err := s.reader.searcher.checkExistence(blocks, transactionIDs, messageDigests, now)
+		transactionExists, messageExists, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
 		return func() {
 			s.handleError("look up", err)
 			done(transactionExists, messageExists, err)
@@ -68,7 +68,7 @@ func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry,
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks view) (bool, error) {
 			end := min(start+maxIDsPerStep, len(ids))
-			err := s.reader.searcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
+			err := s.reader.querySearcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
 			start = end
 			return end == len(ids), err
 		},
@@ -118,36 +118,29 @@ func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool
 
 // startQuery queues a query, or fails it with refusal unless that is nil.
 func (s *Store) startQuery(refusal error, added query) {
-	if refusal == nil && len(s.reader.queries) >= MaxPendingQueryCount {
+	if refusal == nil && s.reader.pendingQueryCount >= MaxPendingQueryCount {
 		refusal = fmt.Errorf("%w: the limit is %d", ErrOverloaded, MaxPendingQueryCount)
 	}
 	if refusal != nil {
 		s.config.Loop.After(0, func() { added.done(refusal) })
 		return
 	}
-	s.reader.queries = append(s.reader.queries, added)
-	if len(s.reader.queries) == 1 {
-		s.submitQueryStep()
-	}
+	s.reader.pendingQueryCount++
+	s.submitQueryStep(added)
 }
 
-func (s *Store) submitQueryStep() {
-	active, blocks := s.reader.queries[0], s.newView()
-	s.config.Loop.Submit(platform.QueueLookup, func() func() {
+func (s *Store) submitQueryStep(active query) {
+	blocks := s.newView()
+	s.config.Loop.Submit(platform.QueueQuery, func() func() {
 		isFinished, err := active.runStep(blocks)
 		return func() {
-			s.reader.queries[0] = query{}
-			s.reader.queries = s.reader.queries[1:]
 			if err == nil && !isFinished {
-				s.reader.queries = append(s.reader.queries, active)
+				s.submitQueryStep(active)
+				return
 			}
-			if len(s.reader.queries) > 0 {
-				s.submitQueryStep()
-			}
-			if err != nil || isFinished {
-				s.handleError("read", err)
-				active.done(err)
-			}
+			s.reader.pendingQueryCount--
+			s.handleError("read", err)
+			active.done(err)
 		}
 	})
 }

@@ -30,11 +30,11 @@ func TestQueriesSeeBlocksAtEveryStage(t *testing.T) {
 	})
 }
 
-// heldLoop withholds the jobs of every queue except platform.QueueLookup.
+// heldLoop withholds the jobs of every queue except platform.QueueLookup and platform.QueueQuery.
 type heldLoop struct{ platform.Loop }
 
 func (l heldLoop) Submit(queue platform.Queue, job func() func()) {
-	if queue == platform.QueueLookup {
+	if queue == platform.QueueLookup || queue == platform.QueueQuery {
 		l.Loop.Submit(queue, job)
 	}
 }
@@ -67,6 +67,43 @@ func TestLookupOvertakesFindOutcomes(t *testing.T) {
 		t.Fatal("Lookup waited for all steps of FindOutcomes")
 	}
 	r.waitUntil("FindOutcomes is done", func() bool { return isFindDone })
+}
+
+// steppedLoop collects the jobs of platform.QueueQuery, which the test then runs.
+type steppedLoop struct {
+	platform.Loop
+	jobs []func() func()
+}
+
+func (l *steppedLoop) Submit(queue platform.Queue, job func() func()) {
+	if queue == platform.QueueQuery {
+		l.jobs = append(l.jobs, job)
+	} else {
+		l.Loop.Submit(queue, job)
+	}
+}
+
+func TestConcurrentQueriesAllAdvanceInEachLoopEvent(t *testing.T) {
+	const queryCount, stepCount = 20, 4
+	r := newGroup(t, 1).startReplica(0, 0)
+	loop := &steppedLoop{Loop: r.store.config.Loop}
+	r.store.config.Loop = loop
+	doneCount := 0
+	r.machine.Call(func() {
+		for range queryCount {
+			r.store.FindOutcomes(make([]string, stepCount*maxIDsPerStep), false, func([]Entry, error) { doneCount++ })
+		}
+		for range stepCount {
+			jobs := loop.jobs
+			loop.jobs = nil
+			for _, job := range jobs {
+				job()()
+			}
+		}
+	})
+	if doneCount != queryCount {
+		t.Fatalf("%d queries are done after %d loop events, expected %d", doneCount, stepCount, queryCount)
+	}
 }
 
 func TestPendingQueriesAreLimited(t *testing.T) {

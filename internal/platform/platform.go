@@ -41,7 +41,8 @@ const (
 	QueueTransfer                 // File reads and writes for transfers between nodes.
 	QueueData                     // Writes of committed data.
 	QueueHistory                  // Writes of history.
-	QueueLookup                   // History look-ups that requests wait for.
+	QueueLookup                   // History look-ups that writes wait for.
+	QueueQuery                    // Other reads of history.
 	QueueMaintenance              // Backfill, retention, scrubbing and file deletion.
 	QueueCount
 )
