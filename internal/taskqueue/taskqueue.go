@@ -23,6 +23,9 @@ const (
 	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
 	overlapDelay = 10 * time.Millisecond
 	retryDelay   = 100 * time.Millisecond
+	// downloadTolerance is how long an executable may be absent before that counts as a failure. A deployment
+	// needs only a majority of copies, so the other nodes download theirs while its tasks wait.
+	downloadTolerance = 30 * time.Second
 	// batchTasksField is the field number of TaskBatch.tasks.
 	batchTasksField = 1
 )
@@ -197,7 +200,7 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 }
 
 func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
-	if d.failure == nil {
+	if d.failure == nil || errors.Is(d.failure, errNotStored) != errors.Is(cause, errNotStored) {
 		d.failingSince = q.config.Loop.Now()
 	}
 	d.failure = cause
@@ -207,10 +210,12 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 // GetBacklog returns the number and the size of the unfinished tasks.
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
 
-// GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance.
+// GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance,
+// or for longer than downloadTolerance if its executable is absent.
 func (q *Queue) GetFailure(tolerance time.Duration) error {
 	for _, d := range q.queues {
-		if d.failure != nil && q.config.Loop.Now()-d.failingSince > tolerance {
+		duration := q.config.Loop.Now() - d.failingSince
+		if d.failure != nil && duration > tolerance && (duration > downloadTolerance || !errors.Is(d.failure, errNotStored)) {
 			return d.failure
 		}
 	}
