@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -136,6 +137,19 @@ func (f *fixture) addRestoration() {
 	addOutcome(61_330, record.Observation{
 		ID: "delayed", Status: record.Committed, Timestamp: 61_330, Result: schema.Result{Choice: request.Choice, NowMicros: request.NowMicros, Payout: 500},
 	})
+
+	// A probe from during the backup finds its predecessor's reservation, and the account is probed again.
+	wholeBalance := schema.Input{Payer: "carrier", Amount: 500, ExpectedCode: schema.CodeRequested}
+	f.addTransaction(backupMillis+10, "probe-in-backup", schema.ReserveProgram, wholeBalance, schema.Result{})
+	addOutcome(61_250, record.Observation{ID: "probe-in-backup", Status: record.Aborted, Code: "insufficient_funds"})
+	wholeBalance.Amount = 1000
+	r.addTransaction(70_500, "last-probe", schema.ReserveProgram, wholeBalance, schema.Result{})
+	r.addTransaction(70_600, "last-excess-probe", schema.ReserveProgram, schema.Input{Payer: "carrier", Amount: 1001, ExpectedCode: "insufficient_funds"}, schema.Result{})
+	for _, observation := range r.Observations {
+		if strings.HasPrefix(observation.ID, "last-") && observation.Source != record.Stream {
+			observation.Call = newCall(71_000)
+		}
+	}
 	r.addRead(72_000, []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid")}, 1e9-1000, 1000, 1).Final = true
 	r.Recoveries = []*record.Recovery{{Scenario: "restore"}}
 }

@@ -93,9 +93,20 @@ var operationDefects = []defect{
 	}},
 	{"restore.money-conserved", "created cent", func(f *fixture) { f.restored.getRead(72_000).Values[1]++ }},
 	{"restore.money-conserved", "leaked reservation", func(f *fixture) {
-		f.restored.addTransaction(70_500, "last-probe", schema.ReserveProgram, schema.Input{ExpectedCode: schema.CodeRequested}, schema.Result{})
 		f.restored.changeOutcome("last-probe", setStatus(record.Aborted, "insufficient_funds"))
 	}},
+	{"restore.money-conserved", "over-reservation on the idle cluster", func(f *fixture) {
+		f.restored.changeOutcome("last-excess-probe", setStatus(record.Aborted, schema.CodeRequested))
+	}},
+	{"restore.money-conserved", "over-reservation during the backup", func(f *fixture) {
+		f.getWrite("probe-in-backup").Input.ExpectedCode = "insufficient_funds"
+		f.restored.changeOutcome("probe-in-backup", setStatus(record.Aborted, schema.CodeRequested))
+	}},
+	{"restore.money-conserved", "other outcome during the backup", func(f *fixture) {
+		f.restored.changeOutcome("probe-in-backup", setStatus(record.Aborted, "replay_mismatch"))
+	}},
+	{"restore.money-conserved", "balance not probed again", func(f *fixture) { f.restored.removeTransaction("last-probe") }},
+	{"restore.money-conserved", "excess not probed again", func(f *fixture) { f.restored.removeTransaction("last-excess-probe") }},
 	{"restore.executes-once", "start accepted again", func(f *fixture) { f.restored.getWrite("paid").Answer = record.Accepted }},
 	{"restore.executes-once", "second mark", func(f *fixture) { f.restored.getRead(72_000).Values[2] = 2 }},
 	{"restore.contracts-settle", "contract stays suspended", func(f *fixture) { f.restored.changeOutcome("delayed", setStatus(record.Aborted, "cancelled")) }},

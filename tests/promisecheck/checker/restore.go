@@ -111,13 +111,38 @@ func (t *transaction) getPausedState() *record.Observation {
 	return nil
 }
 
-// checkRestoredMoney requires that the balances add up to the deposits, and that no reservation has leaked. A probe
-// that was started during the backup is not judged, because the backup need not have the outcomes that preceded it.
+// checkRestoredMoney requires that the balances add up to the deposits, and that exactly those can be reserved. A probe
+// that was started during the backup may also end with insufficient_funds, because the backup need not have the outcomes
+// that preceded it. Its account must be probed again on the idle cluster.
 func checkRestoredMoney(r *restoration, v *Verdict) {
 	checkConservation(r.index, v)
-	checkReservations(&index{transactions: slices.DeleteFunc(slices.Clone(r.transactions), func(t *transaction) bool {
-		return r.backup.Began <= t.start.Sent && t.start.Sent <= r.backup.Ended
-	})}, v)
+	var judged []*transaction
+	for _, t := range r.transactions {
+		input := t.start.Input
+		if t.start.Program != schema.ReserveProgram {
+			continue
+		}
+		startedInBackup := r.backup.Began <= t.start.Sent && t.start.Sent <= r.backup.Ended
+		if startedInBackup {
+			v.require(r.isProbedAfterResume(input.Payer), "%s probed %s during the backup, and no later probes show its balance", t.id, input.Payer)
+		}
+		if !startedInBackup || t.getCode() != "insufficient_funds" {
+			judged = append(judged, t)
+		}
+	}
+	checkReservations(&index{transactions: judged}, v)
+}
+
+// isProbedAfterResume reports whether the restored cluster finished probes of account's final balance and of one cent more.
+func (r *restoration) isProbedAfterResume(account string) bool {
+	balance := getLastValue(r.versions[schema.Key{Object: schema.AccountsCounter, Name: account}])
+	hasProbe := func(amount int64) bool {
+		return slices.ContainsFunc(r.own.Writes, func(write *record.Write) bool {
+			return write.Program == schema.ReserveProgram && write.Input.Payer == account && write.Input.Amount == amount &&
+				write.Sent > r.resumed && r.byID[write.ID].outcome != nil
+		})
+	}
+	return hasProbe(balance) && hasProbe(balance+1)
 }
 
 // checkRestoredExecutions requires that no start of a transaction in the backup is accepted again, and that each has

@@ -25,6 +25,9 @@ const (
 	// idleDuration exceeds the longest timeout, sleep or short deadline of any transaction.
 	idleDuration = 5 * time.Second
 	drainTimeout = time.Minute
+	keysPerRead  = 5000
+	// accountsPerProbeBatch bounds the concurrent probes of the idle cluster.
+	accountsPerProbeBatch = 500
 )
 
 // Workload is the load of one run on a new cluster.
@@ -260,30 +263,43 @@ func (w *Workload) finishTransactions(openIDs []string) error {
 	w.operations.Wait()
 	w.waitUntilIdle(time.Second)
 
-	// If any reservation has leaked, the account's balance cannot be reserved in full.
-	balances := w.readKeys(via, w.sharedKeys, false)
-	for index, balance := range balances.Values {
-		if key := balances.Keys[index]; key.Object == schema.AccountsCounter {
-			w.operations.Go(func() { w.probeBalance(key.Name, balance) })
-		}
+	keys := slices.Concat(w.sharedKeys, w.privateKeys)
+	if err := w.probeAccounts(keys); err != nil {
+		return err
 	}
-	w.operations.Wait()
 	w.waitUntilIdle(time.Second)
 
 	if _, err := w.lookUpAllTransactions(record.Final); err != nil {
 		return err
 	}
-	keys := slices.Concat(w.sharedKeys, w.privateKeys)
 	for _, id := range w.ids {
 		keys = append(keys, schema.Key{Object: schema.MarksCounter, Name: id})
 	}
-	for chunk := range slices.Chunk(keys, 5000) {
+	for chunk := range slices.Chunk(keys, keysPerRead) {
 		if read := w.readKeys(via, chunk, true); read.Error != "" {
 			return fmt.Errorf("read %d keys: %s", len(chunk), read.Error)
 		}
 	}
 	if export := w.exportCounters(""); export.Error != "" {
 		return fmt.Errorf("export all counters: %s", export.Error)
+	}
+	return nil
+}
+
+// probeAccounts probes each account among keys that has a balance. If a reservation has leaked, the account's balance
+// cannot be reserved in full. No other transaction may be open.
+func (w *Workload) probeAccounts(keys []schema.Key) error {
+	for chunk := range slices.Chunk(keys, accountsPerProbeBatch) {
+		read := w.readKeys(w.getClientRoute(), chunk, false)
+		if read.Error != "" {
+			return fmt.Errorf("read %d balances: %s", len(chunk), read.Error)
+		}
+		for index, balance := range read.Values {
+			if key := chunk[index]; key.Object == schema.AccountsCounter && balance > 0 {
+				w.operations.Go(func() { w.probeBalance(key.Name, balance) })
+			}
+		}
+		w.operations.Wait()
 	}
 	return nil
 }
