@@ -160,8 +160,8 @@ type externalOptions struct {
 	duration                     time.Duration
 }
 
-// driveExternalCluster generates load for the duration with evenly spaced backups, runs the faulty programs, restores
-// the backups to local nodes, and writes the record.
+// driveExternalCluster generates load for the duration with evenly spaced backups, waits for the end of all alarms,
+// runs the faulty programs, restores the backups to local nodes, and writes the record.
 func driveExternalCluster(ctx context.Context, options externalOptions, output io.Writer) error {
 	clusterOperator, err := operator.New(options.binary, options.addresses, options.credentialsDirectory)
 	if err != nil {
@@ -191,6 +191,7 @@ func driveExternalCluster(ctx context.Context, options externalOptions, output i
 		if err := recordRecovery(ctx, load, session.writer, "external faults", nil); err != nil {
 			return err
 		}
+		load.RecordEndOfAlarms()
 		programs := &injector{writer: session.writer, name: "faulty programs"}
 		programs.recordFault(record.Other, nil, load.RunMisbehavingPrograms, load.RunDivergingPrograms)
 		return recordRecovery(ctx, load, session.writer, programs.name, nil)

@@ -71,6 +71,7 @@ func listScenarios() []scenario {
 		{"reboot-group-with-two-old-disks", false, rebootWithTwoOldDisks},
 		{"reboot-group-with-two-empty-disks", false, rebootWithTwoEmptyDisks},
 		{"backup-of-rebuilt-nodes", false, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.createBackup) }},
+		{"valid-signatures", false, func(j *injector) { j.workload.RecordEndOfAlarms() }},
 		{"fill-disks", false, fillDisks},
 	}
 	for first := range record.GroupSize {

@@ -207,7 +207,7 @@ func (f *fixture) addOutage() {
 
 // addMinorFaults disables the leader twice and a follower once, and fills a disk.
 func (f *fixture) addMinorFaults() {
-	f.addStatus(11_000, 0, 0, record.Status{Role: "leader", Serving: true, Term: 1, AppliedIndex: 7, StateHash: "state"})
+	f.addStatus(11_000, 0, 0, record.Status{Role: "leader", Serving: true, Term: 1, AppliedIndex: 7, StateHash: "state", Alarms: signatureAlarms})
 	f.addStatus(11_000, 0, 1, record.Status{Role: "follower", Term: 1, AppliedIndex: 7, StateHash: "state"})
 	f.addFault(12_000, 16_000, record.Silence, 0)
 	refused := f.addContract(12_100, "refused", schema.IdempotentFeed)

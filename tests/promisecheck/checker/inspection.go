@@ -195,11 +195,23 @@ func checkFaultsShown(x *index, v *Verdict) {
 			continue
 		}
 		for _, health := range x.Healths {
-			if fault.Contains(health.Sent.Add(-delay), health.Received) {
+			// checkGroupsShown reports a status that lacks the group.
+			if fault.Contains(health.Sent.Add(-delay), health.Received) && fault.Group < len(health.HealthyGroups) {
 				needsFaultyNode := health.Node.Group == fault.Group && (len(fault.Slots) > 1 || !fault.Affects(*health.Node))
 				v.require(!health.HealthyGroups[fault.Group] && !(needsFaultyNode && health.IsSafeToStop), "node %v reported %+v during %+v", health.Node, health, fault)
 			}
 		}
+	}
+}
+
+// checkGroupsShown requires that each cluster status has as many groups as the nodes' own statuses show.
+func checkGroupsShown(x *index, v *Verdict) {
+	groupCount := 0
+	for _, status := range x.Statuses {
+		groupCount = max(groupCount, status.Node.Group+1)
+	}
+	for _, health := range x.Healths {
+		v.require(len(health.HealthyGroups) == groupCount, "node %v reported %d groups at %v, expected %d", health.Node, len(health.HealthyGroups), health.Sent, groupCount)
 	}
 }
 

@@ -80,6 +80,13 @@ func (f *fixture) addMaintenance() {
 	f.addOutcome(44_300, "maintained", "cancelled", schema.Result{})
 }
 
+var signatureAlarms = []string{"1 fetches have ended with ErrInvalidSignature"}
+
+// addLeaderStatus adds a status of the first leader of group 0.
+func (f *fixture) addLeaderStatus(millis int64, alarms []string) {
+	f.addStatus(millis, 0, 0, record.Status{Role: "leader", Serving: true, Term: 1, Alarms: alarms})
+}
+
 func (f *fixture) addInspections() {
 	f.addExport(510, schema.AccountsCounter, newBalances(500))
 	f.addExport(6200, "", nil).Error = "unavailable"
@@ -100,6 +107,10 @@ func (f *fixture) addInspections() {
 		{Call: newCall(24_000), HealthyGroups: []bool{true, true}, IsSafeToStop: true, Counts: [3]uint64{5, 4, 1}},
 		{Call: newCall(30_000), HealthyGroups: []bool{false, true}, Counts: [3]uint64{6, 4, 1}},
 	}
+	f.addLeaderStatus(650, nil)
+	f.addLeaderStatus(2000, signatureAlarms)
+	f.addLeaderStatus(70_000, nil)
+	f.addCommand(10_000, 61_000, record.WaitForAlarms, "alarms")
 	f.Scrapes = []*record.Scrape{{Call: newCall(530), StartCount: 2, OutcomeCount: 2}}
 }
 

@@ -73,6 +73,16 @@ var operationDefects = []defect{
 	{"list.agrees", "filter ignored", func(f *fixture) { f.Listings[0].Prefix = "other" }},
 	{"monitoring.faults-shown", "healthy", func(f *fixture) { f.Healths[1].HealthyGroups[0] = true }},
 	{"monitoring.faults-shown", "safe to stop", func(f *fixture) { f.Healths[1].IsSafeToStop = true }},
+	{"monitoring.all-groups-shown", "no groups", func(f *fixture) { f.Healths[1].HealthyGroups = nil }},
+	{"monitoring.signature-alarm", "no alarm", func(f *fixture) { f.addLeaderStatus(1800, nil) }},
+	{"monitoring.signature-alarm", "alarm ends early", func(f *fixture) { f.addLeaderStatus(55_000, nil) }},
+	{"monitoring.alarms-end", "cluster stays degraded", failCommand("alarms")},
+	{"monitoring.alarms-end", "alarm outlasts its minute", func(f *fixture) { f.addLeaderStatus(66_000, signatureAlarms) }},
+	{"monitoring.alarms-end", "alarm without an invalid reply", func(f *fixture) { f.addLeaderStatus(690, signatureAlarms) }},
+	{"monitoring.alarms-end", "alarm outlasts the leadership", func(f *fixture) {
+		f.addStatus(17_000, 0, 0, record.Status{Role: "follower", Term: 2, Alarms: signatureAlarms})
+		f.addStatus(18_500, 0, 0, record.Status{Role: "follower", Term: 2, Alarms: signatureAlarms})
+	}},
 	{"monitoring.counts-grow", "reset by a failover", func(f *fixture) { f.Healths[1].Counts[1] = 0 }},
 	{"monitoring.counted-once", "followers count", func(f *fixture) { f.Scrapes[0].OutcomeCount *= 5 }},
 	{"backup.succeeds", "failed command", failCommand("backup")},

@@ -22,6 +22,8 @@ const (
 	Upgrade CommandKind = "upgrade"
 	// WaitForHealth waits for a health endpoint, or until the cluster is healthy.
 	WaitForHealth CommandKind = "wait_for_health"
+	// WaitForAlarms waits, while the feed signs every reply correctly, until the cluster has no problem at all.
+	WaitForAlarms CommandKind = "wait_for_alarms"
 	// ScanLogs searches the nodes' logs for secrets.
 	ScanLogs CommandKind = "scan_logs"
 )

@@ -16,6 +16,9 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
+// alarmEndTimeout is the minute that the alarm signature lasts, and time for the contracts that have already started.
+const alarmEndTimeout = 80 * time.Second
+
 // exportCounters records and returns one export of counter, or of all counters if it is empty.
 func (w *Workload) exportCounters(counter string) *record.Export {
 	export := &record.Export{Counter: counter, Values: map[string]map[string]int64{}}
@@ -152,19 +155,43 @@ func checkGroupHealth(group *reprisev1.GroupReport) error {
 	return fmt.Errorf("group %d has %v, with the problems %q", group.Group, group.Health, otherProblems)
 }
 
+// checkClusterHealth fails unless status reports each of groupCount groups at its index, and each passes checkGroupHealth.
+func checkClusterHealth(status *reprisev1.ClusterStatus, groupCount int) (err error) {
+	if len(status.Groups) != groupCount {
+		return fmt.Errorf("the cluster status has %d groups, expected %d", len(status.Groups), groupCount)
+	}
+	for index, group := range status.Groups {
+		if int(group.Group) != index {
+			return fmt.Errorf("the cluster status has group %d at index %d", group.Group, index)
+		}
+		err = errors.Join(err, checkGroupHealth(group))
+	}
+	return err
+}
+
 func (w *Workload) getClusterStatus() (*reprisev1.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), rawCallTimeout)
 	defer cancel()
 	return w.client.GetClusterStatus(ctx)
 }
 
-// CheckHealth applies checkGroupHealth to every group.
+// CheckHealth applies checkClusterHealth to the present status.
 func (w *Workload) CheckHealth() error {
 	status, err := w.getClusterStatus()
-	for _, group := range status.GetGroups() {
-		err = errors.Join(err, checkGroupHealth(group))
+	if err != nil {
+		return err
 	}
-	return err
+	return checkClusterHealth(status, w.GetGroupCount())
+}
+
+// RecordEndOfAlarms requests no invalid signature until the cluster is healthy without any exception, and records
+// whether that happens within alarmEndTimeout. The load continues meanwhile.
+func (w *Workload) RecordEndOfAlarms() {
+	w.hasOnlyValidSignatures.Store(true)
+	defer w.hasOnlyValidSignatures.Store(false)
+	_ = w.writer.RecordCommand(record.WaitForAlarms, "cluster status", record.Success, func() error {
+		return w.operator.RunCommand("cluster", "status", "--wait", "--timeout", alarmEndTimeout.String())
+	})
 }
 
 // recordHealth asks a random node for the cluster's status, and whether it is safe to stop.

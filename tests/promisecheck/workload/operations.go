@@ -78,6 +78,9 @@ func (w *Workload) newContendedContract() record.Write {
 		"", "", "", "", "", "", schema.Slow, schema.Slow, schema.Slow, schema.Slow, schema.Unavailable, schema.Disconnected,
 		schema.Forged, schema.Replayed, schema.Altered, schema.Unsigned,
 	})
+	if input.Behavior.HasInvalidSignature() && w.hasOnlyValidSignatures.Load() {
+		input.Behavior = ""
+	}
 	if isChosen(10) {
 		input.Payer = poorShipper
 	}

@@ -43,6 +43,8 @@ type Workload struct {
 	sharedKeys []schema.Key
 	sequence   atomic.Int64
 	operations sync.WaitGroup
+	// hasOnlyValidSignatures keeps new contracts from requesting an invalid signature from the feed.
+	hasOnlyValidSignatures atomic.Bool
 	// observers are the outcome stream and the status pollers, which run until stopObservers is called.
 	observers     sync.WaitGroup
 	stopObservers context.CancelFunc
