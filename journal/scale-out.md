@@ -117,6 +117,16 @@ A node reported a steal time of 0 until its first measurement, 4 s after its sta
 0.7 to 2.4 s earlier. In three runs such a group was the slowest after the restart, with 15 to 30% of its contracts above 100 ms. The two seconds after
 the restart hold 6 to 25% of all slow contracts, so this is not the main cause. A node without a measurement now reports 100%.
 
+### A false zero moved leadership
+
+A handover loses the replies of requests that are not idempotent, so a node at first reported a steal time of 0 while such an endpoint was configured.
+Each node applied that at its own next sample, up to a second apart. When a reload changed `idempotent` on a host with steal time, the leader saw its own value
+against its peers' zeros and handed over. One contract of an end-to-end test ended with an unknown outcome.
+
+With 30% added to every sample the test passed 8 times of 8, because the nodes start together and sample in phase. With the phases spread over 400 ms it failed 16 times of 24,
+6 of them with that outcome and the others with repeated idempotent requests. Nodes now report what they measure, and the leader makes no offer within 5 s of a claimed request.
+The same 24 runs then passed.
+
 ### The registry and the metrics
 
 In CPU profiles of one group's five nodes, 4 s each, the registry had at most one sample per node, under 2% of a follower. By its code it makes five requests per node and

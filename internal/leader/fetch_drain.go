@@ -1,5 +1,7 @@
 package leader
 
+import "time"
+
 // drainState is the progress of DrainFetches.
 type drainState uint8
 
@@ -17,7 +19,7 @@ func (l *Leader) DrainFetches() (isDrained bool) {
 	f := &l.fetches
 	if f.drain <= drainAwaitingReplies {
 		f.drain = drainAwaitingReplies
-		if f.claims.Len()+f.ownedClaimCount == 0 {
+		if !f.hasClaims() {
 			f.drain = drainAwaitingLog
 			// Entries are applied in order, so this one follows every reply.
 			l.proposer.reserveWithCallback(func(bool) { f.drain = drainFinished })
@@ -25,3 +27,12 @@ func (l *Leader) DrainFetches() (isDrained bool) {
 	}
 	return f.drain == drainFinished
 }
+
+// HasClaimedFetchWithin reports whether a request to an endpoint that is not idempotent is in progress, or has
+// ended less than period ago.
+func (l *Leader) HasClaimedFetchWithin(period time.Duration) bool {
+	f := &l.fetches
+	return f.hasClaims() || (f.lastClaimEndTime != 0 && l.Loop.Now()-f.lastClaimEndTime < period)
+}
+
+func (f *fetchScheduler) hasClaims() bool { return f.claims.Len()+f.ownedClaimCount > 0 }

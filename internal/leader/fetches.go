@@ -39,7 +39,9 @@ type fetchScheduler struct {
 	failures map[fetchKey]FetchFailure
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
-	drain           drainState
+	// lastClaimEndTime is when the last of those jobs ended, or zero.
+	lastClaimEndTime time.Duration
+	drain            drainState
 }
 
 type fetchKey struct {
@@ -80,6 +82,7 @@ func (f *fetchScheduler) recordFailure(job fetchJob, result platform.FetchResult
 func (f *fetchScheduler) endJob(job fetchJob) {
 	if job.ownsClaim {
 		f.ownedClaimCount--
+		f.lastClaimEndTime = f.Loop.Now()
 	}
 	if job.attemptCount == 0 {
 		return

@@ -31,8 +31,7 @@ func computeStealPercent(earlier, later cpuTicks) uint32 {
 }
 
 // reportStealTime tells the replica how much CPU time the hypervisor withholds, so that it can hand over
-// leadership. It does nothing without /proc/stat. It reports zero while an endpoint is not idempotent: a handover
-// would turn that endpoint's requests in flight into unknown outcomes.
+// leadership. It does nothing without /proc/stat.
 func (n *node) reportStealTime(ctx context.Context) {
 	ticker := time.NewTicker(stealSampleInterval)
 	defer ticker.Stop()
@@ -48,11 +47,6 @@ func (n *node) reportStealTime(ctx context.Context) {
 		samples = append(samples[max(0, len(samples)-stealWindowSamples):], sample)
 		if current := n.instance.Load(); current != nil && len(samples) > stealWindowSamples {
 			percent := computeStealPercent(samples[0], sample)
-			for _, endpoint := range n.configuration.Load().endpoints {
-				if !endpoint.Idempotent {
-					percent = 0
-				}
-			}
 			current.loop.Post(func() { current.replica.SetStealPercent(percent) })
 		}
 		select {

@@ -38,6 +38,10 @@ func (g *groupMonitor) checkStealTime() {
 	if g.stealPercent < minStealPercent || !g.IsServing() || now-max(g.leadership.electedTime, g.lastOfferTime) < minOfferInterval {
 		return
 	}
+	// A handover would turn claimed requests, and their replies that are not yet in the log, into unknown outcomes.
+	if g.leader.HasClaimedFetchWithin(minOfferInterval) {
+		return
+	}
 	bestSlot, bestPercent := platform.NoSlot, g.stealPercent/stealFactor+1
 	for slot := range g.members {
 		if status := g.getStatus(slot); status != nil && status.Voter && status.HistoryComplete && status.StealPercent < bestPercent {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/simulator"
+	"github.com/gendry-freight/reprise/internal/simulator/script"
 )
 
 func setStealPercent(percent uint32, nodes ...*simulator.Node) {
@@ -42,5 +44,23 @@ func TestLeaderIgnoresPeerWithoutStealMeasurement(t *testing.T) {
 		setStealPercent(100, leader)
 		s.World.RunFor(10 * time.Second)
 		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer that has not measured its steal time")
+	})
+}
+
+func TestLeaderWithStealTimeFinishesClaimedFetchesFirst(t *testing.T) {
+	runSchedule(t, "claims", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.listPeers(leader)...)
+		s.World.RunFor(10 * time.Second)
+		s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { setStealPercent(40, leader) }
+		for range 200 {
+			id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			code := s.requireReport(id).Values[1]
+			s.require(code == "", "the fetch of %s has the code %q", id, code)
+			s.require(leader.GetStatus().Term == term, "the leader hands over between requests that are not idempotent")
+		}
+		s.waitForSuccessor(leader)
 	})
 }
