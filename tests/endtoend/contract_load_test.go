@@ -61,15 +61,7 @@ func (f *countedFeed) newConfig(groupCount int) localcluster.Config {
 func startConfiguredCluster(t *testing.T, config localcluster.Config) (*harness, *programCluster) {
 	t.Helper()
 	h := newHarness(t)
-	var err error
-	h.cluster, err = localcluster.Start(h.ctx, config)
-	h.requireNoError(err)
-	t.Cleanup(func() {
-		for _, exit := range h.cluster.GetUnexpectedExits() {
-			t.Error(exit)
-		}
-		h.cluster.Stop()
-	})
+	h.cluster = startNodes(h.ctx, t, config)
 	h.connectClient(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	return h, &programCluster{TB: t, ctx: h.ctx, nodes: h.cluster, client: h.client}
 }

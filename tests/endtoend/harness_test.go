@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
 // binaryDirectory holds reprise, freight and the test program.
@@ -63,19 +65,41 @@ func (h *harness) connectClient(addresses []string, options ...client.Option) {
 	h.Cleanup(func() { _ = connected.Close() })
 }
 
+// startNodes starts a cluster that stops with the test. A failed test shows the nodes' warnings and changes of leader.
+func startNodes(ctx context.Context, t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	nodes, err := localcluster.Start(ctx, config)
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() {
+		for _, exit := range nodes.GetUnexpectedExits() {
+			t.Error(exit)
+		}
+		if t.Failed() {
+			logNotableEvents(t, nodes)
+		}
+		nodes.Stop()
+	})
+	return nodes
+}
+
+var notableEventPattern = regexp.MustCompile(`(?m)^.*(level=WARN|level=ERROR|leadership|serving as leader).*$`)
+
+func logNotableEvents(t testing.TB, nodes *localcluster.Cluster) {
+	const maxEventsPerNode = 10
+	for _, id := range nodes.GetTopology().ListNodeIDs() {
+		content, _ := os.ReadFile(nodes.GetPaths(id).LogFile) // A node that never started has no log.
+		events := notableEventPattern.FindAll(content, -1)
+		for _, event := range events[max(0, len(events)-maxEventsPerNode):] {
+			t.Logf("%s", event)
+		}
+	}
+}
+
 func startCluster(t *testing.T, config localcluster.Config) *harness {
 	t.Helper()
 	h := newHarness(t)
 	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
-	var err error
-	h.cluster, err = localcluster.Start(h.ctx, config)
-	h.requireNoError(err)
-	t.Cleanup(func() {
-		for _, exit := range h.cluster.GetUnexpectedExits() {
-			t.Error(exit)
-		}
-		h.cluster.Stop()
-	})
+	h.cluster = startNodes(h.ctx, t, config)
 	h.connectClient(h.cluster.GetClientAddresses(), clientflags.GetOptions(h.cluster.GetCredentials())...)
 	executable, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)

@@ -31,15 +31,7 @@ func startProgramCluster(t testing.TB, programPath string, config localcluster.C
 	executable, err := programbuild.Load(ctx, programPath)
 	testkit.RequireNoError(t, err)
 	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
-	c := &programCluster{TB: t, ctx: ctx}
-	c.nodes, err = localcluster.Start(ctx, config)
-	testkit.RequireNoError(t, err)
-	t.Cleanup(func() {
-		for _, exit := range c.nodes.GetUnexpectedExits() {
-			t.Error(exit)
-		}
-		c.nodes.Stop()
-	})
+	c := &programCluster{TB: t, ctx: ctx, nodes: startNodes(ctx, t, config)}
 	c.client, err = client.New(ctx, c.nodes.GetClientAddresses())
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = c.client.Close() })
