@@ -42,25 +42,28 @@ func removeAll(path string) error {
 	})
 	err := os.RemoveAll(path)
 	// No crash may bring back a shortened file.
-	if len(largeFiles) > 0 && (err != nil || (OS{}).SyncDirectory(filepath.Dir(path)) != nil) {
-		for _, file := range largeFiles {
-			_ = file.Close()
-		}
-		return err
-	}
+	mayShorten := len(largeFiles) > 0 && err == nil && (OS{}).SyncDirectory(filepath.Dir(path)) == nil
 	for _, file := range largeFiles {
-		select {
-		case releasingFiles <- struct{}{}:
-			go func() {
-				releaseBlocks(file)
-				_ = file.Close()
-				<-releasingFiles
-			}()
-		default:
+		if !mayShorten || !startRelease(file) {
 			_ = file.Close()
 		}
 	}
 	return err
+}
+
+// startRelease frees and closes file in the background, unless maxReleasingFiles already wait for that.
+func startRelease(file *os.File) (isStarted bool) {
+	select {
+	case releasingFiles <- struct{}{}:
+		go func() {
+			releaseBlocks(file)
+			_ = file.Close()
+			<-releasingFiles
+		}()
+		return true
+	default:
+		return false
+	}
 }
 
 func getLinkCount(information fs.FileInfo) uint64 {

@@ -130,7 +130,7 @@ func (t *counterTable) prefetchAddresses(addresses [][]byte) {
 	}
 }
 
-// prefetchMisses follows prefetch. It loads the records that the slots will read and write back.
+// prefetchMisses follows prefetchAddresses. It loads the records that the slots will read and write back.
 func (t *counterTable) prefetchMisses(addresses [][]byte) {
 	for _, address := range addresses {
 		if slot := t.getSlot(address); !bytes.Equal(slot.address, address) {

@@ -33,12 +33,16 @@ func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []
 			continue
 		}
 		t := s.transactions.findRecord(number)
-		if t == nil || !t.IsSuspended() || t.FindPending(h.id) == nil {
+		if t == nil || !t.IsSuspended() {
+			break
+		}
+		pending := t.FindPending(h.id)
+		if pending == nil {
 			break
 		}
 		choice := s.newMessageChoice(content, &c)
 		choice.Operation = h.id
-		return t, s.PredictRecord(t, t.FindPending(choice.Operation), choice)
+		return t, s.PredictRecord(t, pending, choice)
 	}
 	return nil, nil
 }
