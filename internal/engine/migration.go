@@ -22,6 +22,8 @@ type ScanCursor struct {
 	Next memory.Item
 	// LastTime and LastNumber are the highest timer and transaction number when the scan began.
 	LastTime, LastNumber uint64
+	// rankFlag is monotonicRankFlag in a scan of the monotonic timers.
+	rankFlag uint64
 }
 
 // BeginScan returns the cursor of a new scan.
@@ -39,7 +41,7 @@ func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Tra
 		}
 		cursor.Next = timer
 		cursor.Next.Value++
-		if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
+		if timerKind((timer.Rank^cursor.rankFlag)>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
 			break
 		}
 	}

@@ -57,23 +57,20 @@ func (r *Replica) GetRestoreStatus(done func(*reprisev1.RestoreStatus, *reprisev
 			done(status, nil)
 			return
 		}
-		cursor := r.state.BeginScan()
-		cursor.LastTime = uint64(r.clock.GetTime())
-		r.countOverdueTransactions(&cursor, status, done)
+		r.countOverdueTransactions(r.state.BeginOverdueScan(r.clock.GetTime()), status, done)
 	})
 }
 
-func (r *Replica) countOverdueTransactions(cursor *engine.ScanCursor, status *reprisev1.RestoreStatus, done func(*reprisev1.RestoreStatus, *reprisev1.Error)) {
-	isComplete := r.state.ContinueScan(cursor, overdueTimersPerEvent, func(t *engine.Transaction) bool {
+func (r *Replica) countOverdueTransactions(scan *engine.OverdueScan, status *reprisev1.RestoreStatus, done func(*reprisev1.RestoreStatus, *reprisev1.Error)) {
+	isComplete := r.state.ContinueOverdueScan(scan, overdueTimersPerEvent, func(t *engine.Transaction) {
 		if status.OverdueTransactionCount++; len(status.OverdueTransactionIds) < maxOverdueIDCount {
 			status.OverdueTransactionIds = append(status.OverdueTransactionIds, strings.Clone(t.Id))
 		}
-		return true
 	})
 	if isComplete {
 		done(status, nil)
 	} else {
-		r.config.Loop.After(0, func() { r.countOverdueTransactions(cursor, status, done) })
+		r.config.Loop.After(0, func() { r.countOverdueTransactions(scan, status, done) })
 	}
 }
 
