@@ -12,8 +12,7 @@ func (s *State) BeginOverdueScan(now int64) *OverdueScan {
 	return &OverdueScan{
 		ordinary: ScanCursor{LastTime: uint64(now), LastNumber: s.root.Sequence},
 		monotonic: ScanCursor{
-			Next: memory.Item{Key: monotonicKeyBase}, LastTime: monotonicKeyBase + uint64(s.root.MonotonicTime),
-			LastNumber: s.root.Sequence, rankFlag: monotonicRankFlag,
+			Next: memory.Item{Key: monotonicKeyBase}, LastTime: monotonicKeyBase + uint64(s.root.MonotonicTime), LastNumber: s.root.Sequence,
 		},
 	}
 }
@@ -23,7 +22,7 @@ func (s *State) ContinueOverdueScan(scan *OverdueScan, timerLimit int, visit fun
 	return s.ContinueScan(&scan.ordinary, timerLimit, func(t *Transaction) bool {
 		visit(t)
 		return true
-	}) && s.ContinueScan(&scan.monotonic, timerLimit, func(t *Transaction) bool {
+	}) && s.scanDeadlines(&scan.monotonic, monotonicRankFlag, timerLimit, func(t *Transaction) bool {
 		if uint64(t.getDeadline()) > scan.ordinary.LastTime {
 			visit(t)
 		}
