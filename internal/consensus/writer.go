@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,6 +41,8 @@ type logWriter struct {
 	next    logWrite
 	// startTick is when the job of current was submitted.
 	startTick int
+	// shortestDuration covers the writes since TakeShortestWriteDuration. It is zero if there was none.
+	shortestDuration time.Duration
 
 	durableState hardState
 	durableLast  position
@@ -110,12 +113,20 @@ func (n *Node) submitWrite() {
 	if n.haltReason != "" {
 		return
 	}
-	write := n.writer.current
+	write, startTime := n.writer.current, n.config.Loop.Now()
 	n.writer.startTick = n.tickCount
 	n.config.Loop.Submit(platform.QueueLog, func() func() {
 		last, err := write.storeDurably(&n.config, n.log, n.writer.marker)
-		return func() { n.finishWrite(last, err) }
+		// Measured here, it does not include the wait for a busy loop.
+		duration := max(1, n.config.Loop.Now()-startTime)
+		return func() { n.finishWrite(last, duration, err) }
 	})
+}
+
+// TakeShortestWriteDuration returns the duration of the fastest log write since its previous call.
+func (n *Node) TakeShortestWriteDuration() (duration time.Duration, exists bool) {
+	duration, n.writer.shortestDuration = n.writer.shortestDuration, 0
+	return duration, duration > 0
 }
 
 // storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
@@ -144,7 +155,7 @@ func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (l
 	return last, marker.writeRecord(buildMarkerRecord(w.markerKind, w.raftID, w.hardState, last))
 }
 
-func (n *Node) finishWrite(last position, err error) {
+func (n *Node) finishWrite(last position, duration time.Duration, err error) {
 	w := &n.writer
 	if err != nil {
 		n.setDiskFault(fmt.Sprintf("the log cannot be written: %v", err))
@@ -153,6 +164,9 @@ func (n *Node) finishWrite(last position, err error) {
 	}
 	if w.fault != "" {
 		n.logger.Info("the log can be written again")
+	}
+	if w.shortestDuration == 0 || duration < w.shortestDuration {
+		w.shortestDuration = duration
 	}
 	write := w.current
 	w.current, w.fault, w.durableState, w.durableLast = nil, "", write.hardState, last

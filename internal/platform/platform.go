@@ -49,7 +49,7 @@ const (
 
 // Loop is the single thread on which a replica runs. Its methods may be called only on that thread.
 type Loop interface {
-	// Now returns monotonic time since an arbitrary origin.
+	// Now returns monotonic time since an arbitrary origin. A job may call it too.
 	Now() time.Duration
 	// WallTime returns this machine's clock, which may jump.
 	WallTime() time.Time

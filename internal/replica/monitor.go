@@ -29,11 +29,6 @@ type groupMonitor struct {
 	isDiverged     bool
 	divergenceTime time.Duration
 	confirmation   snapshotConfirmation
-	stealPercent   uint32
-	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
-	isStealMeasured bool
-	// lastOfferTime is when this replica last offered its leadership because of stealPercent.
-	lastOfferTime time.Duration
 }
 
 type member struct {
@@ -75,7 +70,7 @@ func (g *groupMonitor) handleTick() {
 	g.checkConfirmation()
 	g.backups.handleTick()
 	g.updateLeadership()
-	g.checkStealTime()
+	g.handover.handleTick()
 	g.lostState.handleTick()
 	for slot := range platform.GroupSize {
 		if slot != g.config.Self.Slot {
@@ -91,7 +86,6 @@ func (g *groupMonitor) sendStatus(slot int) {
 		StateHashes:       ownHashes[max(0, len(ownHashes)-reportedHashCount):],
 		StoredDeployments: g.listStoredDeployments(),
 		HistoryComplete:   g.state != nil && g.history.IsComplete(),
-		StealPercent:      g.getReportedStealPercent(),
 		Diverged:          g.isDiverged,
 		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
@@ -100,6 +94,7 @@ func (g *groupMonitor) sendStatus(slot int) {
 		status.LeaderDeploymentRevision = g.state.GetDeploymentRevision()
 	}
 	g.clock.FillStatus(slot, status)
+	g.handover.fillStatus(status)
 	g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})
 }
 

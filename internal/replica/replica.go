@@ -102,6 +102,7 @@ type Replica struct {
 	leadership leadershipState
 
 	monitor   groupMonitor
+	handover  handoverPolicy
 	replayer  replayer
 	lostState lostStateDetector
 	reads     readCoordinator
@@ -124,6 +125,7 @@ func Open(config Config) (*Replica, error) {
 	r.replayer.attachReplica(r)
 	r.reads.attachReplica(r)
 	r.lostState.attachReplica(r)
+	r.handover.attachReplica(r)
 
 	var err error
 	r.consensus, err = consensus.Open(consensus.Config{

@@ -37,6 +37,7 @@ type Machine struct {
 	bootID        string
 	clockOffset   time.Duration
 	isDiskStalled bool
+	diskDelay     time.Duration
 
 	factory Factory
 	process *process // Nil if none is running.
@@ -158,6 +159,9 @@ func (m *Machine) Resume() {
 
 // IsPaused reports whether the machine has a paused process.
 func (m *Machine) IsPaused() bool { return m.process != nil && m.process.isPaused }
+
+// SetDiskDelay adds delay to each job of every queue.
+func (m *Machine) SetDiskDelay(delay time.Duration) { m.diskDelay = delay }
 
 // SetDiskStalled stops or continues the jobs of all queues. File operations on the loop do not stall.
 func (m *Machine) SetDiskStalled(isStalled bool) {

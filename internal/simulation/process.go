@@ -117,7 +117,7 @@ func (p *process) scheduleJob(q *jobQueue) {
 	if p.world.drawChance(1.0 / 64) {
 		limit *= 16
 	}
-	p.scheduleCallback(p.world.drawDelay(limit), func() { p.runJob(q) })
+	p.scheduleCallback(p.machine.diskDelay+p.world.drawDelay(limit), func() { p.runJob(q) })
 }
 
 func (p *process) runJob(q *jobQueue) {

@@ -197,6 +197,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.WriteDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDuration))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.MaxFormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFormatVersion))
 		i--
@@ -674,6 +679,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.MaxFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
+	}
+	if m.WriteDuration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteDuration))
 	}
 	if m.ConfirmedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTime))
@@ -1449,6 +1457,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+			}
+			m.WriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2757,6 +2784,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxFormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+			}
+			m.WriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,10 +21,12 @@ func TestLeaderWithStealTimeHandsOver(t *testing.T) {
 		leader := s.WaitForLeader(0)
 		term, followers := leader.GetStatus().Term, s.listPeers(leader)
 
-		// Replicas that share a machine report the same value.
-		setStealPercent(40, followers...)
-		s.World.RunFor(time.Second)
+		// Replicas that share a machine report the same value, but sample it up to a second apart.
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
 		setStealPercent(40, leader)
+		s.World.RunFor(time.Second)
+		setStealPercent(40, followers...)
 		s.World.RunFor(10 * time.Second)
 		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with the same steal time")
 
@@ -62,5 +64,31 @@ func TestLeaderWithStealTimeFinishesClaimedFetchesFirst(t *testing.T) {
 			s.require(leader.GetStatus().Term == term, "the leader hands over between requests that are not idempotent")
 		}
 		s.waitForSuccessor(leader)
+	})
+}
+
+func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	runSchedule(t, "slow disk", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+
+		for _, node := range s.GetGroup(0) {
+			node.SetDiskDelay(delay)
+		}
+		s.World.RunFor(20 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with an equally slow disk")
+
+		for _, node := range followers[1:] {
+			node.SetDiskDelay(0)
+		}
+		s.World.RunFor(5 * time.Second)
+		successor := s.WaitForLeader(0)
+		s.require(successor != leader && successor != followers[0], "node %v leads, although its disk is slow", successor.ID)
+		elapsed := s.measureCommit(0)
+		s.require(elapsed < delay, "a commit takes %v while two followers need %v per write", elapsed, delay)
 	})
 }

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// journal/scale-out.md and journal/slow-leader.md have the measurements behind these values.
+const (
+	// A machine is slower than another if a delay is at least its minimum, and delayFactor times the other's.
+	minStealPercent  = 10
+	minWriteDuration = 20 * time.Millisecond
+	delayFactor      = 3
+	// writeWindow is the period whose fastest log write stands for the disk.
+	writeWindow = time.Second
+	// minSlowerPeriod exceeds the age of a peer's values. Replicas on one machine measure the same delays at
+	// different times, and must not hand over to each other.
+	minSlowerPeriod = 2 * time.Second
+	// minOfferInterval counts from the election and from the last offer. A handover delays the group's
+	// transactions too.
+	minOfferInterval = 5 * time.Second
+)
+
+// machineDelays are the delays that do not depend on whether a replica leads.
+type machineDelays struct {
+	stealPercent uint32
+	// writeDuration is zero until it is measured.
+	writeDuration time.Duration
+}
+
+func newMachineDelays(status *peerpb.Status) machineDelays {
+	return machineDelays{status.StealPercent, time.Duration(status.WriteDuration)}
+}
+
+func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
+	return d.stealPercent >= max(minStealPercent, delayFactor*other.stealPercent)
+}
+
+func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
+	return other.writeDuration > 0 && d.writeDuration >= max(minWriteDuration, delayFactor*other.writeDuration)
+}
+
+func (d machineDelays) isSlower(other machineDelays) bool {
+	return d.hasMoreStealTime(other) || d.hasSlowerDisk(other)
+}
+
+// handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
+// its group, whereas a majority outruns such a follower.
+type handoverPolicy struct {
+	*Replica
+	delays machineDelays
+	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
+	isStealMeasured bool
+	writeWindowEnd  time.Duration
+	// lastAdequateTime is when this replica last knew no faster peer.
+	lastAdequateTime, lastOfferTime time.Duration
+}
+
+func (h *handoverPolicy) attachReplica(r *Replica) { h.Replica = r }
+
+// SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
+func (r *Replica) SetStealPercent(percent uint32) {
+	r.handover.delays.stealPercent, r.handover.isStealMeasured = percent, true
+}
+
+// fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
+// is not offered leadership.
+func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
+	status.StealPercent, status.WriteDuration = h.delays.stealPercent, int64(h.delays.writeDuration)
+	if !h.isStealMeasured {
+		status.StealPercent = 100
+	}
+}
+
+func (h *handoverPolicy) handleTick() {
+	now := h.config.Loop.Now()
+	if now >= h.writeWindowEnd {
+		if duration, exists := h.consensus.TakeShortestWriteDuration(); exists {
+			h.delays.writeDuration, h.writeWindowEnd = duration, now+writeWindow
+		}
+	}
+	slot, delays := h.findFasterPeer()
+	if slot == platform.NoSlot || !h.IsServing() {
+		h.lastAdequateTime = now
+		return
+	}
+	// A handover would turn claimed requests, and their replies that are not yet in the log, into unknown outcomes.
+	if now-h.lastAdequateTime < minSlowerPeriod || now-max(h.leadership.electedTime, h.lastOfferTime) < minOfferInterval ||
+		h.leader.HasClaimedFetchWithin(minOfferInterval) {
+		return
+	}
+	h.lastOfferTime = now
+	h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", h.delays.stealPercent,
+		"write_duration", h.delays.writeDuration, "to_slot", slot, "to_steal_percent", delays.stealPercent, "to_write_duration", delays.writeDuration)
+	h.consensus.OfferLeadership(slot)
+}
+
+// findFasterPeer returns the peer with the least steal time among those that are faster in one respect and slower in
+// none, or platform.NoSlot.
+func (h *handoverPolicy) findFasterPeer() (bestSlot int, best machineDelays) {
+	bestSlot = platform.NoSlot
+	for slot := range platform.GroupSize {
+		status := h.monitor.getStatus(slot)
+		if status == nil || !status.Voter || !status.HistoryComplete {
+			continue
+		}
+		if peer := newMachineDelays(status); h.delays.isSlower(peer) && !peer.isSlower(h.delays) && (bestSlot == platform.NoSlot || peer.stealPercent < best.stealPercent) {
+			bestSlot, best = slot, peer
+		}
+	}
+	return bestSlot, best
+}

@@ -1,0 +1,23 @@
+# A leader with a slow disk
+
+## Problem
+
+A disk that stalls for 2 s takes its node out of Raft, but a merely slow one did not. In the promise check on separate machines, a leader whose disk was capped kept leading,
+and contracts took up to 6.6 s. Raft applies an entry only once the node's own copy is durable, so four fast followers do not help such a leader.
+
+## Options
+
+| Signal | Verdict |
+|---|---|
+| A lower stall timeout | Not built. It is absolute, so on a shared slow disk all five nodes would leave Raft. |
+| Mean duration of a write, against the peers' | Not built. One file system commit of 150 ms (`catch-up.md`) moves the mean, and each node sees it at another time. |
+| Time from submission to completion on the loop | Not built. A leader's loop is always the busiest, so leadership would move in circles. |
+| The fastest write of each second, timed in the job, against the peers' | Chosen. It shares the handover for steal time (`scale-out.md`). |
+
+It does not notice a disk on which some writes are fast and most are slow.
+
+## Replicas on one machine
+
+I had written that replicas on one machine never hand over, because they measure the same value. They measure it up to a second apart, so after a sudden rise the leader
+compares its new value with its peers' old ones. A simulated schedule with that offset confirmed it. The difference must now last for 2 s, which also delays
+a justified handover by 2 s. Its effect on 48 groups was not measured.
