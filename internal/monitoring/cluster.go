@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	silentNodeWaitLimit = 20 * time.Millisecond
 	// nodeTimeout ends a request, which continues in the background after the wait limit.
 	nodeTimeout = 3 * time.Second
+	// maxActivityEpoch keeps an epoch exact in JavaScript. Epochs are random, because nodes can start in the same microsecond.
+	maxActivityEpoch = 1<<53 - 1
 )
 
 // reportReader requests the report of one node.
@@ -54,7 +57,7 @@ type nodeAnswer struct {
 }
 
 func newClusterMonitor(getTopology func() *reprisev1.Topology, read reportReader) *clusterMonitor {
-	c := &clusterMonitor{epoch: time.Now().UnixMicro(), getTopology: getTopology}
+	c := &clusterMonitor{epoch: 1 + rand.Int64N(maxActivityEpoch), getTopology: getTopology}
 	for group := range getTopology().Groups {
 		g := &groupMonitor{cluster: c, group: group, total: activity.New()}
 		for slot := range g.nodes {
