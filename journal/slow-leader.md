@@ -19,5 +19,7 @@ It does not notice a disk on which some writes are fast and most are slow.
 ## Replicas on one machine
 
 I had written that replicas on one machine never hand over, because they measure the same value. They measure it up to a second apart, so after a sudden rise the leader
-compares its new value with its peers' old ones. A simulated schedule with that offset confirmed it. The difference must now last for 2 s, which also delays
-a justified handover by 2 s. Its effect on 48 groups was not measured.
+compares its new value with its peers' old ones. With one second of 60% steal time injected in every seven, an idle cluster on one machine made 7 offers in 65 s.
+The difference must now last for 2 s, and the same run made none. That also delays a justified handover by 2 s. Its effect on 48 groups was not measured.
+
+Taking no samples if all nodes have one host name also gave no offer. It was dropped because it misses hosts with several addresses, and shared disks.
