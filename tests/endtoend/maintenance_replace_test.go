@@ -2,9 +2,7 @@ package endtoend
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -122,12 +120,15 @@ func TestReplacementWhileAnotherNodeIsDown(t *testing.T) {
 	h.requireNoError(h.cluster.Restart(replaced))
 	h.requireNoError(h.cluster.Restart(absent))
 	h.waitForLogText(h.cluster.GetPaths(replaced).LogFile, "but the cluster has node 1/2 at "+next.Client)
-	response, err := h.cluster.GetHTTPClient().Get(h.cluster.GetBaseURL(replaced) + "/livez")
-	h.requireNoError(err)
-	body, err := io.ReadAll(response.Body)
-	h.requireNoError(errors.Join(err, response.Body.Close()))
-	if response.StatusCode != http.StatusServiceUnavailable || !strings.HasPrefix(string(body), "this process listens on") || strings.Count(string(body), "\n") != 1 {
-		t.Errorf("/livez of the old machine has status %d and %q, expected 503 and one line", response.StatusCode, body)
+	// That line may come from a peer's answer. The refusal begins once the node's registry has the address.
+	var status int
+	var body string
+	h.waitUntil("/livez of the old machine fails", func() bool {
+		status, body = h.callWithToken(replaced, "", "/livez", "")
+		return status != http.StatusOK
+	})
+	if status != http.StatusServiceUnavailable || !strings.HasPrefix(body, "this process listens on") || strings.Count(body, "\n") != 1 {
+		t.Errorf("/livez of the old machine has status %d and %q, expected 503 and one line", status, body)
 	}
 	killMachine()
 	h.startMachine(replaced, h.cluster.GetTopologyPath(), directory)
