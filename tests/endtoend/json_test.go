@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,10 +24,9 @@ func (h *harness) postJSON(method, body string, expectedStatus int, expectedText
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	h.requireNoError(err)
-	for _, text := range expectedTexts {
-		if response.StatusCode != expectedStatus || !strings.Contains(string(answer), text) {
-			h.Errorf("%s %.200s: status %d with %s, expected %d with %q", method, body, response.StatusCode, answer, expectedStatus, text)
-		}
+	isMissing := func(text string) bool { return !strings.Contains(string(answer), text) }
+	if response.StatusCode != expectedStatus || slices.ContainsFunc(expectedTexts, isMissing) {
+		h.Errorf("%s %.200s: status %d with %s, expected %d with %q", method, body, response.StatusCode, answer, expectedStatus, expectedTexts)
 	}
 }
 
