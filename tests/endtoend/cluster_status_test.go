@@ -50,6 +50,20 @@ func (h *harness) waitForClusterStatus(address, description string, condition fu
 	return status
 }
 
+// waitForStatusFailure runs `reprise cluster status` until it prints expectedText, and requires that it then fails.
+// One run is not enough, because a status omits the alarms of a node that does not answer in time.
+func (h *harness) waitForStatusFailure(expectedText string) {
+	h.Helper()
+	h.waitUntil("cluster status prints "+expectedText, func() bool {
+		output, err := exec.CommandContext(h.ctx, filepath.Join(binaryDirectory, "reprise"), "cluster", "status", "--address", h.cluster.GetClientAddresses()[0]).CombinedOutput()
+		hasText := strings.Contains(string(output), expectedText)
+		if hasText && err == nil {
+			h.Fatalf("cluster status has succeeded, expected a failure:\n%s", output)
+		}
+		return hasText
+	})
+}
+
 func isClusterHealthy(status *reprisev1.ClusterStatus) bool {
 	return status.Health == reprisev1.Health_HEALTH_HEALTHY
 }

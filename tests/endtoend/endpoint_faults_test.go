@@ -105,7 +105,7 @@ func TestInvalidSignatureAbortsAndRaisesAnAlarm(t *testing.T) {
 	h.requireOutcome(contract.ID, settlement.CodeQuoteFailed)
 	h.waitForProblem(`has the alarm signature: 1 fetches from endpoint "fuel-price" have ended with ErrInvalidSignature`)
 	h.waitForMetricSums(map[string]float64{`reprise_alarm kind="signature"`: 1})
-	h.requireCommand(false, "check its public_keys", "cluster", "status")
+	h.waitForStatusFailure("check its public_keys")
 	h.requireCommand(true, contract.ID, "tx", "list", "--error-code", settlement.CodeQuoteFailed)
 	if count := h.countLoggedFaults("matches no configured key"); count != 1 {
 		t.Errorf("the nodes logged %d warnings, expected 1", count)
@@ -125,7 +125,7 @@ func TestStatusShowsAFailingEndpointAndAPausedDeployment(t *testing.T) {
 	h := startCluster(t, localcluster.Config{Endpoints: newFeedEndpoints(topology.Endpoint{URL: server.URL, Idempotent: true})})
 	contract := h.deliverContracts(1)[0]
 	h.waitForProblem("has the alarm endpoint_failing")
-	h.requireCommand(false, "the last with: HTTP status 503", "cluster", "status")
+	h.waitForStatusFailure("the last with: HTTP status 503")
 
 	deployments, err := h.client.ListDeployments(h.ctx)
 	h.requireNoError(err)

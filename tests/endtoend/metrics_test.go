@@ -110,9 +110,7 @@ func TestMetricsCountEachEventOnce(t *testing.T) {
 		`reprise_fsync_duration_seconds_count file="log"`, "reprise_log_commit_duration_seconds_sum", "reprise_worker_restarts_total",
 		"reprise_data_directory_bytes", "reprise_state_bytes", `reprise_api_call_duration_seconds_count method="Submit"`,
 	} {
-		if sum := h.sumMetric(selector); sum <= 0 {
-			t.Errorf("the sum of %s is %v, expected a positive value", selector, sum)
-		}
+		h.waitUntil("the sum of "+selector+" is positive", func() bool { return h.sumMetric(selector) > 0 })
 	}
 	h.requireMetricsMatchDocuments()
 	requireActivity := func(expectedStarts, expectedCommits, expectedAborts uint64) {
@@ -149,7 +147,7 @@ func TestDissentIsReportedToAdministratorsOnly(t *testing.T) {
 	h.waitForClusterStatus(address, "the cluster is degraded", func(status *reprisev1.ClusterStatus) bool {
 		return status.Health == reprisev1.Health_HEALTH_DEGRADED && len(status.Groups[0].Problems) == 1
 	})
-	requireCommand(t, false, "node "+faulty.String()+` has the alarm dissent: the replay of transaction "private-id"`, "cluster", "status", "--address", address)
+	h.waitForStatusFailure("node " + faulty.String() + ` has the alarm dissent: the replay of transaction "private-id"`)
 	for _, path := range []string{"/metrics", "/livez", "/readyz", "/safe-to-stop"} {
 		if _, body := h.getNodePage(faulty, path); strings.Contains(body, "private-id") {
 			t.Errorf("%s reveals a transaction ID:\n%s", path, body)
