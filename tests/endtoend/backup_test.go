@@ -40,6 +40,11 @@ func (h *harness) listNodesWithCheckpoint() (ids []platform.NodeID) {
 	return ids
 }
 
+func (h *harness) waitUntilCheckpointsAreDeleted() {
+	h.Helper()
+	h.waitUntil("every checkpoint is deleted", func() bool { return len(h.listNodesWithCheckpoint()) == 0 })
+}
+
 func (h *harness) lookUpContracts(contracts []client.StartRequest) []client.Transaction {
 	h.Helper()
 	var ids []string
@@ -54,6 +59,8 @@ func (h *harness) lookUpContracts(contracts []client.StartRequest) []client.Tran
 // createBackupWithFailures kills each group's leader, and each node that has a checkpoint, once the first
 // checkpoint is ready.
 func (h *harness) createBackupWithFailures(directory string) {
+	// A node that still had an earlier backup's checkpoint could be the third one killed in its group.
+	h.waitUntilCheckpointsAreDeleted()
 	var notices []string
 	var killErr error
 	killNodes := sync.OnceFunc(func() {
@@ -102,7 +109,7 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 	h.requireNoError(backup.CheckEmptyDirectory(cancelledDirectory))
 	h.requireNoError(h.cluster.Recover())
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
-	h.waitUntil("every checkpoint is deleted", func() bool { return len(h.listNodesWithCheckpoint()) == 0 })
+	h.waitUntilCheckpointsAreDeleted()
 
 	sourcePayouts := (&programCluster{TB: t, ctx: h.ctx, nodes: h.cluster, client: h.client}).settleContracts(contracts)
 	h.cluster.Stop()

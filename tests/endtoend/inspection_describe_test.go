@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -200,10 +201,25 @@ func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
 	h.depositFunds(h.findName("source", 0), 1)
 	h.waitForDescription(waiter, key)
 	h.programs.runTransaction("fill", "fill", map[string]int{"Count": 20, "Amount": 5}, "")
+	// A group applies a commit after it is reported, and prepares after the start is acknowledged.
+	localNumber := 0
+	for h.client.GetHomeGroup(strconv.Itoa(localNumber)) != 0 {
+		localNumber++
+	}
+	waitForPoints := func(amount, preparedCredit int64) {
+		t.Helper()
+		h.waitUntil(fmt.Sprintf("a key of group 0 has the amount %d and the prepared credit %d", amount, preparedCredit), func() bool {
+			page, err := h.client.ListReservations(h.ctx, &reprisev1.ListReservationsRequest{Counter: "points", Keys: []string{strconv.Itoa(localNumber)}})
+			h.requireNoError(err)
+			return page.Keys[0].Amount == amount && page.Keys[0].PreparedCredit == preparedCredit
+		})
+	}
+	waitForPoints(5, 0)
 	for slot := range platform.Majority {
 		h.requireNoError(h.cluster.Kill(platform.NodeID{Group: 1, Slot: slot}))
 	}
 	h.startTransaction(deposit, "fill", map[string]int{"Count": 20, "Amount": 2})
+	waitForPoints(5, 2)
 
 	t.Run("commands", func(t *testing.T) {
 		for name, test := range map[string]struct {

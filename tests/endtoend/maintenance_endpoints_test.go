@@ -103,7 +103,10 @@ func TestEndpointsAndKeysChangeUnderLoad(t *testing.T) {
 
 	h.requireNoError(os.WriteFile(h.cluster.GetTopologyPath(), []byte("cluster = 1\n"), 0o600))
 	reload(ids...)
-	h.waitForProblem("node 0/4 has the alarm configuration: keeping the previous endpoints")
+	// A node that handled the signal later would read the next file.
+	for _, id := range ids {
+		h.waitForProblem(fmt.Sprintf("node %v has the alarm configuration: keeping the previous endpoints", id))
+	}
 	load.waitForCommits(100)
 
 	saveEndpoint(topology.Endpoint{URL: firstFeed.url, PublicKeys: []string{oldPublicKey, newPublicKey}})
