@@ -83,6 +83,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	testkit.RequireNoError(t, os.Symlink(previous, config.Binary))
 	base, c := startConfiguredCluster(t, config)
 	h := upgradeHarness{base, config.Binary}
+	initialJoinCount := h.countLogText(joinMessage)
 	program, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, program)
@@ -138,7 +139,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.restartWith(current, last)
 	load.waitForCommits(100)
 	c.settleContracts(load.stopLoad())
-	h.requireNoRebuild()
+	h.requireNoRebuild(initialJoinCount)
 
 	// With an empty disk it refuses the leader's snapshot. The first release keeps downloading it instead.
 	if *previousExecutable == "" {
@@ -150,6 +151,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
 	previous := buildPreviousRelease(t)
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
+	initialJoinCount := h.countLogText(joinMessage)
 	h.requireCommand(true, "Format version 2 is active", "cluster", "upgrade")
 	h.depositFunds("account", 7)
 	id := platform.NodeID{Slot: 2}
@@ -157,22 +159,30 @@ func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
 	h.requireRefusal(previous, id, "log entry")
 	h.requireNoError(h.cluster.Restart(id))
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, id, true))
-	h.requireNoRebuild()
+	h.requireNoRebuild(initialJoinCount)
 }
 
-// requireNoRebuild requires that every node still has its data and its Raft ID, and has raised no alarm.
-func (h upgradeHarness) requireNoRebuild() {
+// joinMessage is logged for a new Raft ID. A node also gets one if its peers elect the first leader without it.
+const joinMessage = "joined as a learner"
+
+// countLogText counts the occurrences of text in the logs of all nodes.
+func (h upgradeHarness) countLogText(text string) (count int) {
 	h.Helper()
-	for group := range h.cluster.GetTopology().Groups {
-		for slot := range platform.GroupSize {
-			id := platform.NodeID{Group: group, Slot: slot}
-			log, err := os.ReadFile(h.cluster.GetPaths(id).LogFile)
-			h.requireNoError(err)
-			for _, message := range []string{"joined as a learner", "is corrupt", "state hash"} {
-				if bytes.Contains(log, []byte(message)) {
-					h.Fatalf("node %v has logged %q:\n%s", id, message, log)
-				}
-			}
+	for _, id := range h.cluster.GetTopology().ListNodeIDs() {
+		log, err := os.ReadFile(h.cluster.GetPaths(id).LogFile)
+		h.requireNoError(err)
+		count += bytes.Count(log, []byte(text))
+	}
+	return count
+}
+
+// requireNoRebuild requires that every node still has its data, and the Raft ID that it had when the cluster became
+// ready, and has raised no alarm.
+func (h upgradeHarness) requireNoRebuild(initialJoinCount int) {
+	h.Helper()
+	for message, expected := range map[string]int{joinMessage: initialJoinCount, "is corrupt": 0, "state hash": 0} {
+		if count := h.countLogText(message); count != expected {
+			h.Fatalf("the nodes have logged %q %d times, expected %d", message, count, expected)
 		}
 	}
 }
