@@ -12,7 +12,8 @@ and contracts took up to 6.6 s. Raft applies an entry only once the node's own c
 | A lower stall timeout | Not built. It is absolute, so on a shared slow disk all five nodes would leave Raft. |
 | Mean duration of a write, against the peers' | Not built. One file system commit of 150 ms (`catch-up.md`) moves the mean, and each node sees it at another time. |
 | Time from submission to completion on the loop | Not built. A leader's loop is always the busiest, so leadership would move in circles. |
-| The fastest write of each second, timed in the job, against the peers' | Chosen. It shares the handover for steal time (`scale-out.md`). |
+| The fastest write of each second, timed in the job, against the peers' | Replaced: see below. |
+| The fastest of the last eight writes, against the slower of a peer's last two | Chosen. It shares the handover for steal time (`scale-out.md`). |
 
 It does not notice a disk on which some writes are fast and most are slow.
 
@@ -23,3 +24,10 @@ compares its new value with its peers' old ones. With one second of 60% steal ti
 The difference must now last for 2 s, and the same run made none. That also delays a justified handover by 2 s. Its effect on 48 groups was not measured.
 
 Taking no samples if all nodes have one host name also gave no offer. It was dropped because it misses hosts with several addresses, and shared disks.
+
+## Disks that vary
+
+An idle group writes once per second, so the fastest write of a second was one sample, and one of four peers often had a third of it. With a log-normal delay
+injected into every fsync (median 30 ms, sigma 1, at most 500 ms), an idle cluster on one machine made 6 offers in 90 s, and a simulated schedule handed over within 100 s for 20 seeds of 20.
+Comparing the leader's fastest of eight writes with the slower of a peer's last two gave no offer in the same run, and none for 100 seeds.
+A leader now needs eight slow writes first: 2.4 s at 300 ms each, or 8 s in an idle group.

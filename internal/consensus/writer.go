@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,8 +42,8 @@ type logWriter struct {
 	next    logWrite
 	// startTick is when the job of current was submitted.
 	startTick int
-	// shortestDuration covers the writes since TakeShortestWriteDuration. It is zero if there was none.
-	shortestDuration time.Duration
+	// durations holds those of the last writes, the latest first, and zeros until there have been that many.
+	durations [8]time.Duration
 
 	durableState hardState
 	durableLast  position
@@ -123,10 +124,11 @@ func (n *Node) submitWrite() {
 	})
 }
 
-// TakeShortestWriteDuration returns the duration of the fastest log write since its previous call.
-func (n *Node) TakeShortestWriteDuration() (duration time.Duration, exists bool) {
-	duration, n.writer.shortestDuration = n.writer.shortestDuration, 0
-	return duration, duration > 0
+// GetWriteDurations returns the duration of the fastest of the last eight log writes, and of the slower of the last
+// two. Each is zero until it is measured.
+func (n *Node) GetWriteDurations() (shortest, latest time.Duration) {
+	durations := n.writer.durations[:]
+	return slices.Min(durations), slices.Max(durations[:2])
 }
 
 // storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
@@ -165,9 +167,8 @@ func (n *Node) finishWrite(last position, duration time.Duration, err error) {
 	if w.fault != "" {
 		n.logger.Info("the log can be written again")
 	}
-	if w.shortestDuration == 0 || duration < w.shortestDuration {
-		w.shortestDuration = duration
-	}
+	copy(w.durations[1:], w.durations[:])
+	w.durations[0] = duration
 	write := w.current
 	w.current, w.fault, w.durableState, w.durableLast = nil, "", write.hardState, last
 	n.checkFloor()

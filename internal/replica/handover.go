@@ -13,8 +13,6 @@ const (
 	minStealPercent  = 10
 	minWriteDuration = 20 * time.Millisecond
 	delayFactor      = 3
-	// writeWindow is the period whose fastest log write stands for the disk.
-	writeWindow = time.Second
 	// minSlowerPeriod exceeds the age of a peer's values. Replicas on one machine measure the same delays at
 	// different times, and must not hand over to each other.
 	minSlowerPeriod = 2 * time.Second
@@ -26,12 +24,13 @@ const (
 // machineDelays are the delays that do not depend on whether a replica leads.
 type machineDelays struct {
 	stealPercent uint32
-	// writeDuration is zero until it is measured.
-	writeDuration time.Duration
+	// A disk is slower only if its fastest recent write is slower than the other's latest writes. Equal statistics
+	// would often differ by chance, because an idle group writes once per second. Both are zero until measured.
+	shortestWriteDuration, latestWriteDuration time.Duration
 }
 
 func newMachineDelays(status *peerpb.Status) machineDelays {
-	return machineDelays{status.StealPercent, time.Duration(status.WriteDuration)}
+	return machineDelays{status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration)}
 }
 
 func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
@@ -39,7 +38,7 @@ func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
 }
 
 func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
-	return other.writeDuration > 0 && d.writeDuration >= max(minWriteDuration, delayFactor*other.writeDuration)
+	return other.latestWriteDuration > 0 && d.shortestWriteDuration >= max(minWriteDuration, delayFactor*other.latestWriteDuration)
 }
 
 func (d machineDelays) isSlower(other machineDelays) bool {
@@ -53,7 +52,6 @@ type handoverPolicy struct {
 	delays machineDelays
 	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
 	isStealMeasured bool
-	writeWindowEnd  time.Duration
 	// lastAdequateTime is when this replica last knew no faster peer.
 	lastAdequateTime, lastOfferTime time.Duration
 }
@@ -68,7 +66,8 @@ func (r *Replica) SetStealPercent(percent uint32) {
 // fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
 // is not offered leadership.
 func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
-	status.StealPercent, status.WriteDuration = h.delays.stealPercent, int64(h.delays.writeDuration)
+	status.StealPercent = h.delays.stealPercent
+	status.ShortestWriteDuration, status.LatestWriteDuration = int64(h.delays.shortestWriteDuration), int64(h.delays.latestWriteDuration)
 	if !h.isStealMeasured {
 		status.StealPercent = 100
 	}
@@ -76,11 +75,7 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 
 func (h *handoverPolicy) handleTick() {
 	now := h.config.Loop.Now()
-	if now >= h.writeWindowEnd {
-		if duration, exists := h.consensus.TakeShortestWriteDuration(); exists {
-			h.delays.writeDuration, h.writeWindowEnd = duration, now+writeWindow
-		}
-	}
+	h.delays.shortestWriteDuration, h.delays.latestWriteDuration = h.consensus.GetWriteDurations()
 	slot, delays := h.findFasterPeer()
 	if slot == platform.NoSlot || !h.IsServing() {
 		h.lastAdequateTime = now
@@ -93,7 +88,7 @@ func (h *handoverPolicy) handleTick() {
 	}
 	h.lastOfferTime = now
 	h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", h.delays.stealPercent,
-		"write_duration", h.delays.writeDuration, "to_slot", slot, "to_steal_percent", delays.stealPercent, "to_write_duration", delays.writeDuration)
+		"write_duration", h.delays.shortestWriteDuration, "to_slot", slot, "to_steal_percent", delays.stealPercent, "to_write_duration", delays.latestWriteDuration)
 	h.consensus.OfferLeadership(slot)
 }
 

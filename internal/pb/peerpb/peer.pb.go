@@ -180,10 +180,12 @@ type Status struct {
 	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
 	// The highest format version that the sender's executable supports. Zero stands for 1.
 	MaxFormatVersion uint32 `protobuf:"varint,14,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	// The shortest recent write of the sender's log, in nanoseconds, or zero if it is not known.
-	WriteDuration int64 `protobuf:"varint,15,opt,name=write_duration,json=writeDuration,proto3" json:"write_duration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fastest of the last eight writes of the sender's log, in nanoseconds, or zero if it is not known.
+	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`
+	// The same for the slower of the last two writes.
+	LatestWriteDuration int64 `protobuf:"varint,16,opt,name=latest_write_duration,json=latestWriteDuration,proto3" json:"latest_write_duration,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -300,9 +302,16 @@ func (x *Status) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
-func (x *Status) GetWriteDuration() int64 {
+func (x *Status) GetShortestWriteDuration() int64 {
 	if x != nil {
-		return x.WriteDuration
+		return x.ShortestWriteDuration
+	}
+	return 0
+}
+
+func (x *Status) GetLatestWriteDuration() int64 {
+	if x != nil {
+		return x.LatestWriteDuration
 	}
 	return 0
 }
@@ -642,7 +651,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
-	"\x12_received_sequence\"\xaa\x04\n" +
+	"\x12_received_sequence\"\xef\x04\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -655,8 +664,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x05voter\x18\b \x01(\bR\x05voter\x12<\n" +
 	"\x1aleader_deployment_revision\x18\f \x01(\x04R\x18leaderDeploymentRevision\x12#\n" +
 	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x12,\n" +
-	"\x12max_format_version\x18\x0e \x01(\rR\x10maxFormatVersion\x12%\n" +
-	"\x0ewrite_duration\x18\x0f \x01(\x03R\rwriteDuration\"5\n" +
+	"\x12max_format_version\x18\x0e \x01(\rR\x10maxFormatVersion\x126\n" +
+	"\x17shortest_write_duration\x18\x0f \x01(\x03R\x15shortestWriteDuration\x122\n" +
+	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x01\n" +

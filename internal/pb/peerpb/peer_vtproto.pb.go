@@ -197,8 +197,15 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.WriteDuration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDuration))
+	if m.LatestWriteDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestWriteDuration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ShortestWriteDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortestWriteDuration))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -680,8 +687,11 @@ func (m *Status) SizeVT() (n int) {
 	if m.MaxFormatVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxFormatVersion))
 	}
-	if m.WriteDuration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteDuration))
+	if m.ShortestWriteDuration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShortestWriteDuration))
+	}
+	if m.LatestWriteDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestWriteDuration))
 	}
 	if m.ConfirmedTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTime))
@@ -1463,9 +1473,9 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortestWriteDuration", wireType)
 			}
-			m.WriteDuration = 0
+			m.ShortestWriteDuration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1475,7 +1485,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WriteDuration |= int64(b&0x7F) << shift
+				m.ShortestWriteDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestWriteDuration", wireType)
+			}
+			m.LatestWriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestWriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2790,9 +2819,9 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WriteDuration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortestWriteDuration", wireType)
 			}
-			m.WriteDuration = 0
+			m.ShortestWriteDuration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2802,7 +2831,26 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WriteDuration |= int64(b&0x7F) << shift
+				m.ShortestWriteDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestWriteDuration", wireType)
+			}
+			m.LatestWriteDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestWriteDuration |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

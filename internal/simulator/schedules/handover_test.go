@@ -1,6 +1,7 @@
 package schedules
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -90,5 +91,23 @@ func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
 		s.require(successor != leader && successor != followers[0], "node %v leads, although its disk is slow", successor.ID)
 		elapsed := s.measureCommit(0)
 		s.require(elapsed < delay, "a commit takes %v while two followers need %v per write", elapsed, delay)
+	})
+}
+
+// An idle group writes once per second, so a comparison of single writes finds a faster peer by chance.
+func TestLeaderStaysIfAllDisksVaryAlike(t *testing.T) {
+	const medianDelay, maxDelay = 30 * time.Millisecond, 500 * time.Millisecond
+	runSchedule(t, "varying disks", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.GetGroup(0)...)
+		for range 1000 {
+			for _, node := range s.GetGroup(0) {
+				node.SetDiskDelay(min(maxDelay, time.Duration(float64(medianDelay)*math.Exp(s.World.Random().NormFloat64()))))
+			}
+			s.World.RunFor(100 * time.Millisecond)
+			s.require(leader.GetStatus().Term == term, "the leader hands over to a peer whose writes have the same distribution")
+		}
 	})
 }
