@@ -64,6 +64,13 @@ var defects = []defect{
 	{"1.messages-consumed-once", "two consumers", func(f *fixture) {
 		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "message-0" })
 	}},
+	{"1.messages-consumed-once", "three of two consumers", func(f *fixture) {
+		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "shared" })
+	}},
+	{"1.messages-survive", "one of two consumers", func(f *fixture) {
+		f.changeOutcome("sharer-1", setStatus(record.Aborted, "cancelled"))
+		f.getObservation("sharer-1", record.Drained).Status = record.Open
+	}},
 	{"1.refusals-have-no-effect", "refused start exists", func(f *fixture) { f.getWrite("probe").Answer = record.Refused }},
 	{"1.refusals-have-no-effect", "refused proof matches", func(f *fixture) { f.getWrite("proof-of-forged").Answer = record.Refused }},
 	{"1.lookups-linearizable", "stale state", func(f *fixture) {
@@ -114,6 +121,7 @@ var defects = []defect{
 	{"5.minority-refuses", "isolated leader accepts", func(f *fixture) { f.getWrite("refused").Answer = record.Accepted }},
 	{"5.deadline-in-outage", "commit after the deadline", func(f *fixture) { f.getWrite("delayed").DeadlineMillis = 3000 }},
 	{"5.other-groups-commit", "other group stalls", delayReport("elsewhere", 9500)},
+	{"5.other-groups-read", "other group refuses", func(f *fixture) { f.getRead(8100).Error = "unavailable" }},
 	{"6.choices-never-change", "other match", func(f *fixture) { f.getFetch(410).Request.Choice = schema.TimeoutChoice }},
 	{"6.choices-never-change", "other random number", func(f *fixture) { f.changeOutcome("paid", func(o *record.Observation) { o.Result.Nonce++ }) }},
 	{"6.records-only-grow", "rewritten record", func(f *fixture) { f.getObservation("paid", record.Query).Audit.Record = []byte{9} }},
@@ -126,6 +134,21 @@ var defects = []defect{
 	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
+	{"effects-at-commit", "lost start", func(f *fixture) { f.removeTransaction("child-of-relay") }},
+	{"effects-at-commit", "start despite an abort", func(f *fixture) { f.addChildCommit("child-of-aborted-relay") }},
+	{"effects-at-commit", "start before the commit", delayReport("child-of-relay", 3100)},
+	{"effects-at-commit", "lost message", func(f *fixture) {
+		f.changeOutcome("receiver-of-relay", setStatus(record.Aborted, "cancelled"))
+		f.getObservation("receiver-of-relay", record.Drained).Status = record.Open
+	}},
+	{"effects-at-commit", "message despite an abort", func(f *fixture) {
+		f.changeOutcome("receiver-of-aborted-relay", func(o *record.Observation) {
+			o.Status, o.Code, o.Result.Choice = record.Committed, "", schema.GetRelayedID("aborted-relay")
+		})
+	}},
+	{"effects-at-commit", "message before the commit", delayReport("receiver-of-relay", 3100)},
+	{"error-codes-documented", "not forwarded", func(f *fixture) { f.getWrite("refused-proof").Code = "not_leader" }},
+	{"error-codes-documented", "internal error of a write", func(f *fixture) { f.getWrite("refused-proof").Code = "internal" }},
 	{"malformed-refused", "accepted payload", func(f *fixture) { f.getWrite("malformed-proof").Answer = record.Accepted }},
 	{"programs-abort-alone", "other code", func(f *fixture) { f.changeOutcome("loop", setStatus(record.Aborted, "panic")) }},
 	{"full-disk-named", "no cause", func(f *fixture) { f.Statuses[len(f.Statuses)-1].Reason = "" }},

@@ -61,7 +61,7 @@ func checkMessagesSurvive(x *index, v *Verdict) {
 			if acknowledged == never || !t.isMatch(message) || t.drained == nil || message[0].Sent.AddMillis(message[0].TTLMillis) < t.drained.Received {
 				continue
 			}
-			v.require(t.drained.Status != record.Open || len(consumers[message[0].ID]) > 0,
+			v.require(t.drained.Status != record.Open || len(consumers[message[0].ID]) >= message.getConsumerCount(),
 				"%s still waits, although %s was acknowledged at %v", t.id, message[0].ID, acknowledged)
 			// The arrival of a message from another group can be delayed for any time, but a proof is in the home group.
 			if t.getChoice() == schema.TimeoutChoice && message[0].Name == schema.ProofsChannel && acknowledged < t.getEarliestResumption() {
@@ -150,7 +150,7 @@ func checkDuplicatesHaveOriginals(x *index, v *Verdict) {
 
 func checkMessagesConsumedOnce(x *index, v *Verdict) {
 	for message, consumers := range x.getConsumers() {
-		v.require(len(consumers) == 1, "%s was consumed by %v", message, consumers)
+		v.require(len(consumers) <= x.messages[message].getConsumerCount(), "%s was consumed by %v", message, consumers)
 	}
 }
 

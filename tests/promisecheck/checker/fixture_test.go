@@ -136,6 +136,7 @@ func newFixture() *fixture {
 	f.addTransaction(0, "funding", schema.DepositProgram, schema.Input{Payee: "shipper", Amount: 1e9}, schema.Result{})
 	f.addContracts()
 	f.addOtherPrograms()
+	f.addRelays()
 	f.addOutage()
 	f.addTokens()
 	f.addMaintenance()
@@ -190,6 +191,33 @@ func (f *fixture) addOtherPrograms() {
 	f.addOutcome(2510, "timer", "deadline", schema.Result{})
 }
 
+// addRelays adds a relay that commits and one that aborts, and a message for two receivers.
+func (f *fixture) addRelays() {
+	for _, id := range []string{"relay", "aborted-relay"} {
+		f.addStart(3000, id, schema.RelayProgram, schema.Input{Keys: []string{"queue-of-" + id, "child-of-" + id}, Payee: "carrier", SleepMillis: 1000})
+		f.addStart(3000, "receiver-of-"+id, schema.ConsumeProgram, schema.Input{Keys: []string{"queue-of-" + id}})
+	}
+	f.addOutcome(4010, "relay", "", schema.Result{})
+	f.addOutcome(4020, "receiver-of-relay", "", schema.Result{Choice: schema.GetRelayedID("relay")})
+	f.addChildCommit("child-of-relay")
+	f.getWrite("aborted-relay").Input.ExpectedCode = schema.CodeRequested
+	f.addOutcome(4010, "aborted-relay", schema.CodeRequested, schema.Result{})
+	f.addWrite(4100, record.Accepted, record.Write{Kind: record.Cancel, ID: "receiver-of-aborted-relay"})
+	f.addOutcome(4110, "receiver-of-aborted-relay", "cancelled", schema.Result{})
+
+	f.addWrite(3000, record.Accepted, record.Write{Kind: record.Send, ID: "shared", Name: schema.QueuesChannel, Key: "shared-queue", TTLMillis: 1e6, ConsumerCount: 2})
+	for index := range 2 {
+		f.addTransaction(3100, fmt.Sprint("sharer-", index), schema.ConsumeProgram, schema.Input{Keys: []string{"shared-queue"}}, schema.Result{Choice: "shared"})
+	}
+}
+
+// addChildCommit reports the commit of a transaction that a relay started, for which the history has no write.
+func (f *fixture) addChildCommit(id string) {
+	f.addStart(3000, id, schema.DepositProgram, schema.Input{}).Input.Attempt = 0
+	f.addOutcome(4020, id, "", schema.Result{})
+	f.Writes = f.Writes[:len(f.Writes)-1]
+}
+
 // addOutage takes the majority of group 0 from 5 s to 9 s.
 func (f *fixture) addOutage() {
 	f.addFault(5000, 9000, record.Silence, 0, 1, 2)
@@ -202,6 +230,7 @@ func (f *fixture) addOutage() {
 	f.addRead(6100, []schema.Key{accountKey("carrier")}).Error = "unavailable"
 	f.addTransaction(8000, "elsewhere", schema.IncrementProgram, schema.Input{}, schema.Result{})
 	f.changeOutcome("elsewhere", func(o *record.Observation) { o.Group = 1 })
+	f.addRead(8100, []schema.Key{markKey("elsewhere")}, 1).Groups[0] = 1
 	f.addStatus(8000, 1, 0, record.Status{Role: "follower"})
 }
 

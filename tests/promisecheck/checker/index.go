@@ -41,6 +41,14 @@ func (r requests) getAcknowledgment() record.Time {
 	return earliest
 }
 
+// getConsumerCount returns the number of receivers that may get the channel message.
+func (r requests) getConsumerCount() int {
+	if len(r) == 0 {
+		return 1
+	}
+	return max(1, int(r[0].ConsumerCount))
+}
+
 // transaction is everything that the history says about one ID.
 type transaction struct {
 	id      string
@@ -183,6 +191,10 @@ func sortByTime[T any](elements []T, getTime func(T) record.Time) []T {
 	return slices.SortedStableFunc(slices.Values(elements), func(a, b T) int { return cmp.Compare(getTime(a), getTime(b)) })
 }
 
+func (x *index) addTransaction(t *transaction) {
+	x.byID[t.id], x.transactions = t, append(x.transactions, t)
+}
+
 func (x *index) indexWrites() {
 	for _, write := range sortByTime(x.Writes, func(write *record.Write) record.Time { return write.Sent }) {
 		t := x.byID[write.ID]
@@ -190,7 +202,8 @@ func (x *index) indexWrites() {
 		case record.Start:
 			if t == nil {
 				t = &transaction{id: write.ID, start: write}
-				x.byID[write.ID], x.transactions = t, append(x.transactions, t)
+				x.addTransaction(t)
+				x.indexRelayedWrites(write)
 			}
 			t.starts = append(t.starts, write)
 		case record.Cancel:

@@ -125,8 +125,9 @@ func checkDeadlinesInOutages(x *index, v *Verdict) {
 	}
 }
 
-// checkOtherGroups requires that transactions elsewhere start and commit in the second half of an outage.
-func checkOtherGroups(x *index, v *Verdict) {
+// requireOtherGroupActivity requires that countSuccesses finds an operation in the second half of each outage that
+// leaves another group undisturbed.
+func requireOtherGroupActivity(x *index, v *Verdict, operation string, countSuccesses func(start, end record.Time) int) {
 	for _, outage := range x.getOutages() {
 		hasOtherGroup := slices.ContainsFunc(x.Statuses, func(status *record.Status) bool { return status.Node.Group != outage.Group })
 		if !hasOtherGroup || outage.To <= outage.From || slices.ContainsFunc(x.Faults, func(other *record.Fault) bool {
@@ -134,15 +135,34 @@ func checkOtherGroups(x *index, v *Verdict) {
 		}) {
 			continue
 		}
-		commitCount := 0
+		successCount := countSuccesses((outage.From+outage.To)/2, outage.To)
+		v.EvidenceCount += successCount
+		if successCount == 0 {
+			v.addViolation("no other group served a %s in the second half of %+v", operation, outage)
+		}
+	}
+}
+
+// checkOtherGroups requires that transactions elsewhere start and commit in the second half of an outage.
+func checkOtherGroups(x *index, v *Verdict) {
+	requireOtherGroupActivity(x, v, "commit", func(start, end record.Time) (commitCount int) {
 		for _, t := range x.transactions {
-			if t.isCommitted() && t.start.Sent > (outage.From+outage.To)/2 && t.outcome.Received < outage.To {
+			if t.isCommitted() && t.start.Sent > start && t.outcome.Received < end {
 				commitCount++
 			}
 		}
-		v.EvidenceCount += commitCount
-		if commitCount == 0 {
-			v.addViolation("no other group committed in the second half of %+v", outage)
+		return commitCount
+	})
+}
+
+// checkOtherGroupReads requires that reads elsewhere succeed in the second half of an outage.
+func checkOtherGroupReads(x *index, v *Verdict) {
+	requireOtherGroupActivity(x, v, "read", func(start, end record.Time) (readCount int) {
+		for _, read := range x.reads {
+			if read.Sent > start && read.Received < end {
+				readCount++
+			}
 		}
-	}
+		return readCount
+	})
 }

@@ -82,3 +82,17 @@ func checkMalformedMessages(x *index, v *Verdict) {
 		}
 	}
 }
+
+// checkErrorCodes requires that a raw call gets not_leader only if it forbade forwarding, and that a write never gets internal.
+func checkErrorCodes(x *index, v *Verdict) {
+	x.forEachAttempt(func(a attempt) {
+		if a.Node != nil && a.code != "" {
+			v.require(a.code != "not_leader" || a.NoForward, "%v, although it allowed forwarding", a)
+		}
+	})
+	for _, write := range x.Writes {
+		if write.Code == "internal" {
+			v.addViolation("%s %s got the code internal at %v: %s", write.Kind, write.ID, write.Received, write.Error)
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -10,6 +12,9 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
+
+// maxEffects is the documented limit MaxEffects.
+const maxEffects = 10_000
 
 // divergeBySlot is deliberately nondeterministic. Each diverging node computes its own mark and nonce,
 // so no two of them agree.
@@ -54,6 +59,17 @@ func provokeAbort(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 		}
 	case "worker_crash":
 		os.Exit(3)
+	case "program_error":
+		return schema.Result{}, errors.New("provoked by the input")
+	case "overflow":
+		return schema.Result{}, accounts.Add(tx, input.Payer, math.MaxInt64)
+	case "limit_exceeded":
+		for index := range maxEffects {
+			if err := marks.Add(tx, fmt.Sprint(tx.ID(), "/", index), 1); err != nil {
+				return schema.Result{}, err
+			}
+		}
+		return schema.Result{}, nil // The transaction's own mark is one effect too many.
 	}
 	panic("provoked by the input")
 }

@@ -30,6 +30,7 @@ func main() {
 		newMarkedProgram(schema.ReserveProgram, reserveFunds),
 		newMarkedProgram(schema.IncrementProgram, incrementEntries),
 		newMarkedProgram(schema.ConsumeProgram, consumeMessage),
+		newMarkedProgram(schema.RelayProgram, relayEffects),
 		newMarkedProgram(schema.ExpireProgram, waitForDeadline),
 		newMarkedProgram(schema.DivergeProgram, divergeBySlot),
 		newMarkedProgram(schema.MisbehaveProgram, provokeAbort),
@@ -127,6 +128,15 @@ func incrementEntries(tx *reprise.Tx, input schema.Input) (schema.Result, error)
 
 func consumeMessage(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 	return schema.Result{Choice: queues.Key(input.Keys[0]).Receive(tx).ID}, nil
+}
+
+func relayEffects(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
+	const lifetime = schema.LifetimeMillis * time.Millisecond
+	queues.Key(input.Keys[0]).Send(tx, schema.Note{}, reprise.WithMessageID(schema.GetRelayedID(tx.ID())), reprise.WithTTL(lifetime))
+	tx.Start(reprise.StartRequest{
+		ID: input.Keys[1], Program: schema.DepositProgram, Input: schema.Input{Payee: input.Payee, Amount: input.Amount}, Timeout: lifetime,
+	})
+	return schema.Result{}, nil
 }
 
 func waitForDeadline(tx *reprise.Tx, _ schema.Input) (schema.Result, error) {

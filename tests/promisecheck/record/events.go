@@ -100,6 +100,8 @@ type Write struct {
 	Key       string `json:"key,omitempty"`
 	Sender    string `json:"sender,omitempty"`
 	TTLMillis int64  `json:"ttl_ms,omitempty"`
+	// ConsumerCount is the number of receivers that get the message. Zero means one.
+	ConsumerCount uint32 `json:"consumers,omitempty"`
 	// Malformed means that the payload does not have the channel's type.
 	Malformed bool `json:"malformed,omitempty"`
 }

@@ -17,6 +17,9 @@ const (
 	IncrementProgram = "increment"
 	// ConsumeProgram receives one message from the queue Keys[0].
 	ConsumeProgram = "consume"
+	// RelayProgram sends the message GetRelayedID(ID) to the queue Keys[0], and starts a deposit of Amount to Payee under
+	// the ID Keys[1].
+	RelayProgram = "relay"
 	// ExpireProgram waits until its deadline.
 	ExpireProgram = "expire"
 	// DivergeProgram computes another result and other effects on the nodes in DivergingSlots.
@@ -42,6 +45,13 @@ const (
 	TimeoutChoice   = "timeout"
 	DivergentChoice = "divergent"
 )
+
+// LifetimeMillis is the deadline and TTL of everything that is not meant to expire. It is longer than a run and shorter
+// than an injected clock jump.
+const LifetimeMillis = 50 * 60 * 1000
+
+// GetRelayedID returns the ID of the message that the RelayProgram transaction relayID sends.
+func GetRelayedID(relayID string) string { return "message-of-" + relayID }
 
 // MaxPrice is the highest price that the feed quotes, and twice the lowest.
 const MaxPrice = 200

@@ -124,7 +124,7 @@ func convertWriteResult(response *reprisev1.WriteResult, err error) (client.Writ
 func newMessageRequest(message client.Message) *reprisev1.MessageRequest {
 	return &reprisev1.MessageRequest{
 		Id: message.ID, Name: message.Name, Key: message.Key, Sender: message.Sender,
-		Payload: encodePayload(message.Payload), TtlMs: message.TTL.Milliseconds(),
+		Payload: encodePayload(message.Payload), TtlMs: message.TTL.Milliseconds(), Consumers: message.Consumers,
 	}
 }
 

@@ -12,10 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
-// defaultLifetimeMillis is the deadline and TTL of everything that is not meant to expire. It is longer
-// than a run and shorter than an injected clock jump.
-const defaultLifetimeMillis = 50 * 60 * 1000
-
 // getClientRoute returns the route through the Go client, with a timeout that outlasts every fault.
 func (w *Workload) getClientRoute() route { return route{api: w.client, timeout: clientCallTimeout} }
 
@@ -38,7 +34,7 @@ func chooseElement[T any](elements []T) T { return elements[rand.IntN(len(elemen
 func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 	message := client.Message{
 		ID: write.ID, Name: write.Name, Key: []string{write.Key}, Sender: write.Sender,
-		Payload: schema.Note{Text: write.ID}, TTL: time.Duration(write.TTLMillis) * time.Millisecond,
+		Payload: schema.Note{Text: write.ID}, TTL: time.Duration(write.TTLMillis) * time.Millisecond, Consumers: write.ConsumerCount,
 	}
 	if write.Malformed {
 		message.Payload = "not an object"
@@ -110,7 +106,7 @@ func (w *Workload) newStart(program string, input schema.Input) record.Write {
 
 func (w *Workload) newStartWithPrefix(idPrefix, program string, input schema.Input) record.Write {
 	write := record.Write{
-		Kind: record.Start, ID: w.newID(idPrefix), Program: program, Input: input, DeadlineMillis: defaultLifetimeMillis,
+		Kind: record.Start, ID: w.newID(idPrefix), Program: program, Input: input, DeadlineMillis: schema.LifetimeMillis,
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -123,7 +119,7 @@ func (w *Workload) newMessage(name, key, sender string) record.Write {
 	if name == schema.ArrivalsTopic {
 		kind = record.Publish
 	}
-	return record.Write{Kind: kind, ID: w.newID("message"), Name: name, Key: key, Sender: sender, TTLMillis: defaultLifetimeMillis}
+	return record.Write{Kind: kind, ID: w.newID("message"), Name: name, Key: key, Sender: sender, TTLMillis: schema.LifetimeMillis}
 }
 
 func (w *Workload) recordTransaction(call record.Call, source record.Source, transaction client.Transaction) {

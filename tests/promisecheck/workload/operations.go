@@ -181,9 +181,7 @@ func (w *Workload) competeForMessages() {
 	queue := w.newID("queue")
 	w.submitWithRetries(w.newStart(schema.ConsumeProgram,
 		schema.Input{Keys: []string{queue}, SleepMillis: 300, ExpectedCode: schema.CodeRequested}))
-	for range 3 {
-		w.operations.Go(func() { w.submitWithRetries(w.newStart(schema.ConsumeProgram, schema.Input{Keys: []string{queue}})) })
-	}
+	w.startReceivers(queue, 3)
 	for range 2 {
 		message := w.newMessage(schema.QueuesChannel, queue, "")
 		w.operations.Go(func() { w.submitWithRetries(message) })
@@ -239,7 +237,7 @@ func (w *Workload) repeatOldStart() {
 	id := chooseElement(w.finishedIDs)
 	w.mutex.Unlock()
 	w.submitWrite(w.chooseRoute(), record.Write{
-		Kind: record.Start, ID: id, Program: schema.DepositProgram, DeadlineMillis: defaultLifetimeMillis,
+		Kind: record.Start, ID: id, Program: schema.DepositProgram, DeadlineMillis: schema.LifetimeMillis,
 		Input: schema.Input{Payee: formatName("carrier", 0), Amount: 1},
 	})
 }
@@ -260,7 +258,7 @@ func (w *Workload) readRandomKeys() {
 // RunMisbehavingPrograms runs one transaction for each way in which a program can fail, and waits for them.
 func (w *Workload) RunMisbehavingPrograms() {
 	var group sync.WaitGroup
-	for _, code := range []string{"panic", "cpu_limit", "stack_overflow", "memory_limit", "worker_crash"} {
+	for _, code := range []string{"panic", "cpu_limit", "stack_overflow", "memory_limit", "worker_crash", "program_error", "overflow", "limit_exceeded"} {
 		group.Go(func() {
 			w.runTransaction(schema.MisbehaveProgram, schema.Input{Payer: formatName("shipper", 0), Amount: 7, ExpectedCode: code})
 		})

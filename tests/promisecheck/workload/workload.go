@@ -176,8 +176,8 @@ func (w *Workload) reportError(err error) {
 	}
 }
 
-// GenerateLoad starts rate operations per second, whatever their latency, until ctx ends. The operator's queries
-// and the tests of tokens come on top. It returns once all operations have ended.
+// GenerateLoad starts rate operations per second, whatever their latency, until ctx ends. The operations of messages.go,
+// the operator's queries and the tests of tokens come on top. It returns once all operations have ended.
 func (w *Workload) GenerateLoad(ctx context.Context, rate int) {
 	var generators sync.WaitGroup
 	generate := func(interval time.Duration, operation func()) {
@@ -185,6 +185,8 @@ func (w *Workload) GenerateLoad(ctx context.Context, rate int) {
 	}
 	interval := time.Second / time.Duration(rate)
 	generate(interval, w.runRandomOperation)
+	generate(100*interval, w.relayMessage)
+	generate(200*interval, w.deliverToSeveralReceivers)
 	generate(50*interval, w.describeTransactions)
 	generate(900*time.Millisecond, func() { w.exportCounters(schema.AccountsCounter) })
 	generate(17*time.Second, func() { w.exportCounters("") })
