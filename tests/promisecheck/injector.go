@@ -30,10 +30,10 @@ type injector struct {
 	workload *workload.Workload
 	writer   *record.Writer
 	feed     *feed.Feed
-	// directory receives the backups.
-	directory string
-	output    io.Writer
-	random    *rand.Rand
+	// directory receives the backups, and programPath is the executable of the first deployment.
+	directory, programPath string
+	output                 io.Writer
+	random                 *rand.Rand
 
 	// name and group are those of the current scenario, and err collects its errors.
 	name  string

@@ -13,7 +13,7 @@ import (
 // longScenarioClaims get their evidence only from scenarios that the short check leaves out.
 var longScenarioClaims = []string{
 	fullDiskClaim, "operations.upgrade", "operations.replace", "operations.old-machine-refuses", "operations.reload", "operations.retired-key-rejected",
-	"monitoring.alarms-end",
+	"monitoring.alarms-end", "releases.pause-stops",
 }
 
 // TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not judge them.

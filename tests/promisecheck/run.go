@@ -49,16 +49,12 @@ func openSession(recordPath, feedAddress string) (*session, error) {
 
 func (s *session) close() error { return errors.Join(s.feedServer.Close(), s.writer.Close()) }
 
-// driveLoad deploys the program, generates load while injectFaults runs, and records the final state. It returns
-// the closed workload.
+// driveLoad deploys the program, generates load while injectFaults runs, records the final state and verifies
+// audit files. It returns the closed workload.
 func (s *session) driveLoad(ctx context.Context, clusterOperator *operator.Operator, programPath string, rate int, injectFaults func(*workload.Workload) error) (*workload.Workload, error) {
-	executable, err := os.ReadFile(programPath)
-	if err != nil {
-		return nil, err
-	}
 	setupContext, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	load, err := workload.New(setupContext, clusterOperator, executable, s.writer)
+	load, err := workload.New(setupContext, clusterOperator, programPath, s.writer)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +65,7 @@ func (s *session) driveLoad(ctx context.Context, clusterOperator *operator.Opera
 	stopLoad()
 	if err == nil {
 		generator.Wait()
-		err = load.RecordFinalState()
+		err = errors.Join(load.RecordFinalState(), load.VerifyAudits())
 	}
 	err = errors.Join(err, load.Close())
 	generator.Wait()
@@ -132,7 +128,7 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 		return nil, err
 	}
 	faults := &injector{
-		cluster: nodes, writer: session.writer, feed: session.feed, directory: options.directory, output: output,
+		cluster: nodes, writer: session.writer, feed: session.feed, directory: options.directory, programPath: programPath, output: output,
 		random: rand.New(rand.NewPCG(options.seed, 0)),
 	}
 	if faults.applyToNodes(nodes.GetNodes(), start); faults.err != nil {

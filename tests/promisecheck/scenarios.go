@@ -41,6 +41,8 @@ func listScenarios() []scenario {
 		{"revoke-and-restore-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore) }},
 		{"revoke-and-restore-two-of-three-holders-with-reboot", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, restore, reboot) }},
 		{"revoke-and-erase-two-of-three-holders", false, func(j *injector) { revokeAndLoseTwoOfThreeHolders(j, erase) }},
+		{"deploy-and-roll-back", false, deployAndRollBack},
+		{"migrate-and-pause-while-crashing", false, migrateAndPauseWhileCrashing},
 		{"no-fault", false, func(*injector) { time.Sleep(checker.SettlingTime + faultDuration) }},
 		{"crash-follower", false, func(j *injector) { j.crashNodes(j.getSlots()[1:2], faultDuration) }},
 		{"pause-follower", false, func(j *injector) { j.pauseNodes(j.getSlots()[1:2]) }},

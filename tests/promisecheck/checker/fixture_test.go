@@ -68,7 +68,7 @@ func (f *fixture) addOutcome(millis int64, id, code string, result schema.Result
 	}
 	f.addObservation(millis, record.Stream, outcome)
 	f.addObservation(50_000, record.Drained, outcome)
-	outcome.Audit = &record.Audit{Attempt: f.getWrite(id).Input.Attempt, Record: []byte{1, 2}, Hash: "hash", Attesters: []uint32{2, 3, 4}}
+	outcome.Audit = &record.Audit{Attempt: f.getWrite(id).Input.Attempt, Deployment: "first", Record: []byte{1, 2}, Hash: "hash", Attesters: []uint32{2, 3, 4}}
 	f.addObservation(51_000, record.Final, outcome)
 }
 
@@ -142,10 +142,11 @@ func newFixture() *fixture {
 	f.addMaintenance()
 	f.addInspections()
 	f.addMinorFaults()
+	f.addReleases()
 	f.addRestoration()
 
 	keys := []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid"), markKey("delayed"), markKey("expired"), markKey("refused"), markKey("elsewhere")}
-	paid := int64(500 * (2 + plainContractCount))
+	paid := int64(500 * (3 + plainContractCount))
 	final := f.addRead(52_000, keys, 1e9-paid, paid, 1, 1, 0, 0, 1)
 	final.Final, final.Groups[6] = true, 1
 	f.Recoveries = []*record.Recovery{{Scenario: "all"}}

@@ -80,6 +80,32 @@ func (f *fixture) addMaintenance() {
 	f.addOutcome(44_300, "maintained", "cancelled", schema.Result{})
 }
 
+// addReleases activates a second deployment at 46 s, migrates to it at 47 s, and pauses it from 48 s to 49 s.
+func (f *fixture) addReleases() {
+	f.addCommand(-20, -10, record.Activate, "first")
+	f.addCommand(46_000, 46_100, record.Activate, "second")
+	f.addCommand(47_000, 47_100, record.Migrate, "second")
+	f.addCommand(48_000, 48_100, record.PauseDeployment, "second")
+	f.addCommand(49_000, 49_100, record.ResumeDeployment, "second")
+	f.addCommand(53_000, 53_100, record.VerifyAudit, "audit")
+	f.addCommand(53_000, 53_100, record.VerifyAudit, "altered audit").Expected = record.Failure
+	f.getCommand("altered audit").Error = "exit status 1"
+
+	f.addStart(45_500, "unmigrated", schema.IncrementProgram, schema.Input{})
+	f.addOutcome(46_500, "unmigrated", "", schema.Result{})
+	f.addTransaction(46_200, "on-second", schema.IncrementProgram, schema.Input{}, schema.Result{})
+	f.addContract(45_500, "migrated", schema.IdempotentFeed)
+	f.addProof(48_200, record.Accepted, "proof-of-migrated", "migrated")
+	f.addSettlement(49_100, "migrated", "proof-of-migrated")
+	f.addContract(48_300, "while-paused", schema.IdempotentFeed).Answer = record.Refused
+	f.setDeployment("on-second", "second")
+	f.setDeployment("migrated", "second")
+}
+
+func (f *fixture) setDeployment(id, deployment string) {
+	f.getObservation(id, record.Final).Audit.Deployment = deployment
+}
+
 var signatureAlarms = []string{"1 fetches have ended with ErrInvalidSignature"}
 
 // addLeaderStatus adds a status of the first leader of group 0.

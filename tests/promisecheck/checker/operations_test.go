@@ -53,6 +53,16 @@ var operationDefects = []defect{
 		read := f.addRead(44_500, nil)
 		read.OutlastsFaults, read.Error = true, "unavailable"
 	}},
+	{"releases.succeed", "failed command", failCommand("second")},
+	{"releases.right-deployment", "start on the previous deployment", func(f *fixture) { f.setDeployment("on-second", "first") }},
+	{"releases.right-deployment", "start before the activation", func(f *fixture) { f.setDeployment("paid", "second") }},
+	{"releases.right-deployment", "moved without a migration", func(f *fixture) { f.setDeployment("unmigrated", "second") }},
+	{"releases.right-deployment", "not migrated", func(f *fixture) { f.setDeployment("migrated", "first") }},
+	{"releases.pause-stops", "start accepted", func(f *fixture) { f.getWrite("while-paused").Answer = record.Accepted }},
+	{"releases.pause-stops", "request sent", func(f *fixture) { f.getFetch(49_110).Received = toTime(48_500) }},
+	{"releases.pause-stops", "commit", delayReport("migrated", 48_500)},
+	{"audit.verifies", "correct file refused", failCommand("audit")},
+	{"audit.verifies", "altered file accepted", func(f *fixture) { f.getCommand("altered audit").Error = "" }},
 	{"export.is-snapshot", "half of a transfer", func(f *fixture) { delete(f.Exports[0].Values[schema.AccountsCounter], "carrier") }},
 	{"export.is-snapshot", "unknown key", func(f *fixture) { f.Exports[0].Values[schema.AccountsCounter]["other"] = 1 }},
 	{"export.is-snapshot", "repeated key", func(f *fixture) { f.Exports[0].RepeatedKeyCount = 1 }},

@@ -36,8 +36,13 @@ func deriveKey(name string) ed25519.PrivateKey {
 }
 
 // GetPublicKey returns FirstKey or SecondKey in the format of a topology file.
-func GetPublicKey(keyIndex int) string {
-	return base64.StdEncoding.EncodeToString(signingKeys[keyIndex].Public().(ed25519.PublicKey))
+func GetPublicKey(keyIndex int) string { return formatPublicKey(signingKeys[keyIndex]) }
+
+// GetForgedPublicKey returns a key that signs no correct reply.
+func GetForgedPublicKey() string { return formatPublicKey(forgedKey) }
+
+func formatPublicKey(key ed25519.PrivateKey) string {
+	return base64.StdEncoding.EncodeToString(key.Public().(ed25519.PublicKey))
 }
 
 // reply is a response body with its Reprise-Signature header.

@@ -159,7 +159,8 @@ func (o *Observation) IsFinished() bool { return o.Status == Committed || o.Stat
 // Audit is the audit information of a transaction.
 type Audit struct {
 	// Attempt is schema.Input.Attempt of the stored input.
-	Attempt int64 `json:"attempt"`
+	Attempt    int64  `json:"attempt"`
+	Deployment string `json:"deployment,omitempty"`
 	// Record is the encoded choice record, which the checker treats as opaque bytes.
 	Record    []byte   `json:"record,omitempty"`
 	Hash      string   `json:"hash,omitempty"`

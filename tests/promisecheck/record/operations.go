@@ -20,6 +20,16 @@ const (
 	Replace CommandKind = "replace"
 	Reload  CommandKind = "reload"
 	Upgrade CommandKind = "upgrade"
+	// Activate activates the deployment Subject, and Migrate moves the open transactions to it.
+	Activate CommandKind = "activate"
+	Migrate  CommandKind = "migrate"
+	// PauseDeployment pauses the active deployment Subject until the next ResumeDeployment.
+	PauseDeployment  CommandKind = "pause_deployment"
+	ResumeDeployment CommandKind = "resume_deployment"
+	// OtherRelease is a command on deployments that changes no transaction's deployment.
+	OtherRelease CommandKind = "other_release"
+	// VerifyAudit exports a transaction, or verifies its file.
+	VerifyAudit CommandKind = "verify_audit"
 	// WaitForHealth waits for a health endpoint, or until the cluster is healthy.
 	WaitForHealth CommandKind = "wait_for_health"
 	// WaitForAlarms waits, while the feed signs every reply correctly, until the cluster has no problem at all.

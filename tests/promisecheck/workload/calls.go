@@ -132,7 +132,7 @@ func (w *Workload) recordTransaction(call record.Call, source record.Source, tra
 	if audit := transaction.Audit; audit != nil {
 		var input schema.Input
 		w.reportError(client.Value(audit.Input.GetCbor()).Decode(&input))
-		observation.Audit = &record.Audit{Attempt: input.Attempt, Record: audit.Record, Hash: audit.Hash, Attesters: audit.Attesters}
+		observation.Audit = &record.Audit{Attempt: input.Attempt, Deployment: audit.Deployment, Record: audit.Record, Hash: audit.Hash, Attesters: audit.Attesters}
 	}
 	w.writer.Append(record.Event{Observation: observation})
 }

@@ -53,21 +53,23 @@ type Workload struct {
 	ids         []string
 	finishedIDs []string
 	// starts holds the first start request for each ID.
-	starts      map[string]record.Write
-	tokens      []operator.Token
-	privateKeys []schema.Key
-	lastOutcome time.Time
-	statuses    map[record.Node]nodeStatus
-	err         error
+	starts map[string]record.Write
+	tokens []operator.Token
+	// executablePaths holds the file of each deployment.
+	executablePaths map[string]string
+	privateKeys     []schema.Key
+	lastOutcome     time.Time
+	statuses        map[record.Node]nodeStatus
+	err             error
 }
 
-// New connects to the operator's new cluster, deploys executable and funds the accounts.
-func New(ctx context.Context, clusterOperator *operator.Operator, executable []byte, writer *record.Writer) (*Workload, error) {
+// New connects to the operator's new cluster, deploys the executable at programPath and funds the accounts.
+func New(ctx context.Context, clusterOperator *operator.Operator, programPath string, writer *record.Writer) (*Workload, error) {
 	w, err := connectToCluster(ctx, clusterOperator, writer)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(w.prepareCluster(ctx, executable), w.prepareTokens()); err != nil {
+	if err := errors.Join(w.prepareCluster(ctx, programPath), w.prepareTokens()); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
@@ -91,7 +93,7 @@ func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, w
 	observerContext, stopObservers := context.WithCancel(context.Background())
 	w := &Workload{
 		writer: writer, client: clusterClient, operator: clusterOperator, applicationToken: applicationToken.Text,
-		stopObservers: stopObservers, statuses: map[record.Node]nodeStatus{}, starts: map[string]record.Write{},
+		stopObservers: stopObservers, statuses: map[record.Node]nodeStatus{}, starts: map[string]record.Write{}, executablePaths: map[string]string{},
 	}
 	for group := range clusterClient.GetGroupCount() {
 		for slot := range record.GroupSize {
@@ -112,11 +114,15 @@ func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, w
 // GetGroupCount returns the number of groups in the cluster.
 func (w *Workload) GetGroupCount() int { return w.client.GetGroupCount() }
 
-func (w *Workload) prepareCluster(ctx context.Context, executable []byte) error {
+func (w *Workload) prepareCluster(ctx context.Context, programPath string) error {
 	if err := w.WaitForRecovery(ctx); err != nil {
 		return err
 	}
-	if _, err := w.client.Deploy(ctx, executable); err != nil {
+	deployment, err := w.AddDeployment(programPath)
+	if err == nil {
+		err = w.RunReleaseCommand(record.Activate, deployment, "deploy", programPath)
+	}
+	if err != nil {
 		return fmt.Errorf("deploy: %w", err)
 	}
 	balances := map[string]int64{poorShipper: 500_000}
