@@ -59,6 +59,7 @@ var claims = []claim{
 	{"6.choices-valid", checkChoicesValid},
 	{"aborts-justified", checkAborts},
 	{"time-accurate", checkTime},
+	{"cancellation-disabled", checkDisabledCancellations},
 	{"effects-at-commit", checkRelays},
 	{"error-codes-documented", checkErrorCodes},
 	{"malformed-refused", checkMalformedMessages},

@@ -58,7 +58,7 @@ var defects = []defect{
 	{"1.ids-deduplicated", "input of the repetition", func(f *fixture) { f.getObservation("paid", record.Final).Audit.Attempt++ }},
 	{"1.duplicates-have-originals", "only request", func(f *fixture) { f.getWrite("proof").Answer = record.Duplicate }},
 	{"1.duplicates-have-originals", "only cancellation", func(f *fixture) {
-		findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel }).Answer = record.Duplicate
+		f.getCancellation("cancelled").Answer = record.Duplicate
 	}},
 	{"1.duplicates-have-originals", "not forwarded", func(f *fixture) { f.getWrite("refused").Answer = record.Duplicate }},
 	{"1.messages-consumed-once", "two consumers", func(f *fixture) {
@@ -134,6 +134,7 @@ var defects = []defect{
 	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
+	{"cancellation-disabled", "cancelled after its request", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "cancelled")) }},
 	{"effects-at-commit", "lost start", func(f *fixture) { f.removeTransaction("child-of-relay") }},
 	{"effects-at-commit", "start despite an abort", func(f *fixture) { f.addChildCommit("child-of-aborted-relay") }},
 	{"effects-at-commit", "start before the commit", delayReport("child-of-relay", 3100)},

@@ -108,6 +108,10 @@ func (f *fixture) getWrite(id string) *record.Write {
 	return findFirst(f.Writes, func(write *record.Write) bool { return write.ID == id })
 }
 
+func (f *fixture) getCancellation(id string) *record.Write {
+	return findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel && write.ID == id })
+}
+
 func (f *fixture) getRead(millis int64) *record.Read {
 	return findFirst(f.Reads, func(read *record.Read) bool { return read.Sent == toTime(millis) })
 }
@@ -170,6 +174,8 @@ func (f *fixture) addContracts() {
 	f.addContract(600, "forged", schema.AtMostOnceFeed).Input.Behavior = schema.Forged
 	f.addProof(700, record.Accepted, "proof-of-forged", "forged")
 	f.addFetch(710, "forged", schema.AtMostOnceFeed, "proof-of-forged", 0)
+	f.getWrite("forged").Input.DisablesCancellation = true
+	f.addWrite(712, record.Refused, record.Write{Kind: record.Cancel, ID: "forged"}).Code = "failed_precondition"
 	f.addOutcome(720, "forged", "invalid_signature", schema.Result{})
 
 	f.addContract(800, "cancelled", schema.IdempotentFeed)

@@ -33,7 +33,7 @@ var operationDefects = []defect{
 	{"security.denials-have-no-effect", "forbidden proof matches", func(f *fixture) { f.getFetch(405).Request.Choice = "forbidden-proof" }},
 	{"security.denials-have-no-effect", "start with a revoked token", func(f *fixture) { f.getWrite("after-crash").Token = "revoked" }},
 	{"security.denials-have-no-effect", "cancellation without a token", func(f *fixture) {
-		findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel }).Token = "absent"
+		f.getCancellation("cancelled").Token = "absent"
 	}},
 	{"security.streams-end", "outcome after the revocation", func(f *fixture) { f.getAccess(12_500).LastIDs = []string{"after-crash"} }},
 	{"security.streams-end", "outcome after the expiry", func(f *fixture) { f.getAccess(12_500).Token = "expiring" }},
@@ -49,6 +49,10 @@ var operationDefects = []defect{
 	{"operations.no-abort", "lock timeout", abortMaintainedContract("lock_timeout")},
 	{"operations.no-abort", "killed worker", abortMaintainedContract("worker_crash")},
 	{"operations.no-failed-call", "failed start", func(f *fixture) { f.getWrite("maintained").Answer = record.Unknown }},
+	{"operations.no-failed-call", "cancellation refused although it is enabled", func(f *fixture) {
+		cancel := f.getCancellation("maintained")
+		cancel.OutlastsFaults, cancel.Answer, cancel.Code = true, record.Refused, "failed_precondition"
+	}},
 	{"operations.no-failed-call", "failed read", func(f *fixture) {
 		read := f.addRead(44_500, nil)
 		read.OutlastsFaults, read.Error = true, "unavailable"

@@ -96,3 +96,13 @@ func checkErrorCodes(x *index, v *Verdict) {
 		}
 	}
 }
+
+// checkDisabledCancellations requires that a contract whose request shows that it has disabled cancellation is not
+// cancelled afterwards.
+func checkDisabledCancellations(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if t.start.Input.DisablesCancellation && len(t.fetches) > 0 && len(t.cancels) > 0 {
+			v.require(t.getCode() != "cancelled", "%s disabled cancellation before its request at %v, and was cancelled", t.id, t.fetches[0].Received)
+		}
+	}
+}

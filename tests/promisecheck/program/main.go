@@ -77,6 +77,9 @@ func settleContract(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 	request.Choice = message.ID
 	request.NowMicros = tx.Now().UnixMicro()
 
+	if input.DisablesCancellation {
+		tx.DisableCancellation()
+	}
 	quote, err := endpoints[input.Endpoint].Fetch(tx, request)
 	if err != nil {
 		return schema.Result{}, err

@@ -96,6 +96,8 @@ type Input struct {
 	SleepMillis    int64    `json:"sleep_ms,omitempty"`
 	Keys           []string `json:"keys,omitempty"`
 	DivergingSlots []int    `json:"diverging_slots,omitempty"`
+	// DisablesCancellation makes a contract disable cancellation before its first request.
+	DisablesCancellation bool `json:"disables_cancellation,omitempty"`
 	// ExpectedCode, if not empty, is the only correct way for the transaction to end.
 	ExpectedCode string `json:"expected_code,omitempty"`
 }

@@ -96,6 +96,7 @@ func (w *Workload) newContendedContract() record.Write {
 	if isChosen(30) {
 		input.SleepMillis = 1 + rand.Int64N(1500)
 	}
+	input.DisablesCancellation = isChosen(20)
 	start := w.newStart(schema.SettleProgram, input)
 	if isChosen(25) {
 		start.DeadlineMillis = 1 + rand.Int64N(4000)
