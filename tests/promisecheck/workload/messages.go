@@ -7,6 +7,9 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
+// relayedPrefix begins the ID of each transaction that a relay starts.
+const relayedPrefix = "relayed"
+
 func (w *Workload) startReceivers(queue string, receiverCount int) {
 	for range receiverCount {
 		w.operations.Go(func() { w.submitWithRetries(w.newStart(schema.ConsumeProgram, schema.Input{Keys: []string{queue}})) })
@@ -18,7 +21,7 @@ func (w *Workload) relayMessage() {
 	queue := w.newID("queue")
 	w.startReceivers(queue, 2)
 	// The deposit's ID is registered first, so that every prefix of the IDs that has the relay has it too.
-	depositID := w.newStartWithPrefix("relayed", schema.DepositProgram, schema.Input{}).ID
+	depositID := w.newStartWithPrefix(relayedPrefix, schema.DepositProgram, schema.Input{}).ID
 	input := schema.Input{Keys: []string{queue, depositID}, Payee: newContract().Payee, Amount: 1 + rand.Int64N(1000), SleepMillis: rand.Int64N(2000)}
 	if isChosen(30) {
 		input.ExpectedCode = schema.CodeRequested

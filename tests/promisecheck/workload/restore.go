@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
@@ -74,8 +75,9 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 		return err
 	}
 	for _, id := range repeatedIDs {
-		// Probes of one balance are valid only one after another.
-		if start, found := w.starts[id]; found && start.Program != schema.ReserveProgram {
+		// Probes of one balance are valid only one after another. A client has started a relayed deposit's ID only with other
+		// terms, and would take it from a relay that runs again.
+		if start, found := w.starts[id]; found && start.Program != schema.ReserveProgram && !strings.HasPrefix(id, relayedPrefix) {
 			restored.operations.Go(func() { restored.submitWrite(restored.getClientRoute(), start) })
 		}
 	}
