@@ -294,11 +294,13 @@ type Checkpoint struct {
 	HistorySequence uint64 `protobuf:"varint,5,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
 	HistoryHash     uint64 `protobuf:"fixed64,6,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	// Indexed by group.
-	Streams       []*StreamPosition `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
-	StateFiles    []*CheckpointFile `protobuf:"bytes,8,rep,name=state_files,json=stateFiles,proto3" json:"state_files,omitempty"`
-	Executables   []*CheckpointFile `protobuf:"bytes,9,rep,name=executables,proto3" json:"executables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Streams     []*StreamPosition `protobuf:"bytes,7,rep,name=streams,proto3" json:"streams,omitempty"`
+	StateFiles  []*CheckpointFile `protobuf:"bytes,8,rep,name=state_files,json=stateFiles,proto3" json:"state_files,omitempty"`
+	Executables []*CheckpointFile `protobuf:"bytes,9,rep,name=executables,proto3" json:"executables,omitempty"`
+	// The node's setting retention, or zero for the default.
+	RetentionMicros int64 `protobuf:"varint,10,opt,name=retention_micros,json=retentionMicros,proto3" json:"retention_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -392,6 +394,13 @@ func (x *Checkpoint) GetExecutables() []*CheckpointFile {
 		return x.Executables
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetRetentionMicros() int64 {
+	if x != nil {
+		return x.RetentionMicros
+	}
+	return 0
 }
 
 // StreamPosition counts the chunks of messages to and from one group.
@@ -989,7 +998,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x16.reprise.v1.CheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
-	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"\xa8\x03\n" +
+	"\tis_in_use\x18\x03 \x01(\bR\aisInUse\"\xd3\x03\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
@@ -1003,7 +1012,9 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\astreams\x18\a \x03(\v2\x1a.reprise.v1.StreamPositionR\astreams\x12;\n" +
 	"\vstate_files\x18\b \x03(\v2\x1a.reprise.v1.CheckpointFileR\n" +
 	"stateFiles\x12<\n" +
-	"\vexecutables\x18\t \x03(\v2\x1a.reprise.v1.CheckpointFileR\vexecutables\"\x7f\n" +
+	"\vexecutables\x18\t \x03(\v2\x1a.reprise.v1.CheckpointFileR\vexecutables\x12)\n" +
+	"\x10retention_micros\x18\n" +
+	" \x01(\x03R\x0fretentionMicros\"\x7f\n" +
 	"\x0eStreamPosition\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +

@@ -473,6 +473,8 @@ type ReplicaState struct {
 	Disk *DiskUsage `protobuf:"bytes,21,opt,name=disk,proto3" json:"disk,omitempty"`
 	// Identifies the endpoints of the topology file that the node has loaded.
 	EndpointsHash string `protobuf:"bytes,22,opt,name=endpoints_hash,json=endpointsHash,proto3" json:"endpoints_hash,omitempty"`
+	// The [settings] that the node has loaded, as a TOML inline table. Empty if they are not known.
+	Settings      string `protobuf:"bytes,23,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,13 @@ func (x *ReplicaState) GetDisk() *DiskUsage {
 func (x *ReplicaState) GetEndpointsHash() string {
 	if x != nil {
 		return x.EndpointsHash
+	}
+	return ""
+}
+
+func (x *ReplicaState) GetSettings() string {
+	if x != nil {
+		return x.Settings
 	}
 	return ""
 }
@@ -1107,7 +1116,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x06 \x01(\tR\tstateHash\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
-	"safeToStop\"\xe3\x06\n" +
+	"safeToStop\"\xff\x06\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1133,7 +1142,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\rwrite_backlog\x18\x13 \x01(\x04R\fwriteBacklog\x12/\n" +
 	"\x13transaction_backlog\x18\x14 \x01(\x04R\x12transactionBacklog\x12)\n" +
 	"\x04disk\x18\x15 \x01(\v2\x15.reprise.v1.DiskUsageR\x04disk\x12%\n" +
-	"\x0eendpoints_hash\x18\x16 \x01(\tR\rendpointsHashB\x0e\n" +
+	"\x0eendpoints_hash\x18\x16 \x01(\tR\rendpointsHash\x12\x1a\n" +
+	"\bsettings\x18\x17 \x01(\tR\bsettingsB\x0e\n" +
 	"\f_leader_slot\"6\n" +
 	"\fReplicaAlarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +

@@ -87,7 +87,7 @@ func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []s
 	var instructions strings.Builder
 	var preamble string
 	if isRestoredCluster(cluster) {
-		preamble = fmt.Sprintf("A backup has no endpoints. First copy the [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
+		preamble = fmt.Sprintf("A backup has no configuration. First copy the [settings] and [endpoints] tables of the source cluster's topology file into %s.\n\n", topologyPath)
 	}
 	instructions.WriteString(preamble)
 	ids := cluster.ListNodeIDs()
@@ -141,7 +141,8 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 	}
 	groupCount := cmp.Or(o.groupCount, max(1, len(hosts)/platform.GroupSize))
 	if nodeCount := groupCount * platform.GroupSize; groupCount > 0 && len(hosts) > nodeCount {
-		return nil, fmt.Errorf("there are %d machines for %d nodes; remove %d, or raise --groups", len(hosts), nodeCount, len(hosts)-nodeCount)
+		return nil, fmt.Errorf("there are %d machines for %d nodes; remove %d, or use %d more per group and raise --groups",
+			len(hosts), nodeCount, len(hosts)-nodeCount, platform.GroupSize)
 	}
 	cluster = &topology.Topology{ClusterID: o.clusterID}
 	if cluster.Groups, err = topology.AssignNodes(hosts, groupCount, o.clientPort, o.peerPort); err != nil {

@@ -93,8 +93,10 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 			return fmt.Errorf("the cluster has the new address, but updating --topology failed; repeat the command: %w", err)
 		}
 		fmt.Fprintf(output, "The cluster and %s have node %v at %s.\n\n", o.topologyPath, id, next.Client)
-		printNodeInstructions(output, planned, id, o.topologyPath, filepath.Join(filepath.Dir(o.topologyPath), defaultCredentialsDirectory), false)
-		fmt.Fprintf(output, "With credentials, curl and browsers need a certificate that lists the new host: reprise credentials renew --topology %s %v\n\n", quoteShellWord(o.topologyPath), id)
+		credentialsDirectory := filepath.Join(filepath.Dir(o.topologyPath), defaultCredentialsDirectory)
+		printNodeInstructions(output, planned, id, o.topologyPath, credentialsDirectory, false)
+		fmt.Fprintf(output, "With credentials, curl and browsers need a certificate that lists the new host: reprise credentials renew --topology %s --credentials %s %v\n\n",
+			quoteShellWord(o.topologyPath), quoteShellWord(credentialsDirectory), id)
 		if o.skipsWait {
 			return nil
 		}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/programtext"
@@ -14,6 +16,7 @@ import (
 const (
 	maxPrintedProblems = 20
 	maxDetailedGroups  = 4
+	maxPrintedNodes    = 5
 )
 
 func isHealthy(health reprisev1.Health) bool { return health == reprisev1.Health_HEALTH_HEALTHY }
@@ -56,6 +59,7 @@ func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, lists
 			printNodeRows(table, group)
 		}
 	}
+	printDifferentSettings(table, status)
 	printProblems(table, status)
 	fmt.Fprintf(table, "\nCluster %s is %s: %s\n", status.ClusterId, programtext.FormatEnum(status.Health), summarizeCluster(status))
 	return table.Flush()
@@ -94,6 +98,32 @@ func printNodeRows(table io.Writer, group *reprisev1.GroupReport) {
 				cmp.Or(replica.StateHash, "-"), words[replica.SafeToStop], state.Version)
 		}
 	}
+}
+
+// printDifferentSettings does not count as a problem, because a rolling change waits for a healthy cluster.
+func printDifferentSettings(output io.Writer, status *reprisev1.ClusterStatus) {
+	nodes := map[string][]string{}
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			if settings := replica.State.GetSettings(); settings != "" {
+				nodes[settings] = append(nodes[settings], fmt.Sprintf("%d/%d", group.Group, replica.Slot))
+			}
+		}
+	}
+	if len(nodes) < 2 {
+		return
+	}
+	fmt.Fprintln(output, "\nThe nodes have different [settings], so a group's behavior depends on its leader:")
+	for _, settings := range slices.Sorted(maps.Keys(nodes)) {
+		fmt.Fprintf(output, "  %s on %s\n", settings, formatNodeList(nodes[settings]))
+	}
+}
+
+func formatNodeList(ids []string) string {
+	if len(ids) > maxPrintedNodes {
+		ids = append(ids[:maxPrintedNodes:maxPrintedNodes], "...")
+	}
+	return strings.Join(ids, " ")
 }
 
 // printProblems begins with the groups that are unavailable.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,11 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/formatversion"
 )
 
-const (
-	defaultUpgradeTimeout = time.Minute
-	// maxPrintedNodes keeps a row of the table short in a large cluster.
-	maxPrintedNodes = 5
-)
+const defaultUpgradeTimeout = time.Minute
 
 type upgradeOutput struct {
 	// ActiveFormatVersion is the lowest of any group, and AvailableFormatVersion the highest that every node
@@ -98,11 +93,7 @@ func printVersions(destination io.Writer, output upgradeOutput) error {
 	table := newTable(destination)
 	fmt.Fprintln(table, "RELEASE\tSUPPORTED\tACTIVE\tCOUNT\tNODES")
 	for _, row := range rows {
-		nodes := nodesByRow[row]
-		if len(nodes) > maxPrintedNodes {
-			nodes = append(nodes[:maxPrintedNodes:maxPrintedNodes], "...")
-		}
-		fmt.Fprintf(table, "%s\t%d\t%s\n", row, len(nodesByRow[row]), strings.Join(nodes, " "))
+		fmt.Fprintf(table, "%s\t%d\t%s\n", row, len(nodesByRow[row]), formatNodeList(nodesByRow[row]))
 	}
 	switch active, available := output.ActiveFormatVersion, output.AvailableFormatVersion; {
 	case available == 0:

@@ -24,10 +24,12 @@ Vouching for a disk that was restored from a backup or a snapshot can lose ackno
 			if err != nil {
 				return err
 			}
-			if err := node.Vouch(config); err != nil {
+			runtimeDirectory, err := node.Vouch(config)
+			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Node %v will trust %s at its next start.\n", config.Self, config.DataDirectory)
+			fmt.Fprintf(command.OutOrStdout(), "Node %v will trust %s at its next start, provided that its --runtime-dir is %s.\n",
+				config.Self, config.DataDirectory, runtimeDirectory)
 			return nil
 		},
 	}

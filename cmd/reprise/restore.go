@@ -81,7 +81,10 @@ func newRestoreDevCommand() *cobra.Command {
 			}
 			progress := newByteProgress(command, "Restoring", totalBytes)
 			source.OnProgress = progress.addBytes
-			err = localcluster.PrepareRestored(command.Context(), directory, source.GetRestoredClusterID()+"-dev", len(source.Groups),
+			config := localcluster.Config{
+				Directory: directory, GroupCount: len(source.Groups), Settings: topology.Settings{Retention: topology.Duration(source.GetRetention())},
+			}
+			err = localcluster.PrepareRestored(command.Context(), config, source.GetRestoredClusterID()+"-dev",
 				func(ctx context.Context, target *topology.Topology, id platform.NodeID, dataDirectory string) error {
 					return node.Restore(ctx, node.Config{Topology: target, Self: id, DataDirectory: dataDirectory}, source)
 				})

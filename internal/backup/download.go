@@ -46,7 +46,7 @@ func (a *attempt) downloadGroup(ctx context.Context, group int, cut *reprisev1.B
 		return err
 	}
 	part, directory := &a.manifest.Groups[group], GetGroupDirectory(a.Directory, group)
-	part.Cut = NewCut(checkpoint)
+	part.Cut, part.RetentionMicros = NewCut(checkpoint), checkpoint.RetentionMicros
 	for _, source := range checkpoint.StateFiles {
 		a.addProgress(0, source.Size)
 	}

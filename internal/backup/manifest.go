@@ -58,6 +58,8 @@ type Group struct {
 	History    File   `json:"history"`
 	// Executables lists the names of the group's files in Manifest.Executables.
 	Executables []string `json:"executables"`
+	// RetentionMicros is the setting retention of the node that wrote the files, or zero for the default.
+	RetentionMicros int64 `json:"retention_micros,omitempty"`
 }
 
 // Cut summarizes the state of a group. Loading the state files must give the same values.
@@ -103,6 +105,14 @@ func (m *Manifest) ListExecutables(group int) []File {
 
 // ListFiles returns the state files and the history.
 func (g *Group) ListFiles() []File { return append(slices.Clone(g.StateFiles), g.History) }
+
+// GetRetention returns the longest retention that a group had set, or zero.
+func (m *Manifest) GetRetention() (retention time.Duration) {
+	for _, group := range m.Groups {
+		retention = max(retention, time.Duration(group.RetentionMicros)*time.Microsecond)
+	}
+	return retention
+}
 
 // GetStoredBytes returns the size of all files apart from the manifest.
 func (m *Manifest) GetStoredBytes() int64 {
@@ -170,8 +180,10 @@ func (m *Manifest) writeToDirectory(directory string) (err error) {
 
 // ReadManifest returns the verified manifest of the backup in directory. It reads no other file.
 func ReadManifest(directory string) (*Manifest, error) {
-	if _, err := os.Stat(directory); err != nil {
+	if information, err := os.Stat(directory); err != nil {
 		return nil, err
+	} else if !information.IsDir() {
+		return nil, fmt.Errorf("%s is a file, expected the directory of a backup", directory)
 	}
 	path := filepath.Join(directory, ManifestName)
 	encoded, err := textfile.Read(path)

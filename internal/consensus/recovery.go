@@ -28,6 +28,7 @@ package consensus
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"go.etcd.io/raft/v3"
 
@@ -196,7 +197,7 @@ func (n *Node) setReason(activity string) {
 // setBlockedReason is setReason for a state that only an operator can end.
 func (n *Node) setBlockedReason(obstacle string) {
 	if n.diskState == diskUnverified || n.diskState == diskBelowFloor {
-		obstacle += "; repair those nodes, or vouch for this disk if it is current"
+		obstacle += "; repair those nodes, or vouch for this disk if it is current, with --runtime-dir " + filepath.Dir(n.config.MarkerPath)
 	}
 	n.setReason(obstacle)
 }

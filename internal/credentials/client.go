@@ -56,6 +56,9 @@ func (s ClientSource) LoadToken() (string, error) {
 		}
 	}
 	if strings.ContainsFunc(text, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		if s.TokenFile != "" {
+			return "", fmt.Errorf("the file %s holds no token: it contains white space or a character outside ASCII", s.TokenFile)
+		}
 		return "", errors.New("the token contains white space or a character outside ASCII")
 	}
 	return text, nil

@@ -31,7 +31,8 @@ type Config struct {
 	// GroupCount must match a cluster that Directory holds. Zero selects that cluster's count, or one.
 	GroupCount int
 	Endpoints  map[string]topology.Endpoint
-	Settings   topology.Settings
+	// Settings, if zero, are those of the cluster in Directory.
+	Settings topology.Settings
 	// PreferredClientPort is the client port of node 0/0 if it is positive and free.
 	PreferredClientPort int
 	// DisableFaultInjection omits --enable-fault-injection, which Partition requires.

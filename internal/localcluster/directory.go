@@ -50,6 +50,7 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 		return fmt.Errorf("group count is %d, but the cluster in %s was created with %d",
 			c.config.GroupCount, c.config.Directory, len(previous.Groups))
 	}
+	c.config.Settings = cmp.Or(c.config.Settings, previous.Settings)
 	if err := c.createTopology(previous.ClusterID, len(previous.Groups)); err != nil {
 		return err
 	}

@@ -16,10 +16,10 @@ import (
 // RestoreNodeFunc fills the data directory of a node of the cluster that target describes.
 type RestoreNodeFunc func(ctx context.Context, target *topology.Topology, id platform.NodeID, dataDirectory string) error
 
-// PrepareRestored creates a cluster in the empty or missing directory, whose nodes get their data from restoreNode.
+// PrepareRestored creates a cluster in the empty or missing config.Directory, whose nodes get their data from restoreNode.
 // Start then runs it. After a failure the directory is empty.
-func PrepareRestored(ctx context.Context, directory, clusterID string, groupCount int, restoreNode RestoreNodeFunc) error {
-	c := &Cluster{config: Config{Directory: directory}}
+func PrepareRestored(ctx context.Context, config Config, clusterID string, restoreNode RestoreNodeFunc) error {
+	c, directory := &Cluster{config: config}, config.Directory
 	defer c.unlockDirectory()
 	defer c.ports.Release()
 	if err := c.lockDirectory(); err != nil {
@@ -28,7 +28,7 @@ func PrepareRestored(ctx context.Context, directory, clusterID string, groupCoun
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
 		return fmt.Errorf("the directory %s is not empty: it contains %s", directory, entries[0].Name())
 	}
-	if err := c.createTopology(clusterID, groupCount); err != nil {
+	if err := c.createTopology(clusterID, config.GroupCount); err != nil {
 		return err
 	}
 	restores, ctx := errgroup.WithContext(ctx)

@@ -115,7 +115,8 @@ func describeEmptyDisks(group *reprisev1.GroupReport) string {
 		return ""
 	}
 	return fmt.Sprintf(", and cannot elect one because %d of %d disks are empty (slots %v): if the group has never had a leader, stop those nodes and run "+
-		"'reprise node init' for each; otherwise that can lose commits, so mount the original disks or restore a backup (see docs/recovery.md)",
+		"'reprise node init' for each, or 'reprise restore node' during a restore; otherwise both can lose commits, so mount the original disks, "+
+		"or restore all groups as a new cluster (see docs/recovery.md)",
 		len(slots), platform.GroupSize, slots)
 }
 

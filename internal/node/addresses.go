@@ -51,7 +51,7 @@ func (n *node) selectOwnAddresses() (topology.Node, error) {
 
 func (n *node) describeForeignAddress(clientAddress string) string {
 	return fmt.Sprintf("this process listens on %s, but the cluster has node %v at %s; if its machine was replaced, stop it; "+
-		"if it is the replacement, run 'reprise cluster replace'", n.addresses.Client, n.config.Self, clientAddress)
+		"if it is the replacement, run 'reprise cluster replace', and start it with the topology file that this updates", n.addresses.Client, n.config.Self, clientAddress)
 }
 
 // applyAddresses passes the registry's addresses on. It returns a channel that is closed when they may have changed.

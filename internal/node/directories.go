@@ -27,29 +27,30 @@ func Initialize(config Config) error {
 	return consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
 }
 
-// Vouch records the operator's statement that a stopped node's disk has lost nothing.
-func Vouch(config Config) error {
+// Vouch records the operator's statement that a stopped node's disk has lost nothing. It returns the runtime
+// directory that holds the record.
+func Vouch(config Config) (runtimeDirectory string, err error) {
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer unlock()
 	located, err := locateMarker(config)
 	if err != nil {
-		return err
+		return "", err
 	}
 	err = consensus.Vouch(consensus.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, FileSystem: disk.OS{}, Directory: config.DataDirectory,
 		MarkerFileSystem: disk.OS{}, MarkerPath: located.path, BootID: located.bootID,
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
 	registryStore, err := openRegistryStore(config, located)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return registryStore.MarkIntact()
+	return filepath.Dir(located.path), registryStore.MarkIntact()
 }
 
 // lockDataDirectory makes config.DataDirectory absolute, creates it, and keeps other processes out of it.
@@ -65,7 +66,7 @@ func lockDataDirectory(config *Config) (unlock func(), err error) {
 		return nil, err
 	}
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("the data directory %s is in use by another process: %w", config.DataDirectory, err), directory.Close())
+		return nil, errors.Join(fmt.Errorf("the data directory %s is in use by another process; stop its node first: %w", config.DataDirectory, err), directory.Close())
 	}
 	return func() { _ = directory.Close() }, nil
 }

@@ -68,6 +68,10 @@ func (s *Source) CheckTopology(target *topology.Topology) error {
 		return fmt.Errorf("the topology's cluster_id is %q, but a cluster that is restored from this backup needs the new ID %q, optionally followed by \"-LABEL\"",
 			target.ClusterID, s.GetRestoredClusterID())
 	}
+	if retention := s.GetRetention(); target.Settings.Retention == 0 && retention > history.DefaultRetention {
+		return fmt.Errorf("the source cluster had the retention %v, and the default of %v would delete older results; set retention in the topology's [settings]",
+			retention, history.DefaultRetention)
+	}
 	return nil
 }
 

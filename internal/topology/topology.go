@@ -3,7 +3,10 @@ package topology
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -70,6 +73,12 @@ type Settings struct {
 	MaxOutboxBytes int `toml:"max_outbox_bytes,omitempty"`
 	// Retention is how long results and records are kept after a transaction has finished.
 	Retention Duration `toml:"retention,omitempty"`
+}
+
+// String returns the fields that are set, as a TOML inline table.
+func (s Settings) String() string {
+	document, _ := toml.Marshal(s) // Every field has a type that can be encoded.
+	return "{" + strings.ReplaceAll(strings.TrimSpace(string(document)), "\n", ", ") + "}"
 }
 
 // Duration is a time.Duration that is written as text, such as "250ms".

@@ -23,7 +23,7 @@ func TestStatusGivesTheRemedyForThreeEmptyDisks(t *testing.T) {
 		h.requireNoError(h.cluster.Restart(platform.NodeID{Slot: slot}))
 	}
 	h.waitForProblem(fmt.Sprintf("cannot elect one because 3 of %d disks are empty (slots [0 1 2])", platform.GroupSize))
-	h.waitForStatusFailure("restore a backup (see docs/recovery.md)")
+	h.waitForStatusFailure("restore all groups as a new cluster (see docs/recovery.md)")
 	h.requireCommand(false, "group 0 is unavailable: it had no leader", "tx", "describe", "deposit-account", "--timeout=3s")
 }
 
