@@ -146,3 +146,20 @@ that a link, a reader, a writer and a mapping each prevent it. Power loss and a 
 I found no cut that creates or loses money. The manifest refuses any cut in which a chunk is neither applied nor in its outbox, whatever the
 epochs did, and chunks are the only way in which money crosses groups. One gap remains, from reading: `restore status` counts overdue transactions by their time
 with the margin, so it omits one that only its monotonic timer ends after the resumption.
+
+# Third review: two changes to the promise check
+
+The reviewer wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| `aede2f4`: the scenario without a fault lasts 8.5 s instead of 3.5 s | As strict. The limit, the 5 s after a fault that are not measured and the choice of samples are the same. The scenario used to be the first, and had 4 s of measurable deadlines; behind another scenario it had none, and now has 4 s again. |
+| `714aa9d`: the alarm `signature` does not count against health | Weaker: an alarm that never ended passed, and so did a status without groups. Three claims now cover the alarm's beginning, its end and the number of groups, and one scenario runs `cluster status --wait` without the exception. |
+| `restore.money-conserved` skipped the probes that start during a backup | Weaker than necessary: such a probe could reserve more than the balance. Only `insufficient_funds` is now excused, and the account must be probed again. |
+
+The guarantees allow a deadline to end about 0.6 s late with two wrong clocks, and promise no figure during or after other faults. The check's 0.5 s is stricter, and
+includes the delivery to the client. It counts from the start's acknowledgment, so it omits the time that the acknowledgment took. Its weakness was the amount of evidence,
+43 to 60 deadlines in a run. The minute in which the alarm ends has no fault either, and raises that to over 2,000.
+
+From reading only: a probe that was sent just before a backup began can lose to its successor after the restore, if the cut has that successor's start. It is not
+excused, so that would be a false alarm.

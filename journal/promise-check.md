@@ -83,3 +83,27 @@ its replacement, although the request allowed forwarding. That was 1 of 163 answ
 
 The whole check then ran once on 2e977ee, on 32 otherwise idle cores: 55 scenarios, 273,516 finished transactions, 427 exports and three restores. All 73 claims and
 six measurements passed. The old machine's 170 answers were all `unavailable`; nothing shows that the race is gone.
+
+## Releases, audits and the effects of programs
+
+A second comparison with the docs added 11 claims. **A program's message and start enter the checker as writes without an answer**, sent with their transaction's start, so
+the existing claims judge them, and one new claim ties them to the commit. **A second deployment is the first with bytes appended**: it has another ID and needs no second build.
+That leaves out migrations that fail to replay.
+
+| Finding | Resolution |
+|---|---|
+| Two nodes that started in the same microsecond had one `activity_epoch`, and the counts seemed to fall from 717 to 0 | The epoch is random (d840009). |
+| The second chunk of any migration, also of a dry run, crashed the leader: the cursor had gained an unexported field, on which `binary.Decode` panics. The client repeated the request at each new leader, until both groups had lost three nodes. | 6fd304a had added the field, and f914c9a removed it independently. Both release scenarios had passed in a short trial before 6fd304a. |
+| The check's own: after a restore, a client repeated a start that had reused a relayed ID with other terms, and took that ID from the relay | Those starts are not repeated. |
+
+The whole check ran once, on code that had the migration's bug, on 12 shared cores at a load average of 37 to 122: 58 scenarios, 472,241 finished transactions and three restores.
+80 of 84 claims passed, through two unplanned outages of 7 and 2 minutes. The crashes violated `1.nodes-recover`, `operations.restart`, both claims on maintenance among the measurements,
+`releases.succeed` and `releases.right-deployment`. The failovers took at most 1.24 s and 1.52 s. The p99 with one follower down was 8.9 s, 2.9 s and 103 ms, right after the second outage.
+The run was not repeated.
+
+### Late deadlines
+
+| Record | What it shows |
+|---|---|
+| Ten machines, up to 963 ms late | The delivery was late. Commits of that group were reported up to 3.8 s after their timestamps, and look-ups returned 24 deadline aborts before the stream did. Each batch ended where the previous one had been delivered, and took 2.3, 1.3, 0.5 and 0.3 s. That fits the history's queries, which ran one at a time with a loop event each until a60efb6; the queue's length was not recorded. |
+| The run above, 52 of 2,351 up to 8.4 s late | The group had no stable leader. Clients returned with a backlog of two minutes, and there were three elections in 12 s without a fault in that group. Each leader's status took about a second or timed out, and writes took up to 13 s. In the minute without faults, the worst was 40 ms. The record cannot tell whether the backlog or the machine's load starved the leaders. |
