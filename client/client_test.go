@@ -18,6 +18,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
+// refusalTimeout ends a call to a group without a leader. The error names the group only if a node has answered by then.
+const refusalTimeout = 2 * time.Second
+
 type terms struct {
 	Escrow int64 `json:"escrow"`
 }
@@ -184,9 +187,9 @@ func TestQueryErrorsNameTheUnavailableGroup(t *testing.T) {
 	cluster, connection := startCluster(t, servertest.Config{GroupCount: 2})
 	cluster.Groups[1].SetLeader(platform.NoSlot)
 	healthyID, failedID := cluster.NewID("c", 0), cluster.NewID("c", 1)
-	_, err := connection.Lookup(newTimeoutContext(t, time.Second), healthyID, failedID)
+	_, err := connection.Lookup(newTimeoutContext(t, refusalTimeout), healthyID, failedID)
 	requireError(t, err, client.ErrUnavailable, "group 1 is unavailable")
-	_, err = connection.Read(newTimeoutContext(t, time.Second), client.ReadKey{Counter: "a", Key: healthyID}, client.ReadKey{Counter: "a", Key: failedID})
+	_, err = connection.Read(newTimeoutContext(t, refusalTimeout), client.ReadKey{Counter: "a", Key: healthyID}, client.ReadKey{Counter: "a", Key: failedID})
 	requireError(t, err, client.ErrUnavailable, "unavailable: group 1 did not answer")
 	if !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("%v does not match the context's error", err)
@@ -197,7 +200,7 @@ func TestDeployActivatesOnlyAfterStagingEverywhere(t *testing.T) {
 	cluster, connection := startCluster(t, servertest.Config{GroupCount: 5})
 	last := cluster.Groups[4]
 	last.SetLeader(platform.NoSlot)
-	_, err := connection.Deploy(newTimeoutContext(t, time.Second), []byte("version 1"))
+	_, err := connection.Deploy(newTimeoutContext(t, refusalTimeout), []byte("version 1"))
 	requireError(t, err, client.ErrUnavailable, "group 4")
 	if id := cluster.Groups[0].GetActiveDeployment(); id != "" {
 		t.Errorf("deployment %s is active", id)
