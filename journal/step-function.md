@@ -6,7 +6,8 @@ host's core. Variants were therefore run alternately, and both the minimum and t
 
 ## Problem
 
-A contract costs nine tasks per group: four steps on the leader, one validation of the proof, and four
+A suspended transaction is data, so every resumption executes its program again from the record (commit 7882040). Keeping a
+goroutine per transaction was not built. A contract therefore costs nine tasks per group: four steps on the leader, one validation of the proof, and four
 replays. The starting design's earlier probes allow 26 µs for them, including the worker exchanges.
 The same code must also support branches, long transactions, and programs that misuse `defer`,
 `recover` or `runtime.Goexit`.

@@ -1,0 +1,17 @@
+# Journal
+
+Each entry records one design decision: its problem, the options, what failed and the measurements. Figures are those of the time;
+the [manual](../README.md#documentation) has the current ones. "The starting design" is the plan from which the project began.
+
+| Area | Entries |
+|---|---|
+| Execution | [step-function](step-function.md), [matching-in-apply](matching-in-apply.md), [executing-ahead](executing-ahead.md), [replay-before-commit](replay-before-commit.md), [worker-exchange](worker-exchange.md), [worker-isolation](worker-isolation.md), [payload-encoding](payload-encoding.md) |
+| Transactions | [cross-group-commit](cross-group-commit.md), [snapshot-reads](snapshot-reads.md), [group-time](group-time.md), [background-budget](background-budget.md) |
+| Fetches | [fetch-claims](fetch-claims.md), [fetch-client](fetch-client.md), [signature-verification](signature-verification.md), [endpoint-misconfiguration](endpoint-misconfiguration.md) |
+| Consensus and recovery | [raft-driver](raft-driver.md), [old-disk-recovery](old-disk-recovery.md), [snapshot-confirmation](snapshot-confirmation.md), [catch-up](catch-up.md), [lost-group-state](lost-group-state.md) |
+| Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [state-containers](state-containers.md), [committed-data-cache](committed-data-cache.md), [history-layout](history-layout.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md) |
+| Network and clients | [peer-transport](peer-transport.md), [file-transfer](file-transfer.md), [client-transport](client-transport.md), [client-batching](client-batching.md), [leader-failure-detection](leader-failure-detection.md) |
+| Performance | [baseline](baseline.md), [apply-cost](apply-cost.md), [batch-interval](batch-interval.md), [event-loop-timers](event-loop-timers.md), [scale-out](scale-out.md) |
+| Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
+| Operations | [credentials](credentials.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md) |
+| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [soak-run](soak-run.md) |

@@ -1,0 +1,27 @@
+# Sending a request at most once
+
+This entry was written afterwards, from the commits and the entries that it names. Nothing was measured for it.
+
+## Problem
+
+A leader can fail between sending a request and logging the reply. Its successor cannot know whether the endpoint saw the request.
+
+## Decision
+
+Commit 76865a4 has both rules; no other was built.
+
+| Endpoint | Rule | Price |
+|---|---|---|
+| Idempotent | Every leader repeats the request with the same key until a final reply is logged. | The service has to deduplicate. |
+| Other | The request is claimed in the log first, and only the leader that proposed the claim sends it. A later leader that finds a claim records an unknown outcome. | One more log round, and an unknown outcome even if the request was never sent. |
+
+The simulator catches both ways to break the second rule: the planted bugs `fetch-without-claim` and `resend-claimed-fetch`.
+[fetch-client.md](fetch-client.md) explains why the HTTP client never resends by itself.
+
+## What failed
+
+| Failure | Change |
+|---|---|
+| A graceful stop gave every claimed request an unknown outcome. | The leader first waits for their replies ([bring-up-and-reload.md](bring-up-and-reload.md)). |
+| A missing endpoint failed the fetch although nothing had been sent. | The request waits, unclaimed (05b56ee, [endpoint-misconfiguration.md](endpoint-misconfiguration.md)). |
+| A backup lacks the claims that its source cluster logged later. | The operator chooses a policy ([restore-pause.md](restore-pause.md)). |
