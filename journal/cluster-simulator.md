@@ -54,7 +54,7 @@ dump, the confirmation and the history. It did not catch the undone fix of seed 
 | No first wait of a read | 735 | Read each changed key alone as soon as the outcome is reported | 74 |
 | A disk behind its marker is trusted | 711 | Longer schedules for one group, and a rollback of a bare majority | 134 |
 
-  The same round added altered balances and the comparison of all histories, and the next 8,000 schedules found the last two bugs above.
+  The same change added altered balances and the comparison of all histories, and the next 8,000 schedules found the last two bugs above.
 
 ## Cost
 

@@ -28,4 +28,4 @@ account once per entry, although nothing but a checkpoint is ever read after a r
 | 1,000,000, of which about 300,000 are cached | 0.7-1.3 µs | 0.7-0.9 µs |
 
 `Put` allocates its copy of the value, because results of `Get` must stay valid. A cache miss reads Pebble on the
-loop; deployments with many more active accounts should raise `CacheBytes`.
+loop. `Config.CacheBytes` sets the size, but no setting of the topology exposes it.

@@ -41,10 +41,13 @@ trial saw no wrong result.
 - **Describe only the new request.** Describing the old one needs its arguments in every record, which each
   transaction would pay for. The replay of a migration keeps up to 64 KiB of its requests instead; other steps keep none.
 
-## Open findings
+## Findings that were fixed later
 
-- A changed *pending* operation, the usual case, is still reported by a cluster as two digests. The replay now returns
-  its arguments, but only `reprisetest` prints them.
-- `Lookup` does not say what an open transaction waits for, although `reprisetest` does.
-- `deployment list` counts held transactions, but no command lists their IDs.
-- An unknown method gets a plain `404 page not found`, and an unknown channel's error does not list the declared ones.
+| Finding | Change |
+|---|---|
+| A changed *pending* operation, the usual case, was reported by a cluster as two digests. | The reason describes the new request, unless the replay had too many to keep their arguments. |
+| `Lookup` does not say what an open transaction waits for. | `reprise tx describe` does ([inspection.md](inspection.md)). |
+| No command listed the IDs of held transactions. | `reprise tx list --status held` |
+| An unknown method got a plain `404 page not found`. | It gets `unimplemented` with the known methods. |
+
+Still open: an unknown channel's error does not list the declared ones.

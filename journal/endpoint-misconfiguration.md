@@ -2,7 +2,7 @@
 
 ## The problem
 
-In an independent trial of the runbook, the operator restored a cluster and omitted the endpoints: 29 delivered contracts aborted
+In a trial of the runbook, a model that acted as the operator restored a cluster and omitted the endpoints: 29 delivered contracts aborted
 within 2 s of the resume. A wrong key in `public_keys` for about 3 s at 1,000 contracts/s aborted 3,017. Both times `cluster status`
 said `healthy`, no node logged a warning, and the only alert needed five minutes. (These are the trial's figures.)
 
@@ -30,4 +30,4 @@ scrapes at 15 s, and an endpoint is failing after 5 s without a usable reply, wh
 401, 403, 408 and 429 can be a normal answer, and counts as usable.
 
 The alarms, and that of a paused deployment, make the cluster `degraded`. A separate list of notices would keep `cluster status --wait`
-usable during an outage of a provider, but the trial showed that operators trust the word `healthy`. `/safe-to-stop` ignores alarms.
+usable during an outage of a provider, but the trial's operator had trusted the word `healthy`. `/safe-to-stop` ignores alarms.

@@ -9,8 +9,8 @@ not merely disagree with its predecessor during an upgrade: the minority would d
 
 | Option | Assessment |
 |---|---|
-| A command in an entry raises the version | The first release ignores unknown fields. It would apply that entry, diverge and be rebuilt. |
-| The entry's own `format_version` raises it | Chosen. The first release already stops, with its data intact, at an entry or a dump of another version. |
+| A command in an entry raises the version | The previous build (commit `200e6a8`) ignores unknown fields. It would apply that entry, diverge and be rebuilt. |
+| The entry's own `format_version` raises it | Chosen. That build already stops, with its data intact, at an entry or a dump of another version. |
 | The leader raises it as soon as all voters support it | No time to observe the new release and go back. It also knows nothing of the other groups. |
 
 Version 1 is stored as zero, so its root and its state hash are unchanged. A node that does not report its range,
@@ -30,4 +30,4 @@ replaced under load, one taken back onto a snapshot that the new release had wri
 rebuild. After the version was raised, that executable exited at the snapshot and at the log.
 
 A wrong assumption: a node was expected to exit at any unsupported snapshot. It did so only for its own, and
-downloaded a leader's again and again. It now exits there too; the first release cannot be changed.
+downloaded a leader's again and again. It now exits there too; that build cannot be changed.

@@ -31,7 +31,7 @@ The migration's scan decodes into the record cache. This one copies encoded reco
 goroutine. A slice of 4,096 records took 1.1 ms of the loop with 3 million open transactions (`BenchmarkScanSlice`). The first
 slice has 256, so a first page is cheap.
 
-Finished transactions are read backward from the history, 256 KiB per job, because starts wait in the same queue. A block's audits
+Finished transactions are read backward from the history, 256 KiB per job, because look-ups wait in the same queue (until commit a60efb6, starts did too). A block's audits
 are read only if an outcome passes the filters on ID, status and error code: 300,000 outcomes took 0.09 s without audits and
 0.30 s with them.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-An operator's trial lost all five disks of one group and ran `node init` on them, which the manual forbids. The cluster reported itself healthy, read
+In a trial, a model that acted as the operator lost all five disks of one group and ran `node init` on them, which the manual forbids. The cluster reported itself healthy, read
 balances of zero and started a committed ID again. The five replicas agreed with each other, so neither Raft nor the state hashes noticed.
 
 ## Options

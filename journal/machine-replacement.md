@@ -26,7 +26,7 @@ These were compared by argument. Only the last was built.
   every generation below the highest that it has seen. A node that missed the entry drops the old machine as soon as the new one
   talks to it. A learner takes over its slot's voter ID only after all four peers have answered it, and by then all four refuse the old machine.
   Until then the two have different Raft IDs, which joint consensus handles.
-- Only nodes with a generation send version 2 of the hello, so a rolling upgrade from the first release still works.
+- Only nodes with a generation send version 2 of the hello, so a rolling upgrade from commit `200e6a8` still works.
 - Two processes without a generation are possible if an operator edits the file and starts the new machine first. A starting node
   therefore asks its peers for its address, and waits if all that answer name another. This catches a mistake, and is no proof:
   if no peer answers within 300 ms, the node starts.
