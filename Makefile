@@ -18,8 +18,8 @@ dist:
 
 # Tests that start clusters run after the others, so that they have the machine to themselves.
 test:
-	$(GO) test $$($(GO) list ./... | grep -v /tests/)
-	$(GO) test -p 1 -timeout 30m ./tests/...
+	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
+	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # Takes about ten minutes. See docs/promise-check.md.
