@@ -22,7 +22,7 @@ test:
 	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
-# Takes about ten minutes. See docs/promise-check.md.
+# Takes 10 to 15 minutes. See docs/promise-check.md.
 promise-check:
 	$(GO) run ./tests/promisecheck run
 
