@@ -163,3 +163,32 @@ includes the delivery to the client. It counts from the start's acknowledgment, 
 
 From reading only: a probe that was sent just before a backup began can lose to its successor after the restore, if the cut has that successor's start. It is not
 excused, so that would be a false alarm.
+
+# Fourth review: new claims, waits in tests, the query queue and handovers
+
+The reviewer wrote none of these changes, and started no cluster.
+
+## Changed checks
+
+| Change | Verdict |
+|---|---|
+| `03040bd`: probes during a backup | Stricter. The idle cluster's probes now cover the private accounts too, but skip a balance of zero. |
+| `c7de1cd`, `557e6f4`: alarms, groups, releases and audits | Only new claims. The two that the short check skips need long scenarios. |
+| `603a944`: a message may have several receivers | As strict: the limit is the message's `consumers`, and all of them must be served. |
+| `21a9614`: `operations.no-failed-call` excuses a disabled cancellation | Wider than the docs: it excused a refusal before the program could have disabled cancellation. Now the contract must be able to have passed its wait, and must not end as `cancelled`. `cancellation-disabled` applies that to every refusal, also outside maintenance. |
+| `59b9556`: no repeated start of a relayed ID after a restore | It was a false alarm: "an existing ID starts nothing", and the client's start had come first. The change is wider than necessary, because it also skips the IDs that exist, whose start must be a duplicate. |
+| `257b60d`, `a41cbc3`, `39706cf`: waits | As strict. The final conditions are the same, and the docs promise none of them at once. The reload's test now demands the alarm on all five nodes. |
+| `94a4277`: 2 s instead of 1 s for a refusal | As strict as the docs, which set no such limit: the call lasts its whole timeout, and the same error is required. A stall of 2 s still fails the test. |
+| `4c4c777`: the status of a JSON call | Stricter. |
+| `b515ccb`: new Raft IDs count from readiness | As strict for the upgrade. Logs are appended to, so no later join can be hidden. |
+| Tests of `a60efb6`, `9536a6c` and `d01d363` | As strict or stricter. The leader's steal time now rises before its peers', which is the harder order. |
+
+## Defects
+
+| Finding | Found by |
+|---|---|
+| A slow leader offered leadership only to the faster peer with the least steal time. A peer with a stalled disk keeps reporting its earlier writes and cannot lead, so the leader stayed, although three other peers were fast. | A scripted schedule |
+| A backup's retention counted a group with the default as zero. With `1h` in another group, `restore dev` used one hour for both. | Reading |
+
+Reading found no data race between look-ups and queries. Each queue has its own searcher and gets its views in order, `Index.Find` holds the index's mutex throughout,
+and the store closes only after all jobs have ended. A look-up can still wait on that mutex for a query's step, which grew from 128 to 256 IDs; that was not measured.

@@ -135,6 +135,8 @@ var defects = []defect{
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
 	{"cancellation-disabled", "cancelled after its request", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "cancelled")) }},
+	{"cancellation-disabled", "refused although it is enabled", func(f *fixture) { f.getWrite("forged").Input.DisablesCancellation = false }},
+	{"cancellation-disabled", "refused before the proof", func(f *fixture) { f.getCancellation("forged").Call = newCall(650) }},
 	{"effects-at-commit", "lost start", func(f *fixture) { f.removeTransaction("child-of-relay") }},
 	{"effects-at-commit", "start despite an abort", func(f *fixture) { f.addChildCommit("child-of-aborted-relay") }},
 	{"effects-at-commit", "start before the commit", delayReport("child-of-relay", 3100)},

@@ -63,8 +63,7 @@ func checkMaintenanceAborts(x *index, v *Verdict) {
 // checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.
 func checkMaintenanceCalls(x *index, v *Verdict) {
 	for _, write := range x.Writes {
-		t := x.byID[write.ID]
-		isDisabledCancellation := write.Kind == record.Cancel && write.Code == "failed_precondition" && t != nil && t.start.Input.DisablesCancellation
+		isDisabledCancellation := isRefusedAsDisabled(write) && x.mayBeDisabled(write)
 		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && !isDisabledCancellation && x.getMaintenance(write.Sent) != nil {
 			v.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
 		}

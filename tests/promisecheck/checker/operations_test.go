@@ -53,6 +53,11 @@ var operationDefects = []defect{
 		cancel := f.getCancellation("maintained")
 		cancel.OutlastsFaults, cancel.Answer, cancel.Code = true, record.Refused, "failed_precondition"
 	}},
+	{"operations.no-failed-call", "cancellation refused before it is disabled", func(f *fixture) {
+		f.getWrite("maintained").Input.DisablesCancellation = true
+		refused := f.addWrite(44_150, record.Refused, record.Write{Kind: record.Cancel, ID: "maintained"})
+		refused.OutlastsFaults, refused.Code = true, "failed_precondition"
+	}},
 	{"operations.no-failed-call", "failed read", func(f *fixture) {
 		read := f.addRead(44_500, nil)
 		read.OutlastsFaults, read.Error = true, "unavailable"

@@ -97,9 +97,25 @@ func checkErrorCodes(x *index, v *Verdict) {
 	}
 }
 
+func isRefusedAsDisabled(write *record.Write) bool {
+	return write.Kind == record.Cancel && write.Code == "failed_precondition"
+}
+
+// mayBeDisabled reports whether the program can have disabled cancellation before cancel was answered. It does so only
+// after its wait for a message, and then is never cancelled.
+func (x *index) mayBeDisabled(cancel *record.Write) bool {
+	t := x.byID[cancel.ID]
+	return t != nil && t.start.Input.DisablesCancellation && t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
+}
+
 // checkDisabledCancellations requires that a contract whose request shows that it has disabled cancellation is not
-// cancelled afterwards.
+// cancelled afterwards, and that no other cancellation is refused as disabled. Only the first counts as evidence.
 func checkDisabledCancellations(x *index, v *Verdict) {
+	for _, write := range x.Writes {
+		if isRefusedAsDisabled(write) && !x.mayBeDisabled(write) {
+			v.addViolation("the cancellation of %s was refused at %v, although its program cannot have disabled it: %s", write.ID, write.Received, write.Error)
+		}
+	}
 	for _, t := range x.transactions {
 		if t.start.Input.DisablesCancellation && len(t.fetches) > 0 && len(t.cancels) > 0 {
 			v.require(t.getCode() != "cancelled", "%s disabled cancellation before its request at %v, and was cancelled", t.id, t.fetches[0].Received)
