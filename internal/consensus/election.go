@@ -158,10 +158,11 @@ func (n *Node) StepDown() {
 }
 
 // OfferLeadership transfers leadership, if this node has it, to the peer in slot, provided that the peer
-// can lead and is not behind. ChangeRole reports the result.
-func (n *Node) OfferLeadership(slot int) {
+// can lead and is not behind. It returns whether a transfer is in progress. ChangeRole reports the result.
+func (n *Node) OfferLeadership(slot int) (isTransferring bool) {
 	n.transferLeadership(false, slot)
 	n.scheduleWake()
+	return n.election.isTransferring
 }
 
 // transferLeadership picks the current voter with the longest log among those that can lead. If there

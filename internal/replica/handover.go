@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
@@ -76,8 +78,8 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 func (h *handoverPolicy) handleTick() {
 	now := h.config.Loop.Now()
 	h.delays.shortestWriteDuration, h.delays.latestWriteDuration = h.consensus.GetWriteDurations()
-	slot, delays := h.findFasterPeer()
-	if slot == platform.NoSlot || !h.IsServing() {
+	peers := h.listFasterPeers()
+	if len(peers) == 0 || !h.IsServing() {
 		h.lastAdequateTime = now
 		return
 	}
@@ -87,23 +89,32 @@ func (h *handoverPolicy) handleTick() {
 		return
 	}
 	h.lastOfferTime = now
-	h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", h.delays.stealPercent,
-		"write_duration", h.delays.shortestWriteDuration, "to_slot", slot, "to_steal_percent", delays.stealPercent, "to_write_duration", delays.latestWriteDuration)
-	h.consensus.OfferLeadership(slot)
+	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
+	for _, peer := range peers {
+		if h.consensus.OfferLeadership(peer.slot) {
+			h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", h.delays.stealPercent,
+				"write_duration", h.delays.shortestWriteDuration, "to_slot", peer.slot, "to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
+			return
+		}
+	}
 }
 
-// findFasterPeer returns the peer with the least steal time among those that are faster in one respect and slower in
-// none, or platform.NoSlot.
-func (h *handoverPolicy) findFasterPeer() (bestSlot int, best machineDelays) {
-	bestSlot = platform.NoSlot
+type peerDelays struct {
+	slot int
+	machineDelays
+}
+
+// listFasterPeers returns the peers that are faster in one respect and slower in none, in ascending order of steal time.
+func (h *handoverPolicy) listFasterPeers() (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.monitor.getStatus(slot)
 		if status == nil || !status.Voter || !status.HistoryComplete {
 			continue
 		}
-		if peer := newMachineDelays(status); h.delays.isSlower(peer) && !peer.isSlower(h.delays) && (bestSlot == platform.NoSlot || peer.stealPercent < best.stealPercent) {
-			bestSlot, best = slot, peer
+		if delays := newMachineDelays(status); h.delays.isSlower(delays) && !delays.isSlower(h.delays) {
+			peers = append(peers, peerDelays{slot, delays})
 		}
 	}
-	return bestSlot, best
+	slices.SortStableFunc(peers, func(a, b peerDelays) int { return cmp.Compare(a.stealPercent, b.stealPercent) })
+	return peers
 }

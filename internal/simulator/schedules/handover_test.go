@@ -111,3 +111,21 @@ func TestLeaderStaysIfAllDisksVaryAlike(t *testing.T) {
 		}
 	})
 }
+
+// A follower whose write never ends keeps reporting the durations of its earlier, fast writes.
+func TestLeaderWithSlowDiskSkipsPeerWithStalledDisk(t *testing.T) {
+	runSchedule(t, "stalled peer", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		followers := s.listPeers(leader)
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+
+		followers[0].SetDiskStalled(true)
+		leader.SetDiskDelay(300 * time.Millisecond)
+		s.World.RunFor(20 * time.Second)
+		successor := s.WaitForLeader(0)
+		s.require(successor != leader && successor != followers[0], "node %v leads, although its disk is slow", successor.ID)
+		followers[0].SetDiskStalled(false)
+	})
+}
