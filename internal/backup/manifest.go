@@ -106,14 +106,6 @@ func (m *Manifest) ListExecutables(group int) []File {
 // ListFiles returns the state files and the history.
 func (g *Group) ListFiles() []File { return append(slices.Clone(g.StateFiles), g.History) }
 
-// GetRetention returns the longest retention that a group had set, or zero.
-func (m *Manifest) GetRetention() (retention time.Duration) {
-	for _, group := range m.Groups {
-		retention = max(retention, time.Duration(group.RetentionMicros)*time.Microsecond)
-	}
-	return retention
-}
-
 // GetStoredBytes returns the size of all files apart from the manifest.
 func (m *Manifest) GetStoredBytes() int64 {
 	storedBytes := SumStoredBytes(m.Executables)

@@ -2,6 +2,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +59,14 @@ func (s *Source) GetRestoredClusterID() string { return clusterid.NewRestored(s.
 // GetNodeBytes returns the stored bytes that RestoreNode processes for a node of group.
 func (s *Source) GetNodeBytes(group int) int64 {
 	return backup.SumStoredBytes(s.Groups[group].ListFiles()) + backup.SumStoredBytes(s.ListExecutables(group))
+}
+
+// GetRetention returns the longest retention of any group, including the default of one that had set none.
+func (s *Source) GetRetention() (retention time.Duration) {
+	for _, group := range s.Groups {
+		retention = max(retention, cmp.Or(time.Duration(group.RetentionMicros)*time.Microsecond, history.DefaultRetention))
+	}
+	return retention
 }
 
 // CheckTopology returns an error unless the backup can be restored to the cluster that target describes.
