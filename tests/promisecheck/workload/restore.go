@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -75,10 +76,9 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 		return err
 	}
 	for _, id := range repeatedIDs {
-		// Probes of one balance are valid only one after another. A client has started a relayed deposit's ID only with other
-		// terms, and would take it from a relay that runs again.
-		if start, found := w.starts[id]; found && start.Program != schema.ReserveProgram && !strings.HasPrefix(id, relayedPrefix) {
-			restored.operations.Go(func() { restored.submitWrite(restored.getClientRoute(), start) })
+		// Probes of one balance are valid only one after another.
+		if start, found := w.starts[id]; found && start.Program != schema.ReserveProgram {
+			restored.operations.Go(func() { restored.repeatStart(start) })
 		}
 	}
 	restored.operations.Wait()
@@ -97,6 +97,18 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 	}
 	restored.operations.Wait()
 	return restored.finishTransactions(openIDs)
+}
+
+// repeatStart submits start, unless its ID is that of a relayed deposit that does not exist yet. A client has started
+// such an ID only with other terms, and would take it from a relay that runs again.
+func (w *Workload) repeatStart(start record.Write) {
+	if strings.HasPrefix(start.ID, relayedPrefix) {
+		transactions, err := w.lookUpTransactions(w.getClientRoute(), record.Query, start.ID)
+		if w.reportError(err); err != nil || transactions[0].Status == client.StatusNotFound {
+			return
+		}
+	}
+	w.submitWrite(w.getClientRoute(), start)
 }
 
 // recordPause tries a start at each node, records all transactions and counters, and resumes the cluster.
