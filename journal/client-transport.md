@@ -27,4 +27,11 @@ status probe from queueing behind a large batch or an upload.
 `Wait` uses HTTP/2, by reasoning and not by measurement. With HTTP/1.1 each waiting caller would hold a connection, and a
 node that forwards tens of thousands of waits would run out of ephemeral ports.
 
-Cancelling an HTTP/1.1 request closes its connection. That is cheap without TLS; measure again with it.
+## With TLS, queries use HTTP/2
+
+An HTTP/1.1 request needs a new connection if all others are busy, and closes it if it is cancelled. With TLS, higher latency therefore causes
+handshakes, which raise the latency further. The short promise check showed that on two cores, after 12 busy loops had competed with it for 8 s.
+Handshakes took 41% of the checker's CPU time in a profile of 20 s that included the stall, and in a second run 1,188 of about 2,000 new connections were for
+`Lookup` and `Read`. With TLS those two now use HTTP/2. Handshakes then took 21% of the checker's time, and 7% of both cores, about a minute after such a stall (one run).
+
+That alone did not end the overload, because the cores were saturated by other work too. Forwarded writes and status requests still open a connection each.

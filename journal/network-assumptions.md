@@ -25,7 +25,7 @@ tokens and Ed25519, the verdicts rest on the calling code, on tests and on fuzzi
 | Connect | It reuses request buffers, and both codecs copy. No API message is decoded with `UnmarshalVTUnsafe`. |
 | Connect | It reads a body to its end before the handler, passes a body's `*connect.Error` on, and allocates an envelope only as it arrives. |
 | Connect | Only an error that the node encoded is a wire error. A bare HTTP status or an undecodable response is `outcome_unknown`. |
-| net/http client | HTTP/1.1 repeats a POST only if it wrote nothing, or with an `Idempotency-Key` header, which API calls lack. So a dial error is a refusal. HTTP/2 repeats in more cases, but carries only `Wait`. |
+| net/http client | HTTP/1.1 repeats a POST only if it wrote nothing, or with an `Idempotency-Key` header, which API calls lack. So a dial error is a refusal. HTTP/2 repeats in more cases, but carries only `Wait`, `Read` and `Lookup`. |
 | net/http server | `ReadTimeout` does not end a long poll. An unclean path is redirected, not served under another route's access. |
 | Fetch | The client has no code that resends or redirects. Only an idempotent endpoint is pipelined. Bodies are copied out of the parser. A truncated length or chunk is an error. |
 | TLS | No configuration skips verification: the callbacks add the cluster ID and the node to the standard checks. Only the configuration for nodes asks for a certificate, and it resumes no session. |

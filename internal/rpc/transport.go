@@ -28,12 +28,14 @@ const (
 
 // Transport holds a process's connections to nodes. Every outgoing request passes through it.
 //
-// Wait uses HTTP/2, because thousands of long polls must not need a connection each. All other calls
-// use HTTP/1.1, which costs less CPU: see journal/client-transport.md.
+// Wait uses HTTP/2, because thousands of long polls must not need a connection each. With TLS, so do Read
+// and Lookup: their number in flight grows with the latency, and a handshake for each would prolong an overload.
+// All other calls use HTTP/1.1, which costs less CPU: see journal/client-transport.md.
 type Transport struct {
 	http1, http2 *http.Transport
 	// scheme is the start of each URL.
 	scheme   string
+	hasTLS   bool
 	getToken func() string
 }
 
@@ -56,13 +58,25 @@ func NewTransport(credentials Credentials) *Transport {
 	}
 	http2.Protocols.SetHTTP2(true)
 	http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
-	return &Transport{http1: http1, http2: http2, scheme: "https://", getToken: credentials.GetToken}
+	return &Transport{http1: http1, http2: http2, scheme: "https://", hasTLS: true, getToken: credentials.GetToken}
 }
 
 // CloseIdleConnections closes the connections that carry no request.
 func (t *Transport) CloseIdleConnections() {
 	t.http1.CloseIdleConnections()
 	t.http2.CloseIdleConnections()
+}
+
+// usesHTTP2 is true only for queries, because net/http may repeat an HTTP/2 request that the node has received.
+func (t *Transport) usesHTTP2(procedure string) bool {
+	switch procedure {
+	case reprisev1connect.RepriseServiceWaitProcedure:
+		return true
+	case reprisev1connect.RepriseServiceReadProcedure, reprisev1connect.RepriseServiceLookupProcedure:
+		return t.hasTLS
+	default:
+		return false
+	}
 }
 
 // httpClient implements connect.HTTPClient for the nodes of one cluster.
@@ -79,7 +93,7 @@ func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	if c.transport.getToken != nil {
 		request.Header.Set("Authorization", "Bearer "+c.transport.getToken())
 	}
-	if request.URL.Path == reprisev1connect.RepriseServiceWaitProcedure {
+	if c.transport.usesHTTP2(request.URL.Path) {
 		return c.transport.http2.RoundTrip(request)
 	}
 	response, err := c.transport.http1.RoundTrip(request)
