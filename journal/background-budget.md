@@ -21,7 +21,7 @@ The commit delay shows that at once. The rows differ in group count, so only the
 ## Timers and fetches
 
 I first added one timer per command to the budget, so that timers would keep up with any sustained load. That is about 400 per entry at full load, and a burst of
-80,000 deadlines pushed the others' p99 to 1.8 s. It is now one per eight commands.
+80,000 deadlines pushed the others' p99 to 1.8 s. It became one per eight commands, and later one per 16.
 
 Fetches were first served in order, with retries taking every second slot. When a slow feed recovered, its backlog of 80,000 started at the full concurrency and
 new contracts waited for 2 s behind it. A request that finds no slot now joins the retries, and that queue uses the same budget.

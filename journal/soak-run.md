@@ -26,6 +26,9 @@ got no answer in 30 s, while contracts still settled with a latency of seconds. 
 the history answers 128 IDs per turn of the leader's loop, all pending queries take turns, and a query whose caller has timed out is not
 dropped. With a saturated loop, 13 concurrent look-ups of 2,000 IDs can all miss the attempt timeout of 10 s, and their retries add more.
 
+Queries now run on their own queue, and each has a step of 256 IDs in flight, so their progress no longer depends on their number or delays the look-ups of writes.
+One job per query would have needed no loop turn at all, but a look-up of 10,000 IDs would then delay the outcome stream.
+
 ## Fixtures without an executable or an expiry date
 
 A Go executable has megabytes, and each of ten data directories and the backup would hold one. The deployment of a fixture is a

@@ -33,7 +33,7 @@ type clusterFlags struct {
 
 func (f *clusterFlags) registerFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) {
 	f.registerConnection(flags)
-	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit; for a migration, the limit without progress")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "the time limit")
 	flags.BoolVar(&f.printsJSON, "json", false, "print the result as JSON")
 }
 

@@ -56,6 +56,7 @@ Set GOARCH to build for nodes of another architecture.`,
 		},
 	}
 	flags.registerFlags(command.Flags(), defaultDeployTimeout)
+	command.Flags().Lookup("timeout").Usage = migrationTimeoutUsage
 	command.Flags().BoolVar(&migrates, "migrate", false, "then move every open transaction that replays on the new deployment to it")
 	migration.registerFlags(command.Flags())
 	registerVetFlag(command)

@@ -20,6 +20,7 @@ func newDeploymentCommand() *cobra.Command {
 	command := newParentCommand("deployment", "List, roll back, pause, migrate to and remove deployments")
 	command.Long = "List and change the deployments of a running cluster. An ID may be any unique prefix."
 	flags.registerFlags(command.PersistentFlags(), defaultChangeTimeout)
+	command.PersistentFlags().Lookup("timeout").Usage = migrationTimeoutUsage
 	rollback := newChangeCommand(flags, "rollback [ID]", "Activate the previous deployment, or the named one, again", "Activated", (*client.Client).RollBack)
 	rollback.Args = cobra.MaximumNArgs(1)
 	command.AddCommand(

@@ -12,6 +12,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
+const migrationTimeoutUsage = "the time limit; for a migration, the limit without progress"
+
 type migrationFlags struct {
 	isDryRun    bool
 	maxFailures int

@@ -22,8 +22,8 @@ import (
 // The cache fills on demand, so it is empty on a replica that answers no queries.
 const maxCachedBucketBytes = 40 << 20
 
-// Index has three roles, which may run concurrently with each other but not with themselves:
-// writing (Add, GetUnflushedCount, Commit), querying (Find) and maintenance (Merge, Scrub).
+// Index has two roles, which may run concurrently with each other but not with themselves: writing (Add,
+// GetUnflushedCount, Commit) and maintenance (Merge, Scrub). Any goroutine may call Find, which holds mutex throughout.
 type Index struct {
 	fileSystem platform.FileSystem
 	directory  string
