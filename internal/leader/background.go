@@ -68,10 +68,15 @@ func (b *backgroundBudget) getFetchBudget() int {
 	return max(b.itemCount, min(b.sustainedCount, maxSustainedFetches))
 }
 
-// takeWakeBudget is called once for each entry.
-func (b *backgroundBudget) takeWakeBudget(busyTransactionCount int) int {
-	if b.entryCount++; b.excessDelay > overloadCommitDelay && b.entryCount%overloadWakePeriod != 0 {
+// takeWakeBudget is called once for each entry. While another group recovers, this one has spare capacity only because
+// its transactions wait for that group, and then needs all of it for the burst that follows.
+func (b *backgroundBudget) takeWakeBudget(busyTransactionCount int, hasRecoveringPeer bool) int {
+	b.entryCount++
+	switch {
+	case (hasRecoveringPeer || b.excessDelay > overloadCommitDelay) && b.entryCount%overloadWakePeriod != 0:
 		return 0
+	case hasRecoveringPeer:
+		b.itemCount = minBackgroundItems
 	}
 	return max(minWakeItems, min(max(b.itemCount, b.sustainedCount), wakeWindow-busyTransactionCount))
 }

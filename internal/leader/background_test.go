@@ -25,7 +25,20 @@ func TestWakeUpYieldsToOverloadButContinues(t *testing.T) {
 	budget.adaptToDelay(0, time.Millisecond, false, false)
 	budget.adaptToDelay(0, 100*time.Millisecond, true, false)
 	for range 10 * overloadWakePeriod {
-		total += budget.takeWakeBudget(0)
+		total += budget.takeWakeBudget(0, false)
+	}
+	if expected := 10 * minWakeItems; total != expected {
+		t.Errorf("the wake budgets sum to %d, expected %d", total, expected)
+	}
+}
+
+func TestWakeUpYieldsToRecoveringPeerDespiteFastCommits(t *testing.T) {
+	budget, total := newBackgroundBudget(0), 0
+	for range 10 * overloadWakePeriod {
+		for range 100 {
+			budget.adaptToDelay(0, time.Millisecond, true, false)
+		}
+		total += budget.takeWakeBudget(0, true)
 	}
 	if expected := 10 * minWakeItems; total != expected {
 		t.Errorf("the wake budgets sum to %d, expected %d", total, expected)

@@ -112,7 +112,7 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
 	p.setTimerFields(entry, now)
 	entry.TimerBudget = uint32(p.background.getTimerBudget(next.commandCount))
-	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount()))
+	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer))
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
 	p.backups.addCut(entry)

@@ -25,6 +25,8 @@ type streamManager struct {
 	streams []stream
 	// hasWork is set when a chunk may be ready to send.
 	hasWork bool
+	// hasRecoveringPeer is set while the recovery of any stream is active.
+	hasRecoveringPeer bool
 }
 
 type stream struct {
@@ -34,6 +36,7 @@ type stream struct {
 	sentSizes     fifo.Queue[int]
 	bytesInFlight int
 	progressTime  time.Duration
+	recovery      peerRecovery
 
 	// lastProposed is the last incoming chunk that is applied or queued for the log. lastReported is the
 	// last one that the sender was told about, at reportTime.
@@ -47,7 +50,7 @@ func (m *streamManager) attachLeader(l *Leader) {
 		position := l.State.GetStream(group)
 		m.streams[group] = stream{
 			lastSent: position.LastAcknowledged, lastAcknowledged: position.LastAcknowledged, lastTrimmed: position.LastAcknowledged,
-			lastProposed: position.LastReceived, progressTime: l.Loop.Now(),
+			lastProposed: position.LastReceived, progressTime: l.Loop.Now(), recovery: peerRecovery{sampleTime: l.Loop.Now()},
 		}
 		l.Peers.Probe(group)
 	}
@@ -89,8 +92,11 @@ func (m *streamManager) rewindStream(s *stream) {
 }
 
 func (m *streamManager) handleTick(now time.Duration) {
+	m.hasRecoveringPeer = false
 	for group := range m.streams {
 		s, position := &m.streams[group], m.State.GetStream(group)
+		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
+		m.hasRecoveringPeer = m.hasRecoveringPeer || s.recovery.isActive
 		if s.lastReported < position.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
