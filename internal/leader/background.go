@@ -12,8 +12,11 @@ const (
 	backlogGracePeriod = 4 * time.Second
 	maxSustainedItems  = 160
 	// A fetch leads to the rest of its transaction, and a backlog of them ends with their deadlines at the latest.
-	maxSustainedFetches = 32
-	commitDelayTarget   = 2 * time.Millisecond
+	// They get fetchSharePercent of the budget, and at least sustainedFetches after fetchGracePeriod.
+	fetchSharePercent = 75
+	fetchGracePeriod  = 20 * time.Second
+	sustainedFetches  = 32
+	commitDelayTarget = 2 * time.Millisecond
 	// A client waits for the transactions of a wake-up, so it may cause more delay, and has a higher minimum.
 	wakeCommitDelayTarget = 4 * time.Millisecond
 	minWakeItems          = 32
@@ -31,14 +34,12 @@ const (
 type backgroundBudget struct {
 	// itemCount is the budget of each kind for one entry.
 	itemCount int
-	// sustainedCount is the minimum that a lasting backlog has reached.
-	sustainedCount int
 	// baseCommitDelay follows the lowest recent time from proposal to application, and excessDelay is how much
 	// longer the last entry took.
 	baseCommitDelay, excessDelay time.Duration
 	entryCount                   int
-	// clearTime is when there last was no backlog.
-	clearTime time.Duration
+	// clearTime is when there last was no backlog, and backlogAge is the time from then to the last entry.
+	clearTime, backlogAge time.Duration
 }
 
 func newBackgroundBudget(now time.Duration) backgroundBudget {
@@ -56,16 +57,24 @@ func (b *backgroundBudget) adaptToDelay(now, commitDelay time.Duration, hasWakeU
 	default:
 		b.itemCount = max(minBackgroundItems, b.itemCount*7/8)
 	}
-	overdueSeconds := int(max(0, now-b.clearTime-backlogGracePeriod) / time.Second)
-	b.sustainedCount = min(maxSustainedItems, (1+overdueSeconds)*minBackgroundItems)
+	b.backlogAge = now - b.clearTime
+}
+
+// getItemBudget is itemCount, or the minimum that a lasting backlog has reached.
+func (b *backgroundBudget) getItemBudget() int {
+	overdueSeconds := int(max(0, b.backlogAge-backlogGracePeriod) / time.Second)
+	return max(b.itemCount, min(maxSustainedItems, (1+overdueSeconds)*minBackgroundItems))
 }
 
 func (b *backgroundBudget) getTimerBudget(commandCount int) int {
-	return max(b.itemCount, b.sustainedCount) + commandCount/commandsPerTimer
+	return b.getItemBudget() + commandCount/commandsPerTimer
 }
 
 func (b *backgroundBudget) getFetchBudget() int {
-	return max(b.itemCount, min(b.sustainedCount, maxSustainedFetches))
+	if b.backlogAge >= fetchGracePeriod {
+		return max(b.itemCount, sustainedFetches)
+	}
+	return b.itemCount * fetchSharePercent / 100
 }
 
 // takeWakeBudget is called once for each entry. While another group recovers, this one has spare capacity only because
@@ -78,5 +87,5 @@ func (b *backgroundBudget) takeWakeBudget(busyTransactionCount int, hasRecoverin
 	case hasRecoveringPeer:
 		b.itemCount = minBackgroundItems
 	}
-	return max(minWakeItems, min(max(b.itemCount, b.sustainedCount), wakeWindow-busyTransactionCount))
+	return max(minWakeItems, min(b.getItemBudget(), wakeWindow-busyTransactionCount))
 }

@@ -44,3 +44,13 @@ func TestWakeUpYieldsToRecoveringPeerDespiteFastCommits(t *testing.T) {
 		t.Errorf("the wake budgets sum to %d, expected %d", total, expected)
 	}
 }
+
+func TestFetchBudgetRisesOnlyForLastingBacklog(t *testing.T) {
+	budget := newBackgroundBudget(0)
+	budget.adaptToDelay(0, time.Millisecond, false, false)
+	for age, expected := range map[time.Duration]int{fetchGracePeriod - time.Second: 12, fetchGracePeriod: sustainedFetches} {
+		if budget.adaptToDelay(age, 100*time.Millisecond, false, true); budget.getFetchBudget() != expected {
+			t.Errorf("a backlog of age %v has the fetch budget %d, expected %d", age, budget.getFetchBudget(), expected)
+		}
+	}
+}
