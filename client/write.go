@@ -26,7 +26,7 @@ type StartRequest struct {
 
 // Message is a message for a channel or a topic.
 type Message struct {
-	// ID deduplicates the message until its TTL, together with Name, Key and Sender.
+	// ID deduplicates the message until one hour after its TTL, together with Name, Key and Sender.
 	ID string
 	// Name is the channel or topic, and Key holds the parts of the key.
 	Name   string

@@ -9,7 +9,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 | Transactions | [cross-group-commit](cross-group-commit.md), [snapshot-reads](snapshot-reads.md), [group-time](group-time.md), [background-budget](background-budget.md) |
 | Fetches | [fetch-claims](fetch-claims.md), [fetch-client](fetch-client.md), [signature-verification](signature-verification.md), [endpoint-misconfiguration](endpoint-misconfiguration.md) |
 | Consensus and recovery | [raft-driver](raft-driver.md), [slow-leader](slow-leader.md), [old-disk-recovery](old-disk-recovery.md), [snapshot-confirmation](snapshot-confirmation.md), [catch-up](catch-up.md), [lost-group-state](lost-group-state.md) |
-| Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [state-containers](state-containers.md), [committed-data-cache](committed-data-cache.md), [history-layout](history-layout.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md) |
+| Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [state-containers](state-containers.md), [committed-data-cache](committed-data-cache.md), [history-layout](history-layout.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md), [message-deduplication](message-deduplication.md) |
 | Network and clients | [peer-transport](peer-transport.md), [file-transfer](file-transfer.md), [client-transport](client-transport.md), [client-batching](client-batching.md), [leader-failure-detection](leader-failure-detection.md) |
 | Performance | [baseline](baseline.md), [apply-cost](apply-cost.md), [batch-interval](batch-interval.md), [event-loop-timers](event-loop-timers.md), [scale-out](scale-out.md) |
 | Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |

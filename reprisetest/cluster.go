@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
@@ -163,7 +164,7 @@ func (c *Cluster) applyNextEntry() {
 		c.transactions[outcome.Id].recordOutcome(outcome)
 	}
 	for _, receipt := range result.Block.Messages {
-		c.messageExpiry[string(receipt.Digest)] = receipt.ExpiryTime
+		c.messageExpiry[string(receipt.Digest)] = receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds()
 	}
 	// A transaction is listed once for each choice that it got.
 	stepped := map[uint64]bool{}

@@ -122,6 +122,9 @@ func TestReceiversAreServedInOrderAndDuplicatesAreDropped(t *testing.T) {
 	third.RequireOpen()
 	c.SkipTime(time.Hour)
 	reprisetest.Send(c, orders.Key("port"), order{6}, options...)
+	third.RequireOpen()
+	c.SkipTime(time.Hour)
+	reprisetest.Send(c, orders.Key("port"), order{6}, options...)
 	third.RequireCommit(6)
 	if c.Start("1", "p", nil) != first {
 		t.Fatal("a repeated ID started another transaction")

@@ -85,7 +85,7 @@ func (s *Store) startMerge() {
 	m.isMerging, m.isMergeDue = true, false
 	now := s.latestTime
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
-		hasWorked, err := s.storage.index.Merge(now, maxMergeEntriesPerStep)
+		hasWorked, err := s.storage.index.Merge(getReceiptCutoff(now), maxMergeEntriesPerStep)
 		return func() {
 			m.isMerging, m.isMergeDue = false, m.isMergeDue || hasWorked || err != nil
 			s.handleError("merge index", err)

@@ -44,8 +44,8 @@ type reader struct {
 }
 
 // Lookup reports for each transaction ID whether it has an outcome, and for each digest whether it has a
-// receipt with expiry_time > now. It sees every block that the store has at the call, and does not wait
-// for writes. The arguments must not be modified until done is called. Calls complete in order.
+// receipt with expiry_time + limits.DeduplicationMargin > now. It sees every block that the store has at the call,
+// and does not wait for writes. The arguments must not be modified until done is called. Calls complete in order.
 func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now int64, done func(transactionExists, messageExists []bool, err error)) {
 	blocks, err := s.newView(), s.checkComplete()
 	s.config.Loop.Submit(platform.QueueLookup, func() func() {

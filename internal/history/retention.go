@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/kv"
+	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 )
 
@@ -39,6 +40,9 @@ type retentionStep struct {
 	readBytes int
 }
 
+// getReceiptCutoff returns the expiry time up to which receipts no longer count at the log time now.
+func getReceiptCutoff(now int64) int64 { return now - limits.DeduplicationMargin.Microseconds() }
+
 func newExpiryKey(time int64, sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{expiryPrefix}, uint64(time)), sequence)
 }
@@ -60,8 +64,8 @@ func (r *retentionStep) expireReceipts() error {
 	var blockError error
 	err := r.storage.tombstones.Scan(r.expiryStartKey, []byte{expiryPrefix + 1}, func(key, _ []byte) bool {
 		expiryTime, sequence := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
-		if expiryTime > r.now || r.readBytes >= retentionBytesPerStep {
-			r.dueTime = expiryTime
+		if expiryTime > getReceiptCutoff(r.now) || r.readBytes >= retentionBytesPerStep {
+			r.dueTime = expiryTime + limits.DeduplicationMargin.Microseconds()
 			return false
 		}
 		r.expiryStartKey = slices.Clone(key)
@@ -106,7 +110,7 @@ func (r *retentionStep) rewriteBlock(block *historypb.Block) error {
 	for _, outcome := range block.Outcomes {
 		*outcome = historypb.Outcome{Id: outcome.Id, ErrorCode: outcome.ErrorCode, Timestamp: outcome.Timestamp}
 	}
-	block.Messages = slices.DeleteFunc(block.Messages, func(receipt *historypb.MessageReceipt) bool { return receipt.ExpiryTime <= r.now })
+	block.Messages = slices.DeleteFunc(block.Messages, func(receipt *historypb.MessageReceipt) bool { return receipt.ExpiryTime <= getReceiptCutoff(r.now) })
 	if len(block.Messages) > 0 {
 		last := slices.MaxFunc(block.Messages, func(a, b *historypb.MessageReceipt) int { return cmp.Compare(a.ExpiryTime, b.ExpiryTime) })
 		// The value is arbitrary, but an empty one would delete the key.

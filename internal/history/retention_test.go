@@ -16,7 +16,7 @@ func (g *group) getExpiredBlocks() (expected []*historypb.Block) {
 			for _, outcome := range block.Outcomes {
 				expired.Outcomes = append(expired.Outcomes, &historypb.Outcome{Id: outcome.Id, ErrorCode: outcome.ErrorCode, Timestamp: outcome.Timestamp})
 			}
-			expired.Messages = slices.DeleteFunc(slices.Clone(block.Messages), func(receipt *historypb.MessageReceipt) bool { return receipt.ExpiryTime <= g.time })
+			expired.Messages = slices.DeleteFunc(slices.Clone(block.Messages), func(receipt *historypb.MessageReceipt) bool { return receipt.ExpiryTime+hour <= g.time })
 			block = expired
 		}
 		expected = append(expected, block)
@@ -105,5 +105,24 @@ func TestRetentionReachesBackfilledBlocksDespitePowerLoss(t *testing.T) {
 		r.checkContents(g.getExpiredBlocks())
 		r.advanceBlockTime(21)
 		r.checkContents(g.getExpiredBlocks())
+	}
+}
+
+func TestReceiptOutlastsItsTTLDespiteRetentionAndMerges(t *testing.T) {
+	const day = 24 * hour
+	g := newGroup(t, 1)
+	g.retention = time.Minute
+	// The index drops entries by the day, so the receipt expires just before midnight.
+	g.time = (g.time/day+1)*day - hour/4
+	receipt := g.addBlock(1).Messages[0]
+	receipt.ExpiryTime = g.time + 1
+	r := g.startSyncedReplica(0)
+	g.time += hour / 2
+	for range 20 { // Each Sync adds a run.
+		r.advanceBlockTime(0)
+		g.checkError(r.syncStore())
+	}
+	if exists, err := r.lookUpKeys(nil, [][16]byte{[16]byte(receipt.Digest)}, g.time); err != nil || !exists[0] {
+		t.Fatalf("half an hour after the expiry, Lookup returned %v and %v", exists, err)
 	}
 }

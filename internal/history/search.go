@@ -59,7 +59,7 @@ func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte,
 			visitReceipt: func(receipt *historypb.MessageReceipt) {
 				for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
 					index := match.QueryIndex - len(ids)
-					if index >= 0 && receipt.ExpiryTime > now && bytes.Equal(digests[index][:], receipt.Digest) {
+					if index >= 0 && receipt.ExpiryTime > getReceiptCutoff(now) && bytes.Equal(digests[index][:], receipt.Digest) {
 						exists[match.QueryIndex] = true
 					}
 				}

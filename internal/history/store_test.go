@@ -129,7 +129,7 @@ func TestLookupComparesKeysAndExpiryTime(t *testing.T) {
 		hashindex.NewEntry(hashTransactionID("collision"), 1, expiryTime),
 		hashindex.NewEntry(hashMessageDigest(collision[:]), 1, expiryTime),
 	})
-	for now, isLive := range map[int64]bool{expiryTime - 1: true, expiryTime: false} {
+	for now, isLive := range map[int64]bool{expiryTime: true, expiryTime + hour - 1: true, expiryTime + hour: false} {
 		exists, err := r.lookUpKeys([]string{"c-1-0", "collision", "c-1-0"}, [][16]byte{collision, newDigest("c-1-0")}, now)
 		if expected := []bool{true, false, true, false, isLive}; err != nil || !slices.Equal(exists, expected) {
 			t.Errorf("Lookup at %d returned %v and %v, expected %v", now, exists, err, expected)

@@ -47,4 +47,7 @@ const (
 	MaxWaitTimeout     = 10 * time.Minute
 	// MaxDuration limits deadlines, TTLs and timeouts.
 	MaxDuration = 10 * 365 * 24 * time.Hour
+	// DeduplicationMargin is for how long after its TTL a message's ID is still a duplicate. A retry, or an abandoned
+	// attempt that a partition delayed, can arrive after a short TTL has ended.
+	DeduplicationMargin = time.Hour
 )

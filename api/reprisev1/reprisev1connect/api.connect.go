@@ -85,9 +85,9 @@ const (
 type RepriseServiceClient interface {
 	// Starts a transaction. A repeated ID has no second effect.
 	Start(context.Context, *reprisev1.StartRequest) (*reprisev1.WriteResult, error)
-	// Sends a message to a channel key. A repeated ID has no second effect until the TTL.
+	// Sends a message to a channel key. A repeated ID has no second effect until one hour after the TTL.
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
-	// Publishes a message on a topic key. A repeated ID has no second effect until the TTL.
+	// Publishes a message on a topic key. A repeated ID has no second effect until one hour after the TTL.
 	Publish(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
 	// Aborts an open transaction with the code "cancelled".
 	Cancel(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
@@ -283,9 +283,9 @@ func (c *repriseServiceClient) GetTopology(ctx context.Context, req *reprisev1.G
 type RepriseServiceHandler interface {
 	// Starts a transaction. A repeated ID has no second effect.
 	Start(context.Context, *reprisev1.StartRequest) (*reprisev1.WriteResult, error)
-	// Sends a message to a channel key. A repeated ID has no second effect until the TTL.
+	// Sends a message to a channel key. A repeated ID has no second effect until one hour after the TTL.
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
-	// Publishes a message on a topic key. A repeated ID has no second effect until the TTL.
+	// Publishes a message on a topic key. A repeated ID has no second effect until one hour after the TTL.
 	Publish(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
 	// Aborts an open transaction with the code "cancelled".
 	Cancel(context.Context, *reprisev1.CancelRequest) (*reprisev1.WriteResult, error)
