@@ -39,3 +39,30 @@ have fallen behind for good. The minimum now rises once a backlog has lasted 4 s
 
 Two runs afterwards: 75-80 ms in a burst of deadlines, which takes 3.1 s instead of 1.7, and 329-346 ms when a leader dies in a wake-up. The rising minimum made a feed's
 recovery worse in one of them, with 250 ms for two seconds, so it now stops at 32 for fetches.
+
+## A leader dies in a wake-up
+
+I had blamed the machine's CPU for the 329-346 ms. Samples every 200 ms showed it at 75-80%, and the healthy leaders with commit delays of 50 ms. During the election they had
+spare capacity, because most of their transactions waited for the dead group. So they woke contracts at the highest budget, and those then joined the burst after the election.
+
+A leader now notices that a peer has not acknowledged a chunk for 200 ms. From then until 2 s after the peer's return, its wake-ups run as in an overload. If the peer stays away,
+they return to normal after 2 s.
+
+On 18 cores of a busy machine, three groups at 15,000/s, 50,000 woken, in rotation. The figure is the p99 of the others in groups without a fault.
+
+| Variant | p99, ms | All settled, s |
+|---|---|---|
+| Before | 532, 1,029, 956 | 4.0, 5.5, 5.9 |
+| Slower wake-ups during the interruption only (separate runs) | 631, 203, 573 | 5.7, 4.2, 5.1 |
+| **Also for 2 s afterwards** | 257, 289, 253 | 5.1, 5.7, 5.5 |
+| That, and the peer's chunks limited to two to four times their usual rate | 256, 532, 1,701 | 6.6, 9.7, 10.4 |
+
+The limit on chunks kept a backlog alive for seconds, and was dropped. The machine's other load varied, so I repeated the chosen variant on an idle 32-core machine, with three groups at
+30,000/s and 80,000 woken, alternately:
+
+| | p99, ms | All settled, s | Without a fault: all settled, s |
+|---|---|---|---|
+| Before | 204, 202, 223 | 4.6, 4.6, 4.6 | 4.7, 4.3, 4.0 |
+| After | 169, 160, 136 | 6.0, 6.2, 5.9 | 3.9, 4.4, 4.3 |
+
+The woken contracts pay 1.4 s for it, and only when a leader dies.

@@ -36,3 +36,13 @@ one each; the two with frequent snapshots also lost more CPU time to the host, s
 | 600 MB | 84 ms, 280-400 MB/s | 70 ms, 240-500 MB/s |
 
 Catching up depends on the size of the log, whatever the size of the state. The default is now 384 MiB, about what one group with 3 million contracts already had.
+
+## Three groups for ten minutes with 384 MiB
+
+Two runs had a p99 of 153 and 197 ms, at 422 and 412 µs per contract. The median second had 84 ms. Of the 78 and 66 seconds above 100 ms, 54 and 60 were in the first two minutes.
+
+A third run of 150 s recorded the machine's counters. In its first 40 s the disk took 270-510 MB/s and the host withheld up to 2.7 cores. From 66 to 90 s, three to four cores waited for the disk instead
+of 0.5, and the p99 of a typical second was 176-234 ms. Later periods with as many writes and discards (530 and 265 MB/s) had 90 ms. So the cause seems to be the host's disk while
+the data directories grow to their full size, and not one of the node's operations. That is not proven.
+
+Fifteen replicas write about 200 MB/s of log and history, and 140 MB/s of snapshots. Compressing both should more than halve that. It needs a new format version, and was not built.
