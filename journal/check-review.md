@@ -3,7 +3,7 @@
 ## Problem
 
 Several fault tests had been changed by their own authors after a failure, and the claims in recovery and the engine's caches had had
-no second reader. This review was made by someone who wrote none of them.
+no second reader. This review was made by a model that wrote none of them.
 
 ## Changed checks
 
@@ -68,7 +68,7 @@ Two small errors were found by reading. `TestStoppedReplicaDoesNotFlushLeader` a
 
 # Second review: margins, the engine's views, pacing, backups and versions
 
-Commit `848406d` changed the timers and the checks that judge them together. This review too was made by someone who wrote neither.
+Commit `848406d` changed the timers and the checks that judge them together. This review too was made by a model that wrote neither.
 
 ## The time checks of `848406d`
 
@@ -132,7 +132,7 @@ leader reads of the result. They compared the full hash after each entry of ever
 | Steps with flipped bits | 242 logs | 193 logs |
 
 The last row is a real limit. The generated code kept unknown fields and refused a wrong wire type, and the views drop both. A worker whose
-output is not what the SDK encodes can therefore make the first release differ from this one during an upgrade. It was not changed: that needs the
+output is not what the SDK encodes can therefore make `200e6a8` differ from this one during an upgrade. It was not changed: that needs the
 old decoder beside the views. Within this release, 1,500 runs with flipped bits and 4,000 without had no panic, and no result that depended on a
 cache or a reload. `TestRandomStepsDoNotDependOnCaches` keeps 20 of the latter.
 
@@ -149,7 +149,7 @@ with the margin, so it omits one that only its monotonic timer ends after the re
 
 # Third review: two changes to the promise check
 
-The reviewer wrote neither change.
+The reviewing model wrote neither change.
 
 | Change | Verdict |
 |---|---|
@@ -166,7 +166,7 @@ excused, so that would be a false alarm.
 
 # Fourth review: new claims, waits in tests, the query queue and handovers
 
-The reviewer wrote none of these changes, and started no cluster.
+The reviewing model wrote none of these changes, and started no cluster.
 
 ## Changed checks
 
@@ -192,3 +192,37 @@ The reviewer wrote none of these changes, and started no cluster.
 
 Reading found no data race between look-ups and queries. Each queue has its own searcher and gets its views in order, `Index.Find` holds the index's mutex throughout,
 and the store closes only after all jobs have ended. A look-up can still wait on that mutex for a query's step, which grew from 128 to 256 IDs; that was not measured.
+
+# Fifth review: the short promise check on two cores
+
+The reviewing model wrote none of the three commits. It did write the two corrections below, so this is no review of them.
+
+| Change | Verdict |
+|---|---|
+| `328f2ca`: `batch_interval` of 25 ms on fewer than four CPUs | Insufficient: `make test` at `5308664` failed again on two cores, in the first scenario. Small entries cost only part of a token, so a group still wrote about 115 per second, against about 165. No claim or limit changed, and nothing on four or more CPUs, but it also applied to `run`, whose measurements are judged. |
+| `91b7782`: HTTP/2 for `Read` and `Lookup` with TLS | Correct, but incomplete. Without a connection, net/http completes a handshake for every request: 90 look-ups opened 90 connections. With one shared dial per address they opened one to three. |
+| `ee41cf9`: a relayed ID's start is repeated if the ID exists | Stricter. An ID in the backup must again answer as a duplicate, and a failed look-up fails the run. |
+
+## The cause
+
+The test was wrong: its open-loop load needs all of two cores. In the failed run the CPUs were 0-1% idle throughout the load. Both groups kept applying entries, while status
+polls with a timeout of 1 s took up to 10 s, so the checker itself was starved and judged recovery by stale statuses. Handshakes prolong that state. In a profile with shared
+dials they took 15% of the samples, more than half of that in the checker's own HTTP/1.1 client. The first guess, that the redundant HTTP/2 dials caused the failure, was wrong.
+
+| Operations per second | `batch_interval` | Shared dials | Result on two cores of a busy machine |
+|---|---|---|---|
+| 200 | 25 ms | No | Failed in the first scenario; the author's two runs had passed |
+| 200 | 25 ms | Yes | The same overload within 30 s; stopped after about 90 s |
+| 80 | Default | No | Passed in 167 s |
+| 80 | Default | Yes | Passed in 145 s and 165 s |
+
+At 80 per second the failovers also met their limits. The faults, claims and limits are the same, but there are 6,000 to 8,000 starts instead of about 25,000, and
+`5.other-groups-read` rests on 3 to 12 reads, so it can occasionally fail for lack of evidence. The CPUs are still often under 10% idle.
+No run examined whether an overloaded cluster recovers once its load falls.
+
+## HTTP/2, from the source of Go 1.26
+
+- Long polls cannot block queries: at 4,096 streams the client opens another connection. Admission and body limits depend on the procedure, not on the connection.
+- The client's windows are 4 MiB per stream and 1 GiB per connection, so an unread response stalls no other. Before it reads a body, a node waits only for its registry, as all three procedures do.
+- A silent node loses its attempts to the monitor after under 2 s, and its connection after 4 s. Only queries are repeated.
+- Only a complete frame, of up to 1 MiB, resets the ping timer. A large response can therefore lose its connection on a link below about 2 Mbit/s.
