@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -14,6 +15,16 @@ import (
 var longScenarioClaims = []string{
 	fullDiskClaim, "operations.upgrade", "operations.replace", "operations.old-machine-refuses", "operations.reload", "operations.retired-key-rejected",
 	"monitoring.alarms-end", "releases.pause-stops",
+}
+
+// getShortCheckRate returns the operations per second. The load is open loop and must stay below the machine's capacity,
+// and 200 per second saturate two CPUs. GOMAXPROCS, unlike NumCPU, follows a container's CPU limit.
+func getShortCheckRate() int {
+	const fullRate, minCPUCountForFullRate, ratePerCPU = 200, 4, 40
+	if cpuCount := runtime.GOMAXPROCS(0); cpuCount < minCPUCountForFullRate {
+		return ratePerCPU * cpuCount
+	}
+	return fullRate
 }
 
 // TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not judge them.
@@ -33,7 +44,7 @@ func TestShortCheck(t *testing.T) {
 		}
 	})
 	scenarios := slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !s.isShort })
-	if _, err := runLocalCluster(t.Context(), localOptions{directory: directory, rate: 200, seed: 1, scenarios: scenarios}, t.Output()); err != nil {
+	if _, err := runLocalCluster(t.Context(), localOptions{directory: directory, rate: getShortCheckRate(), seed: 1, scenarios: scenarios}, t.Output()); err != nil {
 		t.Fatal(err)
 	}
 	history, err := record.Load(filepath.Join(directory, recordFileName))

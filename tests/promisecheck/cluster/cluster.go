@@ -92,7 +92,7 @@ func (c *Cluster) newNode(id record.Node, binary string) (*Node, error) {
 }
 
 func (c *Cluster) writeTopology(path string, addresses []Addresses) error {
-	topology := FormatTopology(c.options.ID, addresses, c.options.FeedAddress, c.keyIndexes...) + formatLocalSettings()
+	topology := FormatTopology(c.options.ID, addresses, c.options.FeedAddress, c.keyIndexes...)
 	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(topology), 0o644))
 }
 

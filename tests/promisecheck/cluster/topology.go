@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"fmt"
-	"runtime"
 	"strconv"
 	"strings"
 
@@ -13,18 +12,6 @@ import (
 
 // snapshotLogBytes is small, so that a node that was down for seconds needs a snapshot.
 const snapshotLogBytes = 512 << 10
-
-// minCPUCountForDefaultInterval is the number of CPUs below which ten local nodes get a longer batch_interval.
-const minCPUCountForDefaultInterval = 4
-
-// formatLocalSettings returns further lines for the table [settings], which ends the text of FormatTopology. At the
-// default batch_interval, the fixed cost of the log entries of two groups saturates two CPUs.
-func formatLocalSettings() string {
-	if runtime.NumCPU() < minCPUCountForDefaultInterval {
-		return "batch_interval = \"25ms\"\n"
-	}
-	return ""
-}
 
 // Addresses are the host:port pairs of one node.
 type Addresses struct{ Client, Peer string }
