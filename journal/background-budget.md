@@ -66,3 +66,17 @@ The limit on chunks kept a backlog alive for seconds, and was dropped. The machi
 | After | 169, 160, 136 | 6.0, 6.2, 5.9 | 3.9, 4.4, 4.3 |
 
 The woken contracts pay 1.4 s for it, and only when a leader dies.
+
+On four groups the chosen variant gave 210, 268 and 219 ms.
+
+## A failing feed recovers
+
+The seconds with the worst p99 came after the minimum for fetches had risen to 32. Fetches now get three quarters of the budget, so at least 12, and the minimum rises only after 20 s.
+Four groups at 30,000/s, with a feed that fails for 3 s, alternately. The first and third pairs lost more CPU time to the host.
+
+| | p99 of the five seconds after the recovery, ms | Longest wait of an affected contract |
+|---|---|---|
+| Before | 103 210 155 134 87; 82 96 86 89 69; 159 166 183 215 148 | 8.2, 8.1, 8.5 s |
+| After | 107 89 87 98 85; 106 78 77 74 79; 98 84 90 81 104 | 13.4, 12.3, 13.1 s |
+
+Contracts that the outage did not touch come first, at the price of 5 s for those that it did.

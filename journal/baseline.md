@@ -74,3 +74,16 @@ Seed 1 has no faults. Seed 2 adds:
 | CPU per contract (µs) | 1,714 | 2,268 |
 | Bytes per suspended contract | 859 | 842 |
 | Peak memory (MiB) | 6,022 | 5,846 |
+
+## The release against the baseline
+
+Commit 145da09 and the baseline ran alternately on one 32-core machine, with the flags above for two groups, and start rates of 26,000 and 11,300. Every check passed.
+
+| Round | Baseline: rate, p99, CPU | Release: rate, p99, CPU | CPU-seconds lost to the host |
+|---|---|---|---|
+| 1 | 7,780/s, 63 ms, 1,212 µs | 17,900/s, 84 ms, 461 µs | 45 and 95 |
+| 2 | 9,890/s, 70 ms, 1,020 µs | 22,800/s, 86 ms, 379 µs | 9 and 5 |
+| 3 | 11,300/s, 96 ms, 933 µs | 22,800/s, 93 ms, 402 µs | 1 and 50 |
+
+The median is 2.3 times the baseline's. A suspended contract takes 686-697 bytes instead of 549-554, probably because of the collector's headroom and huge pages (`apply-cost.md`).
+The release failed 26,000/s with 104, 100.3 and 122 ms. The baseline does not pipeline its fetches.
