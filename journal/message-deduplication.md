@@ -13,7 +13,9 @@ leader accepted the message as new. There is no packet capture. A client's own r
 | Option | Verdict |
 |---|---|
 | Reset a cancelled connection | Not built. It narrows the window, and does nothing about retries or a paused node. |
-| A later expiry time in the receipt | Not built. Receipts are part of the history's hash, so it needs a new format version. |
+| A later expiry time in the receipt | Not built. It would change the result of `Apply`, and would not cover the receipts that are already stored. |
 | Count a receipt until an hour after its expiry time | Chosen. Only the leader's look-up and the deletion of receipts change. |
 
 An hour exceeds the time for which Linux retransmits, and any likely retry period. A client that reuses a message ID on purpose has to wait that much longer.
+
+The same check on ten machines then had no violation. For so rare a race that is weak evidence; `TestDelayedAttemptAfterTTLIsDuplicate` fails without the change.

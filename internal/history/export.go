@@ -68,7 +68,7 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 func (s *storage) commitAndMerge() error {
 	err := s.commitManifest(cursors{})
 	for hasWorked := true; hasWorked && err == nil; {
-		hasWorked, err = s.index.Merge(getReceiptCutoff(s.latestTime), maxMergeEntriesPerStep)
+		hasWorked, err = s.mergeIndex(s.latestTime)
 	}
 	return err
 }

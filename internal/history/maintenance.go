@@ -85,7 +85,7 @@ func (s *Store) startMerge() {
 	m.isMerging, m.isMergeDue = true, false
 	now := s.latestTime
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
-		hasWorked, err := s.storage.index.Merge(getReceiptCutoff(now), maxMergeEntriesPerStep)
+		hasWorked, err := s.storage.mergeIndex(now)
 		return func() {
 			m.isMerging, m.isMergeDue = false, m.isMergeDue || hasWorked || err != nil
 			s.handleError("merge index", err)
@@ -162,4 +162,9 @@ func (s *Store) startScrub() {
 			}
 		}
 	})
+}
+
+// mergeIndex does one step of a merge, which drops the receipts that no longer count at the log time now.
+func (s *storage) mergeIndex(now int64) (hasWorked bool, err error) {
+	return s.index.Merge(getReceiptCutoff(now), maxMergeEntriesPerStep)
 }

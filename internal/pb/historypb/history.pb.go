@@ -305,7 +305,7 @@ func (x *Audit) GetStartTime() int64 {
 	return 0
 }
 
-// MessageReceipt deduplicates a message ID until expiry_time.
+// MessageReceipt deduplicates a message ID until one hour after expiry_time.
 type MessageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes that identify address, sender and message ID.

@@ -52,8 +52,10 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 	content := accepted.Content
 	key := newMessageKey(content.Address, content.Sender, content.Id)
 	c.getWrite(key).countApplication()
-	if earlier := c.messages.byKey[key]; earlier != nil && now < earlier.timerStart.logTime+earlier.ttl {
-		Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its TTL ends", content.Id, earlier.timerStart.logTime+earlier.ttl-now)
+	if earlier := c.messages.byKey[key]; earlier != nil {
+		if remaining := earlier.timerStart.logTime + earlier.ttl + limits.DeduplicationMargin.Microseconds() - now; remaining > 0 {
+			Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its deduplication ends", content.Id, remaining)
+		}
 	}
 	added := c.messages.addMessage(content, accepted.Ttl, accepted.Consumers)
 	added.timerStart, added.ttl = timerStart, cmp.Or(accepted.Ttl, limits.DefaultMessageTTL.Microseconds())
