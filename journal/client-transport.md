@@ -35,3 +35,6 @@ Handshakes took 41% of the checker's CPU time in a profile of 20 s that included
 `Lookup` and `Read`. With TLS those two now use HTTP/2. Handshakes then took 21% of the checker's time, and 7% of both cores, about a minute after such a stall (one run).
 
 That alone did not end the overload, because the cores were saturated by other work too. Forwarded writes and status requests still open a connection each.
+
+net/http also dials for every request that finds no HTTP/2 connection: 90 concurrent look-ups completed 90 handshakes. One shared dial per address reduced that to one to three.
+It was not adopted, because a request can then join a stalled dial for up to 3 s, and it did not end the overload either.

@@ -107,3 +107,15 @@ The run was not repeated.
 |---|---|
 | Ten machines, up to 963 ms late | The delivery was late. Commits of that group were reported up to 3.8 s after their timestamps, and look-ups returned 24 deadline aborts before the stream did. Each batch ended where the previous one had been delivered, and took 2.3, 1.3, 0.5 and 0.3 s. That fits the history's queries, which ran one at a time with a loop event each until a60efb6; the queue's length was not recorded. |
 | The run above, 52 of 2,351 up to 8.4 s late | The group had no stable leader. Clients returned with a backlog of two minutes, and there were three elections in 12 s without a fault in that group. Each leader's status took about a second or timed out, and writes took up to 13 s. In the minute without faults, the worst was 40 ms. The record cannot tell whether the backlog or the machine's load starved the leaders. |
+
+## The runs for the first release
+
+| Commit | Setting | Result |
+|---|---|---|
+| f2c3d40 | One machine, 18 cores | All 86 claims and four limits held. |
+| f2c3d40 | Ten machines | `6.choices-valid` failed once: see `message-deduplication.md`. The p99 with one follower down was 176-179 ms. |
+| 1906feb | Ten machines | No violation among the 75 claims with evidence. That p99 was 159-225 ms, and 200-269 ms in three periods without a fault. |
+| 4808b4f | One machine, 18 cores | All 86 claims and four limits held. |
+
+Deadlines were at most 92 ms late in all four. The runs on ten machines have no evidence for maintenance, full disks, revocation and paused deployments. In the first one, the
+capped disks were not a leader's, so it did not test the handover of `slow-leader.md`.
