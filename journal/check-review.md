@@ -199,8 +199,8 @@ The reviewing model wrote none of the three commits. It did write the two correc
 
 | Change | Verdict |
 |---|---|
-| `328f2ca`: `batch_interval` of 25 ms on fewer than four CPUs | Insufficient: `make test` at `5308664` failed again on two cores, in the first scenario. Small entries cost only part of a token, so a group still wrote about 115 per second, against about 165. No claim or limit changed, and nothing on four or more CPUs, but it also applied to `run`, whose measurements are judged. |
-| `91b7782`: HTTP/2 for `Read` and `Lookup` with TLS | Correct, but incomplete. Without a connection, net/http completes a handshake for every request: 90 look-ups opened 90 connections. With one shared dial per address they opened one to three. |
+| `328f2ca`: `batch_interval` of 25 ms on fewer than four CPUs | Insufficient, and reverted by `8031bbb`: the check uses the default interval on every machine. `make test` at `5308664` failed again on two cores, in the first scenario. Small entries cost only part of a token, so a group still wrote about 115 per second, against about 165. No claim or limit changed, and nothing on four or more CPUs, but it also applied to `run`, whose measurements are judged. |
+| `91b7782`: HTTP/2 for `Read` and `Lookup` with TLS | Correct, but incomplete. Without a connection, net/http completes a handshake for every request: 90 look-ups opened 90 connections. With one shared dial per address they opened one to three; that change was not merged. |
 | `ee41cf9`: a relayed ID's start is repeated if the ID exists | Stricter. An ID in the backup must again answer as a duplicate, and a failed look-up fails the run. |
 
 ## The cause
@@ -226,3 +226,30 @@ No run examined whether an overloaded cluster recovers once its load falls.
 - The client's windows are 4 MiB per stream and 1 GiB per connection, so an unread response stalls no other. Before it reads a body, a node waits only for its registry, as all three procedures do.
 - A silent node loses its attempts to the monitor after under 2 s, and its connection after 4 s. Only queries are repeated.
 - Only a complete frame, of up to 1 MiB, resets the ping timer. A large response can therefore lose its connection on a link below about 2 Mbit/s.
+
+# Sixth review: the short check's rate on fewer than four CPUs
+
+The reviewing model did not write `8031bbb`, which lowers the rate to 40 operations per second and CPU and reverts the 25 ms interval.
+
+| Question | Verdict |
+|---|---|
+| Was the test wrong? | Yes. Its load is documented to stay below capacity, and did not. In the failed record, status calls with a timeout of 1 s succeeded after up to 10 s, so the checker itself was starved. The node that "has not recovered" was a follower with a complete history. Its last status had index 12,018, and it wrote a snapshot at 14,869 some 20 s later. |
+| Does it hide a defect? | No wrong answer or lost data is in evidence, but the failed runs ended before any claim was judged. The lower rate does avoid a real weakness: calls without a connection each cost a TLS handshake, which prolongs an overload. Recovery from CPU saturation with real processes remains unexamined. |
+| Four or more CPUs | Unchanged. Against the tree before `328f2ca`, only the rate differs in `tests/promisecheck`. A `GOMAXPROCS` below 4 also selects the lower rate. |
+| Claims and limits on two | The scenarios, the seed, the limits and the eight optional claims are the same. Any other claim fails without evidence. Measurements are only printed, as before. |
+
+`make test` at `0ceb7fe` ran once on two cores of a busy machine, and passed in 1,133 s. The promise check's package took 212 s of that.
+One and three CPUs were not tested.
+
+## Evidence for `5.other-groups-read`
+
+The estimate of up to 1% false failures was too low. The claim needs a read in each of two outages, not one in the run. Four runs at 80 operations per second had
+5, 12, 3 and 12 reads, or four per outage. As a Poisson count, that fails about 4% of the runs. Most reads have a key in the unavailable group, and others can wait for a transaction that is prepared there.
+
+| Workload | Reads in the two outages | Result |
+|---|---|---|
+| That of `8031bbb` | 6 and 6 | Passed, in the run above |
+| With ten more reads per second, each of one transaction's counter | 13 and 15 | Passed in 178 s; one run |
+
+The reviewing model proposed those reads, so this is no review of them. They change no claim, and every claim about reads judges them too.
+`5.other-groups-commit` has about six commits per outage, which gives about 0.4% by the same estimate.
