@@ -251,5 +251,5 @@ The estimate of up to 1% false failures was too low. The claim needs a read in e
 | That of `8031bbb` | 6 and 6 | Passed, in the run above |
 | With ten more reads per second, each of one transaction's counter | 13 and 15 | Passed in 178 s; one run |
 
-The reviewing model proposed those reads, so this is no review of them. They change no claim, and every claim about reads judges them too.
+The reviewing model wrote those reads, so this is no review of them. They change no claim, and every claim about reads judges them too.
 `5.other-groups-commit` has about six commits per outage, which gives about 0.4% by the same estimate.

@@ -256,6 +256,12 @@ func (w *Workload) readRandomKeys() {
 	w.readKeys(w.chooseRoute(), keys, false)
 }
 
+// readRandomMark reads the mark of one transaction of any age. Unlike a shared key, a mark is rarely prepared by a
+// transaction of another group, so the read succeeds during that group's outage.
+func (w *Workload) readRandomMark() {
+	w.readKeys(w.getClientRoute(), []schema.Key{{Object: schema.MarksCounter, Name: w.chooseIDs()[0]}}, false)
+}
+
 // RunMisbehavingPrograms runs one transaction for each way in which a program can fail, and waits for them.
 func (w *Workload) RunMisbehavingPrograms() {
 	var group sync.WaitGroup

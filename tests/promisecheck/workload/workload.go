@@ -183,7 +183,7 @@ func (w *Workload) reportError(err error) {
 }
 
 // GenerateLoad starts rate operations per second, whatever their latency, until ctx ends. The operations of messages.go,
-// the operator's queries and the tests of tokens come on top. It returns once all operations have ended.
+// reads of marks, the operator's queries and the tests of tokens come on top. It returns once all operations have ended.
 func (w *Workload) GenerateLoad(ctx context.Context, rate int) {
 	var generators sync.WaitGroup
 	generate := func(interval time.Duration, operation func()) {
@@ -194,6 +194,7 @@ func (w *Workload) GenerateLoad(ctx context.Context, rate int) {
 	generate(100*interval, w.relayMessage)
 	generate(200*interval, w.deliverToSeveralReceivers)
 	generate(50*interval, w.describeTransactions)
+	generate(100*time.Millisecond, w.readRandomMark) // 5.other-groups-read needs a read in each outage, at any rate.
 	generate(900*time.Millisecond, func() { w.exportCounters(schema.AccountsCounter) })
 	generate(17*time.Second, func() { w.exportCounters("") })
 	generate(2300*time.Millisecond, w.listTransactions)
