@@ -31,7 +31,7 @@ One job per query would have needed no loop turn at all, but a look-up of 10,000
 
 **The full run** at commit 058e43d passed; docs/performance.md has its figures. The memory of the nodes that were never restarted grew by 9.2% between the last two thirds, against the limit of 10%.
 The index's cache of 40 MiB fills at 25 million entries, about 85 minutes into the run, and Pebble keeps up to 512 files open per database. That fits the curve, but no heap profile was taken.
-The tombstones had 95 tables after 80 minutes, one per commit of the retention. Nothing merges them, so a year would leave about half a million files per replica.
+The tombstones had 95 tables after 80 minutes, one per commit of the retention. Pebble moves such tables without merging them, so by extrapolation a year leaves half a million files per replica.
 
 ## Fixtures without an executable or an expiry date
 
