@@ -46,3 +46,5 @@ of 0.5, and the p99 of a typical second was 176-234 ms. Later periods with as ma
 the data directories grow to their full size, and not one of the node's operations. That is not proven.
 
 Fifteen replicas write about 200 MB/s of log and history, and 140 MB/s of snapshots. Compressing both should more than halve that. It needs a new format version, and was not built.
+
+Four groups then passed twice, with 86 and 74 ms at 491 and 477 µs. Their first minute was also the worst, with 26 of 40 and 7 of 17 slow seconds.
