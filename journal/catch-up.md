@@ -48,3 +48,4 @@ the data directories grow to their full size, and not one of the node's operatio
 Fifteen replicas write about 200 MB/s of log and history, and 140 MB/s of snapshots. Compressing both should more than halve that. It needs a new format version, and was not built.
 
 Four groups then passed twice, with 86 and 74 ms at 491 and 477 µs. Their first minute was also the worst, with 26 of 40 and 7 of 17 slow seconds.
+One group at 15,000/s had 96 ms on a quiet host, against 84 ms in one earlier run; both had 23 slow seconds. I did not find out whether that is noise.
