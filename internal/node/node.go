@@ -48,6 +48,7 @@ type Config struct {
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
 type node struct {
 	config        Config
+	settingsText  string
 	marker        marker
 	transport     *transport.Transport
 	metrics       *monitoring.Monitor
@@ -72,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer unlock()
 	requestHugePages()
-	n := &node{config: config}
+	n := &node{config: config, settingsText: config.Topology.Settings.String()}
 	n.metrics = monitoring.New(monitoring.Config{Self: config.Self, DataDirectory: config.DataDirectory, ReadReport: n.readReport})
 	if n.marker, err = locateMarker(config); err != nil {
 		return err

@@ -17,7 +17,7 @@ func (n *node) readReport() *reprisev1.NodeReport {
 		for _, text := range n.listCertificateAlarms() {
 			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.CertificateAlarmKind, Text: text})
 		}
-		report.State.Settings = n.config.Topology.Settings.String()
+		report.State.Settings = n.settingsText
 		configured := n.configuration.Load()
 		if report.State.EndpointsHash = configured.hash; configured.alarm != "" {
 			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.ConfigurationAlarmKind, Text: configured.alarm})

@@ -51,7 +51,7 @@ func (d machineDelays) isSlower(other machineDelays) bool {
 // its group, whereas a majority outruns such a follower.
 type handoverPolicy struct {
 	*Replica
-	delays machineDelays
+	stealPercent uint32
 	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
 	isStealMeasured bool
 	// lastAdequateTime is when this replica last knew no faster peer.
@@ -62,23 +62,28 @@ func (h *handoverPolicy) attachReplica(r *Replica) { h.Replica = r }
 
 // SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
 func (r *Replica) SetStealPercent(percent uint32) {
-	r.handover.delays.stealPercent, r.handover.isStealMeasured = percent, true
+	r.handover.stealPercent, r.handover.isStealMeasured = percent, true
+}
+
+func (h *handoverPolicy) getOwnDelays() machineDelays {
+	shortest, latest := h.consensus.GetWriteDurations()
+	return machineDelays{h.stealPercent, shortest, latest}
 }
 
 // fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
 // is not offered leadership.
 func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
-	status.StealPercent = h.delays.stealPercent
-	status.ShortestWriteDuration, status.LatestWriteDuration = int64(h.delays.shortestWriteDuration), int64(h.delays.latestWriteDuration)
+	own := h.getOwnDelays()
+	status.StealPercent = own.stealPercent
+	status.ShortestWriteDuration, status.LatestWriteDuration = int64(own.shortestWriteDuration), int64(own.latestWriteDuration)
 	if !h.isStealMeasured {
 		status.StealPercent = 100
 	}
 }
 
 func (h *handoverPolicy) handleTick() {
-	now := h.config.Loop.Now()
-	h.delays.shortestWriteDuration, h.delays.latestWriteDuration = h.consensus.GetWriteDurations()
-	peers := h.listFasterPeers()
+	now, own := h.config.Loop.Now(), h.getOwnDelays()
+	peers := h.listFasterPeers(own)
 	if len(peers) == 0 || !h.IsServing() {
 		h.lastAdequateTime = now
 		return
@@ -92,8 +97,8 @@ func (h *handoverPolicy) handleTick() {
 	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {
-			h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", h.delays.stealPercent,
-				"write_duration", h.delays.shortestWriteDuration, "to_slot", peer.slot, "to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
+			h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", own.stealPercent,
+				"write_duration", own.shortestWriteDuration, "to_slot", peer.slot, "to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
 			return
 		}
 	}
@@ -105,13 +110,13 @@ type peerDelays struct {
 }
 
 // listFasterPeers returns the peers that are faster in one respect and slower in none, in ascending order of steal time.
-func (h *handoverPolicy) listFasterPeers() (peers []peerDelays) {
+func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.monitor.getStatus(slot)
 		if status == nil || !status.Voter || !status.HistoryComplete {
 			continue
 		}
-		if delays := newMachineDelays(status); h.delays.isSlower(delays) && !delays.isSlower(h.delays) {
+		if delays := newMachineDelays(status); own.isSlower(delays) && !delays.isSlower(own) {
 			peers = append(peers, peerDelays{slot, delays})
 		}
 	}

@@ -33,7 +33,7 @@ func NewServiceClient[Client any](n *Node, newClient ClientConstructor[Client]) 
 // NewNode returns a Node for a host:port address. Unless clusterID is empty, a node of another cluster
 // refuses its calls. Only the deployment methods use group.
 func (t *Transport) NewNode(address, clusterID string, group int) *Node {
-	client, baseURL := httpClient{transport: t, clusterID: clusterID}, t.scheme+address
+	client, baseURL := httpClient{transport: t, clusterID: clusterID}, t.getBaseURL(address)
 	options := connect.WithClientOptions(connect.WithCodec(ProtoCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	return &Node{
 		RepriseServiceClient: reprisev1connect.NewRepriseServiceClient(client, baseURL, options),

@@ -33,10 +33,8 @@ const (
 // All other calls use HTTP/1.1, which costs less CPU: see journal/client-transport.md.
 type Transport struct {
 	http1, http2 *http.Transport
-	// scheme is the start of each URL.
-	scheme   string
-	hasTLS   bool
-	getToken func() string
+	hasTLS       bool
+	getToken     func() string
 }
 
 // NewTransport returns a Transport that uses no proxy and follows no redirect.
@@ -54,17 +52,24 @@ func NewTransport(credentials Credentials) *Transport {
 	http2.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}
 	if credentials.TLS == nil {
 		http2.Protocols.SetUnencryptedHTTP2(true)
-		return &Transport{http1: http1, http2: http2, scheme: "http://"}
+		return &Transport{http1: http1, http2: http2}
 	}
 	http2.Protocols.SetHTTP2(true)
 	http1.DialTLSContext, http2.DialTLSContext = newTLSDialer(credentials.TLS, "http/1.1"), newTLSDialer(credentials.TLS, "h2")
-	return &Transport{http1: http1, http2: http2, scheme: "https://", hasTLS: true, getToken: credentials.GetToken}
+	return &Transport{http1: http1, http2: http2, hasTLS: true, getToken: credentials.GetToken}
 }
 
 // CloseIdleConnections closes the connections that carry no request.
 func (t *Transport) CloseIdleConnections() {
 	t.http1.CloseIdleConnections()
 	t.http2.CloseIdleConnections()
+}
+
+func (t *Transport) getBaseURL(address string) string {
+	if t.hasTLS {
+		return "https://" + address
+	}
+	return "http://" + address
 }
 
 // usesHTTP2 is true only for queries, because net/http may repeat an HTTP/2 request that the node has received.
