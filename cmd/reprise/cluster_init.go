@@ -141,7 +141,7 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 	}
 	groupCount := cmp.Or(o.groupCount, max(1, len(hosts)/platform.GroupSize))
 	if nodeCount := groupCount * platform.GroupSize; groupCount > 0 && len(hosts) > nodeCount {
-		return nil, fmt.Errorf("there are %d machines for %d nodes; remove %d, or use %d more per group and raise --groups",
+		return nil, fmt.Errorf("there are %d machines for %d nodes; remove %d, or raise --groups and give each group %d machines",
 			len(hosts), nodeCount, len(hosts)-nodeCount, platform.GroupSize)
 	}
 	cluster = &topology.Topology{ClusterID: o.clusterID}
