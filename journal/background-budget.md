@@ -46,7 +46,7 @@ I had blamed the machine's CPU for the 329-346 ms. Samples every 200 ms showed i
 spare capacity, because most of their transactions waited for the dead group. So they woke contracts at the highest budget, and those then joined the burst after the election.
 
 A leader now notices that a peer has not acknowledged a chunk for 200 ms. From then until 2 s after the peer's return, its wake-ups run as in an overload. If the peer stays away,
-they return to normal after 2 s.
+they return to normal after 2 s. The budget is shared, so bursts of timers and backlogs of fetches also stay near its minimum meanwhile. That was not measured.
 
 On 18 cores of a busy machine, three groups at 15,000/s, 50,000 woken, in rotation. The figure is the p99 of the others in groups without a fault.
 
