@@ -57,6 +57,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.beginEntry()
 	s.raiseFormatVersion(entry.FormatVersion)
 	s.applyBackupCommands(entry)
+	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed
 	s.root.Time = max(s.root.Time, entry.Time)
 	s.advanceMonotonicTime(entry)

@@ -3,7 +3,6 @@ package engine
 import (
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 // GetBackupCut returns the group's latest cut, or nil. The caller must not modify it.
@@ -43,18 +42,4 @@ func (s *State) limitExpiryTime(entryTime int64) int64 {
 		return restoration.BackupTime
 	}
 	return entryTime
-}
-
-// applyFetchClaim answers the request instead of granting the claim if the source cluster of a restore may have
-// sent it after the backup.
-func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
-	restoration := s.root.Restoration
-	if restoration == nil || restoration.RepeatsRequests || (!restoration.HoldsTimers && claim.Transaction > restoration.LastSequence) {
-		s.claimFetch(claim)
-		return
-	}
-	s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
-		Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
-		Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
-	})
 }

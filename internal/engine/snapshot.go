@@ -30,10 +30,12 @@ type dumpHeader struct {
 
 func (s *State) listContainers() []memory.Container {
 	var containers []memory.Container
-	for _, table := range s.listTables() {
+	tables, sets := s.listTables(), s.listSets()
+	tableCount, setCount := s.countContainers()
+	for _, table := range tables[:tableCount] {
 		containers = append(containers, table)
 	}
-	for _, set := range s.listSets() {
+	for _, set := range sets[:setCount] {
 		containers = append(containers, set)
 	}
 	return containers

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/allocator"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -51,6 +52,8 @@ type State struct {
 	outbox memory.Table
 	// scheduledStarts maps a sequence to a Start that a committed transaction requested.
 	scheduledStarts memory.Table
+	// startReservations holds the transaction IDs that starts of undecided transactions have reserved.
+	startReservations memory.Table
 
 	// timers holds (time, kind and operation, subject).
 	timers memory.Set
@@ -68,6 +71,11 @@ type State struct {
 	// leaderWork holds (kind, subject) for everything that waits for an action of the leader, so that
 	// a new leader finds it without a scan.
 	leaderWork memory.Set
+	// wakingMessages holds (address hash, message sequence, next waiter position) for each channel message with an
+	// unfinished wake-up.
+	wakingMessages memory.Set
+	// lockHolders holds (address hash, hash of the reference and the operation ID, reference) for each granted lock.
+	lockHolders memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes       map[route]uint32
@@ -104,19 +112,28 @@ func (s *State) getOwner(address []byte) int { return keyspace.GetOwner(address,
 const cachedTableCount, cachedSetCount = 3, 1
 
 // The order of listTables and listSets is part of the snapshot format.
-func (s *State) listTables() [13]*memory.Table {
+func (s *State) listTables() [14]*memory.Table {
 	return [...]*memory.Table{
 		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
 		&s.counters.table, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
 		&s.scheduledStarts, &s.messageWaiters.Heads, &s.messageIndex.Heads,
+		&s.startReservations,
 	}
 }
 
-func (s *State) listSets() [9]*memory.Set {
+func (s *State) listSets() [11]*memory.Set {
 	return [...]*memory.Set{
 		&s.leaderWork, &s.timers, &s.messageWaiters.Tails, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex.Tails,
-		&s.copyIndex, &s.wakeUps, &s.prepared,
+		&s.copyIndex, &s.wakeUps, &s.prepared, &s.wakingMessages, &s.lockHolders,
 	}
+}
+
+// countContainers returns how many of listTables and listSets the active format version has. The others are empty.
+func (s *State) countContainers() (tableCount, setCount int) {
+	if s.GetFormatVersion() < formatversion.Ordering {
+		return 13, 9
+	}
+	return len(s.listTables()), len(s.listSets())
 }
 
 // flushCaches makes every container exact.
@@ -144,19 +161,20 @@ func (s *State) GetAttestedHash() uint64 { return s.hashState(false) }
 
 func (s *State) hashState(includeCached bool) uint64 {
 	tables, sets := s.listTables(), s.listSets()
+	tableCount, setCount := s.countContainers()
 	firstTable, firstSet := cachedTableCount, cachedSetCount
 	if includeCached {
 		firstTable, firstSet = 0, 0
 	}
 	buffer := s.encodeMessage(s.root)
-	for _, table := range tables[firstTable:] {
+	for _, table := range tables[firstTable:tableCount] {
 		hash := table.GetHash()
 		if table == &s.counters.table {
 			hash = s.counters.getHash()
 		}
 		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
 	}
-	for _, set := range sets[firstSet:] {
+	for _, set := range sets[firstSet:setCount] {
 		buffer = binary.LittleEndian.AppendUint64(buffer, set.GetHash())
 	}
 	s.encodeBuffer = binary.LittleEndian.AppendUint64(buffer, s.data.GetHash())

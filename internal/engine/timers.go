@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/memory"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 // timerKind tells what the subject of a timer is. The values are part of the snapshot format.
@@ -52,7 +51,7 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerDeadline:
 		s.modifyUndecided(subject)
 	case timerOperation:
-		s.handleAnswer(noGroup, subject, &programpb.Choice{Operation: uint32(timer.Rank), Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT})
+		s.expireOperation(subject, uint32(timer.Rank))
 	case timerRelease:
 		s.reportAbort(s.transactions.modifyRecord(subject))
 	case timerMessage:

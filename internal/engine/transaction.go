@@ -290,8 +290,7 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	case operationSelect:
 		s.sendSelectRequests(t, pending, &issued.request)
 	case operationFetch:
-		pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
-		s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
+		s.issueFetch(t, pending, issued)
 	case operationNow:
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Number: s.root.Time})
 	case operationRandom:
@@ -300,14 +299,6 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	default:
 		s.abortTransaction(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
 	}
-}
-
-// internEndpoint spares an allocation while fetches go to the same endpoint.
-func (s *State) internEndpoint(name []byte) string {
-	if s.lastEndpoint != string(name) {
-		s.lastEndpoint = string(name)
-	}
-	return s.lastEndpoint
 }
 
 func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, group int, requested *request) {
@@ -391,10 +382,6 @@ func (s *State) handleAnswer(source int, number uint64, choice *programpb.Choice
 	}
 }
 
-func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
-	s.handleAnswer(noGroup, reply.Transaction, reply.Choice)
-}
-
 func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
 	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
 	record := append(append(s.recordBytes.New(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
@@ -408,16 +395,5 @@ func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation,
 	s.result.Runnable = append(s.result.Runnable, t)
 	if choice.Kind == operationSelect {
 		s.result.Resumed = append(s.result.Resumed, t)
-	}
-}
-
-func (s *State) claimFetch(claim *enginepb.FetchClaim) {
-	t := s.modifyUndecided(claim.Transaction)
-	if t == nil {
-		return
-	}
-	if pending := t.FindPending(claim.Operation); pending != nil && !pending.Claimed {
-		pending.Claimed = true
-		s.result.Claimed = append(s.result.Claimed, Fetch{t, pending})
 	}
 }

@@ -161,7 +161,8 @@ func isStatusPermitted(kind programpb.OperationKind, status programpb.ChoiceStat
 	case programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS:
 		return kind == programpb.OperationKind_OPERATION_KIND_RESERVE
 	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
-		return kind == programpb.OperationKind_OPERATION_KIND_SELECT || kind == programpb.OperationKind_OPERATION_KIND_LOCK
+		return kind == programpb.OperationKind_OPERATION_KIND_SELECT || kind == programpb.OperationKind_OPERATION_KIND_LOCK ||
+			kind == programpb.OperationKind_OPERATION_KIND_FETCH
 	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 		programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE,
 		programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED:

@@ -22,8 +22,17 @@ const (
 	TimerMargins = 2
 	// Backups adds backup epochs and the pause after a restore.
 	Backups = 2
+	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
+	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
+	Ordering = 3
+	// StartReservations checks and reserves the ID of a program's start before its transaction commits.
+	StartReservations = 3
+	// Configuration replicates the shard map, the endpoint declarations and the settings that affect results.
+	Configuration = 3
+	// FetchStates replicates the progress of fetches.
+	FetchStates = 3
 	// Latest is the highest version that this source tree implements.
-	Latest = Backups
+	Latest = 3
 )
 
 // limit, if the linker sets it, builds an executable that behaves like an earlier release. Upgrade tests use it.

@@ -53,6 +53,8 @@ type Endpoint struct {
 	PipelineDepth int `toml:"pipeline_depth,omitempty"`
 	// Timeout limits one attempt.
 	Timeout Duration `toml:"timeout,omitempty"`
+	// KeyRetention is how long the service remembers an idempotency key. It requires Idempotent.
+	KeyRetention Duration `toml:"key_retention,omitempty"`
 }
 
 // Settings tune every node. A zero value selects the default of the component that uses it.

@@ -196,8 +196,13 @@ type Entry struct {
 	// The audit includes the records of open transactions, which costs a write-back of the caches.
 	FullAudit bool `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
 	// From format version 2.
-	BackupCut     *BackupCut  `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
-	Resumption    *Resumption `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	BackupCut  *BackupCut  `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
+	Resumption *Resumption `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
+	// From format version 3.
+	ShardMap      *ShardMap      `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	Configuration *Configuration `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	StartChecks   []*StartCheck  `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
+	FetchUpdates  []*FetchUpdate `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +415,34 @@ func (x *Entry) GetBackupCut() *BackupCut {
 func (x *Entry) GetResumption() *Resumption {
 	if x != nil {
 		return x.Resumption
+	}
+	return nil
+}
+
+func (x *Entry) GetShardMap() *ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *Entry) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Entry) GetStartChecks() []*StartCheck {
+	if x != nil {
+		return x.StartChecks
+	}
+	return nil
+}
+
+func (x *Entry) GetFetchUpdates() []*FetchUpdate {
+	if x != nil {
+		return x.FetchUpdates
 	}
 	return nil
 }
@@ -1646,7 +1679,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a reprise/program/v1/program.proto\"\xf0\t\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xf9\v\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -1683,7 +1716,11 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"backup_cut\x18\x16 \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12=\n" +
 	"\n" +
 	"resumption\x18\x17 \x01(\v2\x1d.reprise.engine.v1.ResumptionR\n" +
-	"resumption\"5\n" +
+	"resumption\x128\n" +
+	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
+	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +
+	"\fstart_checks\x18\x1a \x03(\v2\x1d.reprise.engine.v1.StartCheckR\vstartChecks\x12C\n" +
+	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"Z\n" +
@@ -1840,11 +1877,15 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchClaim)(nil),          // 18: reprise.engine.v1.FetchClaim
 	(*Step)(nil),                // 19: reprise.engine.v1.Step
 	(*Verdict)(nil),             // 20: reprise.engine.v1.Verdict
-	(*programpb.Manifest)(nil),  // 21: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 22: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 23: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 24: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 25: reprise.program.v1.Choice
+	(*ShardMap)(nil),            // 21: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 22: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 23: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 24: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 25: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 26: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 27: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 28: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 29: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	5,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -1860,26 +1901,30 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	20, // 10: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
 	3,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	4,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	21, // 13: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 14: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	19, // 15: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
-	11, // 16: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	22, // 17: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
-	14, // 18: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
-	1,  // 19: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	23, // 20: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	24, // 21: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	25, // 22: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	16, // 23: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	15, // 24: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	11, // 25: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	25, // 26: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	16, // 27: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	22, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	23, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	24, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	25, // 17: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 18: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
+	19, // 19: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	11, // 20: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
+	26, // 21: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	14, // 22: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
+	1,  // 23: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
+	27, // 24: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	28, // 25: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	29, // 26: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	16, // 27: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	15, // 28: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	11, // 29: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	29, // 30: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	16, // 31: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -1887,6 +1932,9 @@ func file_reprise_engine_v1_log_proto_init() {
 	if File_reprise_engine_v1_log_proto != nil {
 		return
 	}
+	file_reprise_engine_v1_configuration_proto_init()
+	file_reprise_engine_v1_fetch_proto_init()
+	file_reprise_engine_v1_start_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -109,7 +109,10 @@ type Root struct {
 	// The latest one.
 	BackupCut *BackupCut `protobuf:"bytes,15,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	// Set if the group was restored from a backup.
-	Restoration   *Restoration `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	Restoration *Restoration `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
+	// From format version 3.
+	ShardMap      *ShardMap      `protobuf:"bytes,17,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	Configuration *Configuration `protobuf:"bytes,18,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +248,20 @@ func (x *Root) GetBackupCut() *BackupCut {
 func (x *Root) GetRestoration() *Restoration {
 	if x != nil {
 		return x.Restoration
+	}
+	return nil
+}
+
+func (x *Root) GetShardMap() *ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *Root) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
 	}
 	return nil
 }
@@ -809,11 +826,13 @@ type PendingOperation struct {
 	Kind   programpb.OperationKind `protobuf:"varint,2,opt,name=kind,proto3,enum=reprise.program.v1.OperationKind" json:"kind,omitempty"`
 	Digest uint64                  `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The groups that were sent a request for it.
-	Groups        []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	TimeoutTime   int64    `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
-	Endpoint      string   `protobuf:"bytes,6,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Body          []byte   `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
-	Claimed       bool     `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Groups      []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	TimeoutTime int64    `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	Endpoint    string   `protobuf:"bytes,6,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Body        []byte   `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	Claimed     bool     `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// From format version 3.
+	Fetch         *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,6 +921,13 @@ func (x *PendingOperation) GetClaimed() bool {
 		return x.Claimed
 	}
 	return false
+}
+
+func (x *PendingOperation) GetFetch() *FetchState {
+	if x != nil {
+		return x.Fetch
+	}
+	return nil
 }
 
 // Participation is what one transaction holds or waits for in one group.
@@ -1404,7 +1430,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb4\x05\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb6\x06\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1421,7 +1447,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x0e \x01(\rR\rformatVersion\x12;\n" +
 	"\n" +
 	"backup_cut\x18\x0f \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12@\n" +
-	"\vrestoration\x18\x10 \x01(\v2\x1e.reprise.engine.v1.RestorationR\vrestoration\"\xdb\x01\n" +
+	"\vrestoration\x18\x10 \x01(\v2\x1e.reprise.engine.v1.RestorationR\vrestoration\x128\n" +
+	"\tshard_map\x18\x11 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
+	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\"\xdb\x01\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1483,7 +1511,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xf6\x01\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xab\x02\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1492,7 +1520,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1a\n" +
 	"\bendpoint\x18\x06 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\a \x01(\fR\x04body\x12\x18\n" +
-	"\aclaimed\x18\b \x01(\bR\aclaimed\"\xa1\x01\n" +
+	"\aclaimed\x18\b \x01(\bR\aclaimed\x123\n" +
+	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -1573,12 +1602,15 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*Subscriber)(nil),           // 15: reprise.engine.v1.Subscriber
 	(*Exclusion)(nil),            // 16: reprise.engine.v1.Exclusion
 	(*BackupCut)(nil),            // 17: reprise.engine.v1.BackupCut
-	(*programpb.Manifest)(nil),   // 18: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 19: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 20: reprise.program.v1.OperationKind
-	(*programpb.Effect)(nil),     // 21: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 22: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 23: reprise.engine.v1.MessageContent
+	(*ShardMap)(nil),             // 18: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 19: reprise.engine.v1.Configuration
+	(*programpb.Manifest)(nil),   // 20: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 21: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 22: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 23: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 24: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 25: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 26: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
@@ -1586,22 +1618,25 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	16, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
 	17, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	18, // 5: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 6: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	7,  // 7: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	6,  // 8: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	19, // 9: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	20, // 10: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	9,  // 11: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	21, // 12: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	22, // 13: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	23, // 14: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	15, // 15: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	19, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	20, // 7: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 8: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	7,  // 9: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	6,  // 10: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	21, // 11: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	22, // 12: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	23, // 13: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	9,  // 14: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	24, // 15: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	25, // 16: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	26, // 17: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	15, // 18: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -1609,6 +1644,8 @@ func file_reprise_engine_v1_state_proto_init() {
 	if File_reprise_engine_v1_state_proto != nil {
 		return
 	}
+	file_reprise_engine_v1_configuration_proto_init()
+	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_log_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -40,7 +40,7 @@ var bugs = []bug{
 	{"trust-local-clock", "groupclock/groupclock.go", "return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
 	{"accept-stale-step", "engine/transaction.go", "&& step.RecordHash == t.HashRecord(t.Record) {", "{"},
 	{"commit-before-prepared", "engine/commit.go", "t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0", "t.Ending.Attesters == 0"},
-	{"abort-consumes-message", "engine/participant.go", "s.releaseHold(h, committed)", "s.releaseHold(h, true)"},
+	{"abort-consumes-message", "engine/prepare.go", "s.releaseHold(h, committed)", "s.releaseHold(h, true)"},
 	{"keep-grant-of-lost-select", "engine/transaction.go", "s.sendReleases(t, pending.Id, pending.Groups, source)", ""},
 	{"share-exclusive-lock", "engine/lock.go", "(h.exclusive || lock.ExclusiveHoldCount > 0)", "h.exclusive"},
 	{"ignore-reservations", "engine/values.go", "h.amount <= DecodeCounter(value)-reserved", "h.amount <= DecodeCounter(value)-0*reserved"},
