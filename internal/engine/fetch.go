@@ -1,18 +1,51 @@
 package engine
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
 func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
+	if s.GetConfiguration() != nil && s.GetFormatVersion() >= formatversion.FetchStates {
+		pending.Fetch = &enginepb.FetchState{}
+		if s.isIdempotent(pending.Endpoint) {
+			pending.Fetch.FirstSendTime = s.getSendTime() // This spares the first attempt a claim.
+		}
+	}
 	s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
+}
+
+// getSendTime returns a value for FetchState.FirstSendTime, in which zero has another meaning.
+func (s *State) getSendTime() int64 { return max(1, s.root.Time) }
+
+func (s *State) isIdempotent(endpoint string) bool {
+	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
+		return declared.Name == endpoint && declared.Idempotent
+	})
 }
 
 // expireFetch is called once, when the timeout of a pending fetch has passed.
 func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) {
-	s.recordTimeout(t, pending, "")
+	choice := &programpb.Choice{Operation: pending.Id}
+	switch state := pending.Fetch; {
+	case state.GetUnverifiedReply() != nil:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
+		choice.Number = int64(state.UnverifiedReply.HttpStatus)
+		choice.Detail = "the timeout expired before a configured key verified the reply"
+	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number):
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+		choice.Detail = "the timeout expired"
+	default:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
+		choice.Detail = "the timeout expired before the service processed the request"
+	}
+	s.recordChoice(t, pending, choice)
 }
 
 // internEndpoint spares an allocation while fetches go to the same endpoint.
@@ -27,27 +60,71 @@ func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
 	s.handleAnswer(noGroup, reply.Transaction, reply.Choice)
 }
 
-func (s *State) claimFetch(claim *enginepb.FetchClaim) {
-	t := s.modifyUndecided(claim.Transaction)
+// modifyFetch returns a nil operation if the fetch has ended.
+func (s *State) modifyFetch(number uint64, operationID uint32) (*Transaction, *enginepb.PendingOperation) {
+	t := s.modifyUndecided(number)
 	if t == nil {
-		return
+		return nil, nil
 	}
-	if pending := t.FindPending(claim.Operation); pending != nil && !pending.Claimed {
-		pending.Claimed = true
-		s.result.Claimed = append(s.result.Claimed, Fetch{t, pending})
-	}
+	return t, t.FindPending(operationID)
 }
 
-// applyFetchClaim answers the request instead of granting the claim if the source cluster of a restore may have
-// sent it after the backup.
-func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
-	restoration := s.root.Restoration
-	if restoration == nil || restoration.RepeatsRequests || (!restoration.HoldsTimers && claim.Transaction > restoration.LastSequence) {
-		s.claimFetch(claim)
+// claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
+func (s *State) claimFetch(claim *enginepb.FetchClaim) {
+	t, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+	if pending == nil || pending.Claimed {
 		return
 	}
-	s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
-		Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
-		Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
-	})
+	pending.Claimed = !s.isIdempotent(pending.Endpoint)
+	if state := pending.Fetch; state != nil {
+		state.FirstSendTime = cmp.Or(state.FirstSendTime, s.getSendTime())
+	}
+	s.result.Claimed = append(s.result.Claimed, Fetch{t, pending})
+}
+
+// applyFetchClaim answers the request instead of granting an exclusive claim if the source cluster of a restore may
+// have sent it after the backup.
+func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
+	if s.mustNotRepeatFetches(claim.Transaction) {
+		t, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+		if pending != nil && !s.isIdempotent(pending.Endpoint) {
+			s.recordChoice(t, pending, &programpb.Choice{
+				Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
+				Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
+			})
+			return
+		}
+	}
+	s.claimFetch(claim)
+}
+
+// MayHaveRunInSourceCluster reports whether the source cluster of a restore may have sent the requests of the
+// transaction with the given number after the backup.
+func (s *State) MayHaveRunInSourceCluster(number uint64) bool {
+	restoration := s.root.Restoration
+	return restoration != nil && (restoration.HoldsTimers || number <= restoration.LastSequence)
+}
+
+func (s *State) mustNotRepeatFetches(number uint64) bool {
+	return s.MayHaveRunInSourceCluster(number) && !s.root.Restoration.RepeatsRequests
+}
+
+func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
+	if s.GetFormatVersion() < formatversion.FetchStates {
+		return
+	}
+	_, pending := s.modifyFetch(update.Transaction, update.Operation)
+	switch {
+	case pending == nil:
+	case update.UnverifiedReply != nil:
+		pending.Fetch = &enginepb.FetchState{
+			FirstSendTime:   cmp.Or(pending.Fetch.GetFirstSendTime(), s.getSendTime()),
+			UnverifiedReply: update.UnverifiedReply,
+		}
+	case pending.Fetch.GetUnverifiedReply() != nil:
+		panic(fmt.Sprintf("engine: fetch %d of transaction %d is released although it has a reply with status %d",
+			update.Operation, update.Transaction, pending.Fetch.UnverifiedReply.HttpStatus))
+	default:
+		pending.Claimed, pending.Fetch = false, &enginepb.FetchState{}
+	}
 }

@@ -23,11 +23,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// FetchState is what a later leader must know about a pending fetch.
+// FetchState is what a later leader must know about a pending fetch. A fetch that was issued before its group had a
+// Configuration has none.
 type FetchState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No attempt that the service may have processed was sent before this time. Zero means that there is no such
+	// attempt, and that the next one needs a FetchClaim.
+	FirstSendTime   int64            `protobuf:"varint,1,opt,name=first_send_time,json=firstSendTime,proto3" json:"first_send_time,omitempty"`
+	UnverifiedReply *UnverifiedReply `protobuf:"bytes,2,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -60,18 +65,95 @@ func (*FetchState) Descriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{0}
 }
 
-// FetchUpdate changes the FetchState of a pending fetch.
-type FetchUpdate struct {
+func (x *FetchState) GetFirstSendTime() int64 {
+	if x != nil {
+		return x.FirstSendTime
+	}
+	return 0
+}
+
+func (x *FetchState) GetUnverifiedReply() *UnverifiedReply {
+	if x != nil {
+		return x.UnverifiedReply
+	}
+	return nil
+}
+
+// UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
+type UnverifiedReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	HttpStatus    uint32                 `protobuf:"varint,1,opt,name=http_status,json=httpStatus,proto3" json:"http_status,omitempty"`
+	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *UnverifiedReply) Reset() {
+	*x = UnverifiedReply{}
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnverifiedReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnverifiedReply) ProtoMessage() {}
+
+func (x *UnverifiedReply) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnverifiedReply.ProtoReflect.Descriptor instead.
+func (*UnverifiedReply) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UnverifiedReply) GetHttpStatus() uint32 {
+	if x != nil {
+		return x.HttpStatus
+	}
+	return 0
+}
+
+func (x *UnverifiedReply) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *UnverifiedReply) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// FetchUpdate changes the FetchState of a pending fetch.
+type FetchUpdate struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation   uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The reply to keep. An update without one releases the claim: no attempt was processed, and none is in flight.
+	UnverifiedReply *UnverifiedReply `protobuf:"bytes,3,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *FetchUpdate) Reset() {
 	*x = FetchUpdate{}
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -83,7 +165,7 @@ func (x *FetchUpdate) String() string {
 func (*FetchUpdate) ProtoMessage() {}
 
 func (x *FetchUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[1]
+	mi := &file_reprise_engine_v1_fetch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -96,7 +178,7 @@ func (x *FetchUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchUpdate.ProtoReflect.Descriptor instead.
 func (*FetchUpdate) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{1}
+	return file_reprise_engine_v1_fetch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FetchUpdate) GetTransaction() uint64 {
@@ -113,16 +195,31 @@ func (x *FetchUpdate) GetOperation() uint32 {
 	return 0
 }
 
+func (x *FetchUpdate) GetUnverifiedReply() *UnverifiedReply {
+	if x != nil {
+		return x.UnverifiedReply
+	}
+	return nil
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\f\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\x83\x01\n" +
 	"\n" +
-	"FetchState\"M\n" +
+	"FetchState\x12&\n" +
+	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
+	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\"d\n" +
+	"\x0fUnverifiedReply\x12\x1f\n" +
+	"\vhttp_status\x18\x01 \x01(\rR\n" +
+	"httpStatus\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9c\x01\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperationB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
+	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
+	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReplyB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_fetch_proto_rawDescOnce sync.Once
@@ -136,17 +233,20 @@ func file_reprise_engine_v1_fetch_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_fetch_proto_rawDescData
 }
 
-var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_reprise_engine_v1_fetch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_reprise_engine_v1_fetch_proto_goTypes = []any{
-	(*FetchState)(nil),  // 0: reprise.engine.v1.FetchState
-	(*FetchUpdate)(nil), // 1: reprise.engine.v1.FetchUpdate
+	(*FetchState)(nil),      // 0: reprise.engine.v1.FetchState
+	(*UnverifiedReply)(nil), // 1: reprise.engine.v1.UnverifiedReply
+	(*FetchUpdate)(nil),     // 2: reprise.engine.v1.FetchUpdate
 }
 var file_reprise_engine_v1_fetch_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: reprise.engine.v1.FetchState.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
+	1, // 1: reprise.engine.v1.FetchUpdate.unverified_reply:type_name -> reprise.engine.v1.UnverifiedReply
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_fetch_proto_init() }
@@ -160,7 +260,7 @@ func file_reprise_engine_v1_fetch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_fetch_proto_rawDesc), len(file_reprise_engine_v1_fetch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
