@@ -68,7 +68,7 @@ func newReader(keys ...string) func(*reprise.Tx) (any, error) {
 func TestManifestListsDeclarations(t *testing.T) {
 	m := newRuntime(newReader()).GetManifest()
 	actual := fmt.Sprint(m.ProtocolVersion, m.Programs, m.Channels, m.Topics, m.Counters, m.Maps, m.Endpoints)
-	if expected := "1 [test] [commands] [announcements] [balances] [notes] [service]"; actual != expected {
+	if expected := "2 [test] [commands] [announcements] [balances] [notes] [service]"; actual != expected {
 		t.Fatalf("manifest is %s, expected %s", actual, expected)
 	}
 }

@@ -31,6 +31,8 @@ const (
 	Configuration = 3
 	// FetchStates replicates the progress of fetches.
 	FetchStates = 3
+	// WorkerProtocol2 admits executables of worker protocol 2, which a node of an earlier release cannot run.
+	WorkerProtocol2 = 3
 	// Latest is the highest version that this source tree implements.
 	Latest = 3
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/executables"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -84,6 +85,11 @@ func (r *Replica) StageDeployment(executable []byte, done func(*reprisev1.Deploy
 			done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "executable: %v", err))
 		case err != nil:
 			done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %v cannot store the executable: %v", r.config.Self, err))
+		case manifest.ProtocolVersion > 1 && r.state.GetFormatVersion() < formatversion.WorkerProtocol2:
+			done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+				"executable: its SDK uses worker protocol %d, which requires format version %d, but group %d has version %d; "+
+					"upgrade every node and run `reprise cluster upgrade --to=%[2]d` first",
+				manifest.ProtocolVersion, formatversion.WorkerProtocol2, r.config.Self.Group, r.state.GetFormatVersion()))
 		default:
 			r.changeDeployment(&enginepb.DeploymentChange{Digest: digest[:], Manifest: manifest}, func(staged *reprisev1.Deployment, err *reprisev1.Error) {
 				if err != nil {

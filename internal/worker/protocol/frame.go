@@ -21,8 +21,15 @@ import (
 	"time"
 )
 
-// Version is the version of the frames, and of the messages in package programpb.
-const Version = 1
+// The versions of the messages in package programpb, as Manifest.ProtocolVersion reports them. A node runs workers of
+// MinVersion to Version, because a suspended transaction keeps the executable that started it.
+const (
+	MinVersion = 1
+	Version    = 2
+)
+
+// frameVersion is the version of the frame header, which all versions of the messages share.
+const frameVersion = 1
 
 // The start of a worker.
 const (
@@ -63,7 +70,7 @@ const (
 
 // BeginFrame reuses buffer for a frame. The caller appends the body and then calls FinishFrame.
 func BeginFrame(buffer []byte, kind Kind) []byte {
-	return append(buffer[:0], 0, 0, 0, 0, Version, byte(kind))
+	return append(buffer[:0], 0, 0, 0, 0, frameVersion, byte(kind))
 }
 
 // FinishFrame stores the size of the body in the header and returns frame.
@@ -80,8 +87,9 @@ func ReadFrame(reader io.Reader, buffer []byte) (Kind, []byte, error) {
 		return 0, nil, err
 	}
 	size, version, kind := binary.LittleEndian.Uint32(header[:]), header[4], Kind(header[5])
-	if version != Version {
-		return 0, nil, fmt.Errorf("the peer uses worker protocol version %d, but this release supports version %d", version, Version)
+	if version != frameVersion {
+		return 0, nil, fmt.Errorf("the peer uses frames of worker protocol version %d, but this release supports version %d",
+			version, frameVersion)
 	}
 	if size > MaxBodyBytes {
 		return 0, nil, fmt.Errorf("a frame of %d bytes exceeds the limit of %d", size, MaxBodyBytes)
