@@ -285,7 +285,7 @@ type Operation struct {
 	Amount    int64         `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	Exclusive bool          `protobuf:"varint,6,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	Cases     []*SelectCase `protobuf:"bytes,7,rep,name=cases,proto3" json:"cases,omitempty"`
-	// For SELECT and LOCK. Zero means no timeout.
+	// For SELECT, LOCK and FETCH. Zero means no timeout.
 	Timeout  int64  `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	Endpoint string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The JSON request body of a FETCH.
@@ -545,7 +545,10 @@ type Choice struct {
 	Attributes []*Attribute `protobuf:"bytes,10,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	Signature  []byte       `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The cause of a failed fetch.
-	Detail        string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	// FETCH: the reply was recorded for worker protocol 2 or later. An empty body is then no value, and the reply type
+	// struct{} accepts every body.
+	StrictBody    bool `protobuf:"varint,13,opt,name=strict_body,json=strictBody,proto3" json:"strict_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +665,13 @@ func (x *Choice) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Choice) GetStrictBody() bool {
+	if x != nil {
+		return x.StrictBody
+	}
+	return false
 }
 
 // Record lists the choices of a transaction in the order of their arrival. Concatenating two
@@ -1369,7 +1379,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xa8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc9\x03\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1387,7 +1397,9 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	" \x03(\v2\x1d.reprise.program.v1.AttributeR\n" +
 	"attributes\x12\x1c\n" +
 	"\tsignature\x18\v \x01(\fR\tsignature\x12\x16\n" +
-	"\x06detail\x18\f \x01(\tR\x06detail\">\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
+	"\vstrict_body\x18\r \x01(\bR\n" +
+	"strictBody\">\n" +
 	"\x06Record\x124\n" +
 	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xbd\x02\n" +
 	"\x06Effect\x122\n" +
