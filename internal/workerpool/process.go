@@ -123,8 +123,9 @@ func (c *process) readManifest() (*programpb.Manifest, error) {
 	if kind != protocol.KindManifest || manifest.UnmarshalVT(body) != nil {
 		return nil, errors.New("its first frame is not a manifest")
 	}
-	if manifest.ProtocolVersion != protocol.Version {
-		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports version %d", manifest.ProtocolVersion, protocol.Version)
+	if manifest.ProtocolVersion < protocol.MinVersion || manifest.ProtocolVersion > protocol.Version {
+		return nil, fmt.Errorf("its manifest has protocol version %d, but this release supports versions %d to %d",
+			manifest.ProtocolVersion, protocol.MinVersion, protocol.Version)
 	}
 	return manifest, nil
 }
