@@ -60,6 +60,7 @@ type Node struct {
 	recovery  recoveryState
 	election  electionState
 	reads     readQueue
+	lease     leaseState
 	snapshots snapshotState
 	outbox    outbox
 	peers     [platform.GroupSize]peerState
@@ -112,6 +113,7 @@ func Open(config Config) (*Node, error) {
 		n.removeSnapshot(name)
 	}
 	n.restartProbes()
+	n.assumeEarlierGrants()
 	n.logger.Info("opened replica", "raft_id", formatID(n.identity.RaftId), "disk_state", n.diskState.String(), "term", n.hardState.term,
 		"snapshot_index", state.latestSnapshot.GetIndex(), "commit_index", n.hardState.commit, "last_index", n.writer.durableLast.index)
 
@@ -159,6 +161,7 @@ func (n *Node) Flush() {
 	n.startRaftIfPossible()
 	for budget := newApplyBudget(); ; {
 		n.requestReadIndex()
+		n.maintainLease()
 		hasReady := n.raft != nil && n.raft.HasReady()
 		if !hasReady && !n.canReplayLog() {
 			break
@@ -209,6 +212,7 @@ func (n *Node) handleReady(budget *applyBudget) {
 	n.sendOutbox()
 	n.notifyRoleChange()
 	n.confirmReads(ready.ReadStates)
+	n.confirmLease(ready.ReadStates)
 	if applyMessage != nil && n.raft != nil {
 		n.applyEntries(applyMessage.GetEntries(), budget)
 		for _, response := range applyMessage.GetResponses() {
@@ -236,6 +240,7 @@ func (n *Node) updateRaftState(ready *raft.Ready) {
 
 // handleLeaderChange drops the state that belongs to one leader's term.
 func (n *Node) handleLeaderChange() {
+	n.replaceLease()
 	n.election.isTransferring = false
 	n.snapshots.outgoing = nil
 	n.changeTerm = 0

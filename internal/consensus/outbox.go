@@ -144,7 +144,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 	case raftpb.MsgVote:
 		encoded.CandidateNonce = n.raftNonce
 	case raftpb.MsgVoteResp:
-		encoded.CandidateNonce = message.GetVote()
+		encoded.CandidateNonce, encoded.ExpiredGrantSlots = message.GetVote(), n.getExpiredGrantSlots()
 	case raftpb.MsgSnap:
 		if encoded.Snapshot = n.pinSnapshot(message); encoded.Snapshot == nil {
 			return

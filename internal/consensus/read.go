@@ -57,6 +57,10 @@ func (n *Node) requestReadIndex() {
 	q.requestCount++
 	context := binary.LittleEndian.AppendUint64(nil, q.requestCount)
 	q.batches[count-1].context = context
+	n.sendReadIndex(context)
+}
+
+func (n *Node) sendReadIndex(context []byte) {
 	n.callRaft(func(r *raft.RawNode) {
 		// A follower would forward the request. The change of role fails the batch.
 		if r.BasicStatus().RaftState == raft.StateLeader {

@@ -90,6 +90,7 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 	default:
 		return
 	}
+	n.trackLeases(slot, message)
 	n.stepRaft(decodeRaftMessage(message, n.identity.RaftId))
 	if messageType == raftpb.MsgVote {
 		// Raft does not link a response to its request, so collect it before the next request arrives.

@@ -249,9 +249,11 @@ type RaftMessage struct {
 	// The sender is a learner that is ready to vote.
 	RequestsPromotion bool `protobuf:"varint,14,opt,name=requests_promotion,json=requestsPromotion,proto3" json:"requests_promotion,omitempty"`
 	// In MsgSnap: the snapshot that the recipient downloads.
-	Snapshot      *SnapshotManifest `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshot *SnapshotManifest `protobuf:"bytes,15,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// In a vote response: the bit 1<<slot for each node that has no lease which depends on the voter.
+	ExpiredGrantSlots uint32 `protobuf:"varint,16,opt,name=expired_grant_slots,json=expiredGrantSlots,proto3" json:"expired_grant_slots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -387,6 +389,13 @@ func (x *RaftMessage) GetSnapshot() *SnapshotManifest {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetExpiredGrantSlots() uint32 {
+	if x != nil {
+		return x.ExpiredGrantSlots
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1027,7 +1036,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x1b.reprise.consensus.v1.ProbeR\x05probe\x12A\n" +
 	"\vprobe_reply\x18\x05 \x01(\v2 .reprise.consensus.v1.ProbeReplyR\n" +
 	"probeReply\x12M\n" +
-	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\xe3\x03\n" +
+	"\x0fsnapshot_report\x18\x06 \x01(\v2$.reprise.consensus.v1.SnapshotReportR\x0esnapshotReport\"\x93\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1045,7 +1054,8 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x0fcandidate_nonce\x18\f \x01(\x06R\x0ecandidateNonce\x12\x19\n" +
 	"\bcan_lead\x18\r \x01(\bR\acanLead\x12-\n" +
 	"\x12requests_promotion\x18\x0e \x01(\bR\x11requestsPromotion\x12B\n" +
-	"\bsnapshot\x18\x0f \x01(\v2&.reprise.consensus.v1.SnapshotManifestR\bsnapshot\"C\n" +
+	"\bsnapshot\x18\x0f \x01(\v2&.reprise.consensus.v1.SnapshotManifestR\bsnapshot\x12.\n" +
+	"\x13expired_grant_slots\x18\x10 \x01(\rR\x11expiredGrantSlots\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
