@@ -78,6 +78,65 @@ func (Health) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{0}
 }
 
+type SkipReason int32
+
+const (
+	SkipReason_SKIP_REASON_UNSPECIFIED SkipReason = 0
+	// The leader receives no status from it.
+	SkipReason_SKIP_REASON_DOWN SkipReason = 1
+	// It is far behind the log, is no voter, or waits to be rebuilt.
+	SkipReason_SKIP_REASON_CATCHING_UP SkipReason = 2
+	// Its attestations are later than its round trip explains.
+	SkipReason_SKIP_REASON_SLOW SkipReason = 3
+	// It was repeatedly the only dissenter. This concerns only the deployments on which it dissented.
+	SkipReason_SKIP_REASON_EXCLUDED SkipReason = 4
+)
+
+// Enum value maps for SkipReason.
+var (
+	SkipReason_name = map[int32]string{
+		0: "SKIP_REASON_UNSPECIFIED",
+		1: "SKIP_REASON_DOWN",
+		2: "SKIP_REASON_CATCHING_UP",
+		3: "SKIP_REASON_SLOW",
+		4: "SKIP_REASON_EXCLUDED",
+	}
+	SkipReason_value = map[string]int32{
+		"SKIP_REASON_UNSPECIFIED": 0,
+		"SKIP_REASON_DOWN":        1,
+		"SKIP_REASON_CATCHING_UP": 2,
+		"SKIP_REASON_SLOW":        3,
+		"SKIP_REASON_EXCLUDED":    4,
+	}
+)
+
+func (x SkipReason) Enum() *SkipReason {
+	p := new(SkipReason)
+	*p = x
+	return p
+}
+
+func (x SkipReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SkipReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_monitoring_proto_enumTypes[1].Descriptor()
+}
+
+func (SkipReason) Type() protoreflect.EnumType {
+	return &file_reprise_v1_monitoring_proto_enumTypes[1]
+}
+
+func (x SkipReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SkipReason.Descriptor instead.
+func (SkipReason) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{1}
+}
+
 type GetClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -356,7 +415,9 @@ type ReplicaReport struct {
 	// The hash at the group's state_hash_index, in hexadecimal. Empty if the replica has none for that index.
 	StateHash string `protobuf:"bytes,6,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The other four nodes are ready and have all history, so the group survives a failure while this one is down.
-	SafeToStop    bool `protobuf:"varint,7,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	SafeToStop bool `protobuf:"varint,7,opt,name=safe_to_stop,json=safeToStop,proto3" json:"safe_to_stop,omitempty"`
+	// Why commits do not wait for this replica's replay. Absent if they do, or if the group has no leader.
+	Skipped       *SkippedReplica `protobuf:"bytes,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +501,75 @@ func (x *ReplicaReport) GetSafeToStop() bool {
 	return false
 }
 
+func (x *ReplicaReport) GetSkipped() *SkippedReplica {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+// SkippedReplica is a replica whose replay the leader does not wait for.
+type SkippedReplica struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slot   uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Reason SkipReason             `protobuf:"varint,2,opt,name=reason,proto3,enum=reprise.v1.SkipReason" json:"reason,omitempty"`
+	// The measurement behind the reason.
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedReplica) Reset() {
+	*x = SkippedReplica{}
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedReplica) ProtoMessage() {}
+
+func (x *SkippedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedReplica.ProtoReflect.Descriptor instead.
+func (*SkippedReplica) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SkippedReplica) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *SkippedReplica) GetReason() SkipReason {
+	if x != nil {
+		return x.Reason
+	}
+	return SkipReason_SKIP_REASON_UNSPECIFIED
+}
+
+func (x *SkippedReplica) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // ReplicaState is what a node knows about itself.
 type ReplicaState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -474,14 +604,16 @@ type ReplicaState struct {
 	// Identifies the endpoints of the topology file that the node has loaded.
 	EndpointsHash string `protobuf:"bytes,22,opt,name=endpoints_hash,json=endpointsHash,proto3" json:"endpoints_hash,omitempty"`
 	// The [settings] that the node has loaded, as a TOML inline table. Empty if they are not known.
-	Settings      string `protobuf:"bytes,23,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings string `protobuf:"bytes,23,opt,name=settings,proto3" json:"settings,omitempty"`
+	// On the leader: the replicas whose replay commits do not wait for.
+	SkippedReplicas []*SkippedReplica `protobuf:"bytes,30,rep,name=skipped_replicas,json=skippedReplicas,proto3" json:"skipped_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[4]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +625,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[4]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +638,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{4}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaState) GetVersion() string {
@@ -670,6 +802,13 @@ func (x *ReplicaState) GetSettings() string {
 	return ""
 }
 
+func (x *ReplicaState) GetSkippedReplicas() []*SkippedReplica {
+	if x != nil {
+		return x.SkippedReplicas
+	}
+	return nil
+}
+
 type ReplicaAlarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// docs/monitoring.md lists the kinds.
@@ -681,7 +820,7 @@ type ReplicaAlarm struct {
 
 func (x *ReplicaAlarm) Reset() {
 	*x = ReplicaAlarm{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[5]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +832,7 @@ func (x *ReplicaAlarm) String() string {
 func (*ReplicaAlarm) ProtoMessage() {}
 
 func (x *ReplicaAlarm) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[5]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +845,7 @@ func (x *ReplicaAlarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAlarm.ProtoReflect.Descriptor instead.
 func (*ReplicaAlarm) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{5}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaAlarm) GetKind() string {
@@ -735,7 +874,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +886,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[6]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +899,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{6}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DiskUsage) GetDataDirectoryBytes() uint64 {
@@ -802,7 +941,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +953,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[7]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +966,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{7}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Activity) GetStartCount() uint64 {
@@ -883,7 +1022,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1034,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[8]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1047,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LatencyHistogram) GetCounts() []uint64 {
@@ -933,7 +1072,7 @@ type GetNodeReportRequest struct {
 
 func (x *GetNodeReportRequest) Reset() {
 	*x = GetNodeReportRequest{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1084,7 @@ func (x *GetNodeReportRequest) String() string {
 func (*GetNodeReportRequest) ProtoMessage() {}
 
 func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[9]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1097,7 @@ func (x *GetNodeReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeReportRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeReportRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 type NodeReport struct {
@@ -974,7 +1113,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1125,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[10]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1138,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeReport) GetState() *ReplicaState {
@@ -1033,7 +1172,7 @@ type IndexedStateHash struct {
 
 func (x *IndexedStateHash) Reset() {
 	*x = IndexedStateHash{}
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1184,7 @@ func (x *IndexedStateHash) String() string {
 func (*IndexedStateHash) ProtoMessage() {}
 
 func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_monitoring_proto_msgTypes[11]
+	mi := &file_reprise_v1_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1197,7 @@ func (x *IndexedStateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedStateHash.ProtoReflect.Descriptor instead.
 func (*IndexedStateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_reprise_v1_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexedStateHash) GetIndex() uint64 {
@@ -1106,7 +1245,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\bactivity\x18\n" +
 	" \x01(\v2\x14.reprise.v1.ActivityR\bactivity\x125\n" +
 	"\breplicas\x18\v \x03(\v2\x19.reprise.v1.ReplicaReportR\breplicasB\x0e\n" +
-	"\f_leader_slot\"\xd6\x01\n" +
+	"\f_leader_slot\"\x8c\x02\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -1116,7 +1255,12 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x06 \x01(\tR\tstateHash\x12 \n" +
 	"\fsafe_to_stop\x18\a \x01(\bR\n" +
-	"safeToStop\"\xff\x06\n" +
+	"safeToStop\x124\n" +
+	"\askipped\x18\b \x01(\v2\x1a.reprise.v1.SkippedReplicaR\askipped\"l\n" +
+	"\x0eSkippedReplica\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12.\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x16.reprise.v1.SkipReasonR\x06reason\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc6\a\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1143,7 +1287,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x13transaction_backlog\x18\x14 \x01(\x04R\x12transactionBacklog\x12)\n" +
 	"\x04disk\x18\x15 \x01(\v2\x15.reprise.v1.DiskUsageR\x04disk\x12%\n" +
 	"\x0eendpoints_hash\x18\x16 \x01(\tR\rendpointsHash\x12\x1a\n" +
-	"\bsettings\x18\x17 \x01(\tR\bsettingsB\x0e\n" +
+	"\bsettings\x18\x17 \x01(\tR\bsettings\x12E\n" +
+	"\x10skipped_replicas\x18\x1e \x03(\v2\x1a.reprise.v1.SkippedReplicaR\x0fskippedReplicasB\x0e\n" +
 	"\f_leader_slot\"6\n" +
 	"\fReplicaAlarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -1179,7 +1324,14 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x12HEALTH_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHEALTH_HEALTHY\x10\x01\x12\x13\n" +
 	"\x0fHEALTH_DEGRADED\x10\x02\x12\x16\n" +
-	"\x12HEALTH_UNAVAILABLE\x10\x032\xb2\x01\n" +
+	"\x12HEALTH_UNAVAILABLE\x10\x03*\x8c\x01\n" +
+	"\n" +
+	"SkipReason\x12\x1b\n" +
+	"\x17SKIP_REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10SKIP_REASON_DOWN\x10\x01\x12\x1b\n" +
+	"\x17SKIP_REASON_CATCHING_UP\x10\x02\x12\x14\n" +
+	"\x10SKIP_REASON_SLOW\x10\x03\x12\x18\n" +
+	"\x14SKIP_REASON_EXCLUDED\x10\x042\xb2\x01\n" +
 	"\x11MonitoringService\x12R\n" +
 	"\x10GetClusterStatus\x12#.reprise.v1.GetClusterStatusRequest\x1a\x19.reprise.v1.ClusterStatus\x12I\n" +
 	"\rGetNodeReport\x12 .reprise.v1.GetNodeReportRequest\x1a\x16.reprise.v1.NodeReportB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
@@ -1196,47 +1348,52 @@ func file_reprise_v1_monitoring_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_monitoring_proto_rawDescData
 }
 
-var file_reprise_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_reprise_v1_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_reprise_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_reprise_v1_monitoring_proto_goTypes = []any{
 	(Health)(0),                     // 0: reprise.v1.Health
-	(*GetClusterStatusRequest)(nil), // 1: reprise.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 2: reprise.v1.ClusterStatus
-	(*GroupReport)(nil),             // 3: reprise.v1.GroupReport
-	(*ReplicaReport)(nil),           // 4: reprise.v1.ReplicaReport
-	(*ReplicaState)(nil),            // 5: reprise.v1.ReplicaState
-	(*ReplicaAlarm)(nil),            // 6: reprise.v1.ReplicaAlarm
-	(*DiskUsage)(nil),               // 7: reprise.v1.DiskUsage
-	(*Activity)(nil),                // 8: reprise.v1.Activity
-	(*LatencyHistogram)(nil),        // 9: reprise.v1.LatencyHistogram
-	(*GetNodeReportRequest)(nil),    // 10: reprise.v1.GetNodeReportRequest
-	(*NodeReport)(nil),              // 11: reprise.v1.NodeReport
-	(*IndexedStateHash)(nil),        // 12: reprise.v1.IndexedStateHash
+	(SkipReason)(0),                 // 1: reprise.v1.SkipReason
+	(*GetClusterStatusRequest)(nil), // 2: reprise.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 3: reprise.v1.ClusterStatus
+	(*GroupReport)(nil),             // 4: reprise.v1.GroupReport
+	(*ReplicaReport)(nil),           // 5: reprise.v1.ReplicaReport
+	(*SkippedReplica)(nil),          // 6: reprise.v1.SkippedReplica
+	(*ReplicaState)(nil),            // 7: reprise.v1.ReplicaState
+	(*ReplicaAlarm)(nil),            // 8: reprise.v1.ReplicaAlarm
+	(*DiskUsage)(nil),               // 9: reprise.v1.DiskUsage
+	(*Activity)(nil),                // 10: reprise.v1.Activity
+	(*LatencyHistogram)(nil),        // 11: reprise.v1.LatencyHistogram
+	(*GetNodeReportRequest)(nil),    // 12: reprise.v1.GetNodeReportRequest
+	(*NodeReport)(nil),              // 13: reprise.v1.NodeReport
+	(*IndexedStateHash)(nil),        // 14: reprise.v1.IndexedStateHash
 }
 var file_reprise_v1_monitoring_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.ClusterStatus.health:type_name -> reprise.v1.Health
-	8,  // 1: reprise.v1.ClusterStatus.activity:type_name -> reprise.v1.Activity
-	3,  // 2: reprise.v1.ClusterStatus.groups:type_name -> reprise.v1.GroupReport
+	10, // 1: reprise.v1.ClusterStatus.activity:type_name -> reprise.v1.Activity
+	4,  // 2: reprise.v1.ClusterStatus.groups:type_name -> reprise.v1.GroupReport
 	0,  // 3: reprise.v1.GroupReport.health:type_name -> reprise.v1.Health
-	8,  // 4: reprise.v1.GroupReport.activity:type_name -> reprise.v1.Activity
-	4,  // 5: reprise.v1.GroupReport.replicas:type_name -> reprise.v1.ReplicaReport
-	5,  // 6: reprise.v1.ReplicaReport.state:type_name -> reprise.v1.ReplicaState
-	6,  // 7: reprise.v1.ReplicaState.alarms:type_name -> reprise.v1.ReplicaAlarm
-	7,  // 8: reprise.v1.ReplicaState.disk:type_name -> reprise.v1.DiskUsage
-	9,  // 9: reprise.v1.Activity.outcome_latency:type_name -> reprise.v1.LatencyHistogram
-	9,  // 10: reprise.v1.Activity.log_commit_latency:type_name -> reprise.v1.LatencyHistogram
-	5,  // 11: reprise.v1.NodeReport.state:type_name -> reprise.v1.ReplicaState
-	8,  // 12: reprise.v1.NodeReport.activity:type_name -> reprise.v1.Activity
-	12, // 13: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
-	1,  // 14: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
-	10, // 15: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
-	2,  // 16: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
-	11, // 17: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 4: reprise.v1.GroupReport.activity:type_name -> reprise.v1.Activity
+	5,  // 5: reprise.v1.GroupReport.replicas:type_name -> reprise.v1.ReplicaReport
+	7,  // 6: reprise.v1.ReplicaReport.state:type_name -> reprise.v1.ReplicaState
+	6,  // 7: reprise.v1.ReplicaReport.skipped:type_name -> reprise.v1.SkippedReplica
+	1,  // 8: reprise.v1.SkippedReplica.reason:type_name -> reprise.v1.SkipReason
+	8,  // 9: reprise.v1.ReplicaState.alarms:type_name -> reprise.v1.ReplicaAlarm
+	9,  // 10: reprise.v1.ReplicaState.disk:type_name -> reprise.v1.DiskUsage
+	6,  // 11: reprise.v1.ReplicaState.skipped_replicas:type_name -> reprise.v1.SkippedReplica
+	11, // 12: reprise.v1.Activity.outcome_latency:type_name -> reprise.v1.LatencyHistogram
+	11, // 13: reprise.v1.Activity.log_commit_latency:type_name -> reprise.v1.LatencyHistogram
+	7,  // 14: reprise.v1.NodeReport.state:type_name -> reprise.v1.ReplicaState
+	10, // 15: reprise.v1.NodeReport.activity:type_name -> reprise.v1.Activity
+	14, // 16: reprise.v1.NodeReport.state_hashes:type_name -> reprise.v1.IndexedStateHash
+	2,  // 17: reprise.v1.MonitoringService.GetClusterStatus:input_type -> reprise.v1.GetClusterStatusRequest
+	12, // 18: reprise.v1.MonitoringService.GetNodeReport:input_type -> reprise.v1.GetNodeReportRequest
+	3,  // 19: reprise.v1.MonitoringService.GetClusterStatus:output_type -> reprise.v1.ClusterStatus
+	13, // 20: reprise.v1.MonitoringService.GetNodeReport:output_type -> reprise.v1.NodeReport
+	19, // [19:21] is the sub-list for method output_type
+	17, // [17:19] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_monitoring_proto_init() }
@@ -1245,14 +1402,14 @@ func file_reprise_v1_monitoring_proto_init() {
 		return
 	}
 	file_reprise_v1_monitoring_proto_msgTypes[2].OneofWrappers = []any{}
-	file_reprise_v1_monitoring_proto_msgTypes[4].OneofWrappers = []any{}
+	file_reprise_v1_monitoring_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_monitoring_proto_rawDesc), len(file_reprise_v1_monitoring_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -116,6 +116,7 @@ func (l *Loop) runBatches(ctx context.Context, flush func()) error {
 		return err
 	}
 	defer alarm.close()
+	defer platform.RestartOnDamagedMemory(l)
 	defer context.AfterFunc(ctx, l.callbacks.wakeConsumer)()
 	for !l.IsStopped() && ctx.Err() == nil {
 		l.runPostedCallbacks()

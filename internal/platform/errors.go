@@ -9,3 +9,17 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 // ErrUnsupportedFormat is matched by errors that mean that intact data was written by a newer release
 // or belongs to another cluster or node. A node that meets it stops and leaves the data as it is.
 var ErrUnsupportedFormat = errors.New("stored data cannot be used by this node")
+
+// ErrDamagedMemory is matched by errors that mean that a value in memory no longer has its checksum. A callback may
+// panic with such an error, which has the effect of Loop.Restart: the disk holds only confirmed state.
+var ErrDamagedMemory = errors.New("a value in memory is damaged")
+
+// RestartOnDamagedMemory is deferred by a Loop around its callbacks. Any other panic continues.
+func RestartOnDamagedMemory(loop Loop) {
+	failure := recover()
+	if err, isError := failure.(error); isError && errors.Is(err, ErrDamagedMemory) {
+		loop.Restart(err)
+	} else if failure != nil {
+		panic(failure)
+	}
+}

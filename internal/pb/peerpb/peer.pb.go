@@ -38,6 +38,8 @@ type Frame struct {
 	// Within a group.
 	Status       *Status        `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// To the leader: the sender's attested state hash after the last entry that it has applied.
+	Confirmation *StateHash `protobuf:"bytes,15,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
@@ -123,6 +125,13 @@ func (x *Frame) GetAttestations() []*Attestation {
 	return nil
 }
 
+func (x *Frame) GetConfirmation() *StateHash {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
 func (x *Frame) GetChunks() []*enginepb.Chunk {
 	if x != nil {
 		return x.Chunks
@@ -184,8 +193,14 @@ type Status struct {
 	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`
 	// The same for the slower of the last two writes.
 	LatestWriteDuration int64 `protobuf:"varint,16,opt,name=latest_write_duration,json=latestWriteDuration,proto3" json:"latest_write_duration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The nanoseconds between the receipt of echoed_monotonic_time and this status.
+	EchoDelay int64 `protobuf:"varint,30,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
+	// The last log entry that the sender has applied.
+	AppliedIndex *uint64 `protobuf:"varint,31,opt,name=applied_index,json=appliedIndex,proto3,oneof" json:"applied_index,omitempty"`
+	// The sender has a snapshot that waits for an entry with full_audit.
+	AwaitsFullAudit bool `protobuf:"varint,32,opt,name=awaits_full_audit,json=awaitsFullAudit,proto3" json:"awaits_full_audit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -314,6 +329,27 @@ func (x *Status) GetLatestWriteDuration() int64 {
 		return x.LatestWriteDuration
 	}
 	return 0
+}
+
+func (x *Status) GetEchoDelay() int64 {
+	if x != nil {
+		return x.EchoDelay
+	}
+	return 0
+}
+
+func (x *Status) GetAppliedIndex() uint64 {
+	if x != nil && x.AppliedIndex != nil {
+		return *x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Status) GetAwaitsFullAudit() bool {
+	if x != nil {
+		return x.AwaitsFullAudit
+	}
+	return false
 }
 
 type StateHash struct {
@@ -635,7 +671,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xae\x04\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xee\x04\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -643,7 +679,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x05probe\x18\x03 \x01(\bR\x05probe\x120\n" +
 	"\x11received_sequence\x18\v \x01(\x04H\x01R\x10receivedSequence\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
-	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x120\n" +
+	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x12>\n" +
+	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
@@ -651,7 +688,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
-	"\x12_received_sequence\"\xef\x04\n" +
+	"\x12_received_sequence\"\xf6\x05\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -666,7 +703,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rsteal_percent\x18\r \x01(\rR\fstealPercent\x12,\n" +
 	"\x12max_format_version\x18\x0e \x01(\rR\x10maxFormatVersion\x126\n" +
 	"\x17shortest_write_duration\x18\x0f \x01(\x03R\x15shortestWriteDuration\x122\n" +
-	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\"5\n" +
+	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\x12\x1d\n" +
+	"\n" +
+	"echo_delay\x18\x1e \x01(\x03R\techoDelay\x12(\n" +
+	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +
+	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAuditB\x10\n" +
+	"\x0e_applied_index\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x01\n" +
@@ -716,16 +758,17 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	1, // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
 	3, // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	7, // 2: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	5, // 3: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	6, // 4: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	2, // 5: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	4, // 6: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	7, // 3: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	5, // 4: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	6, // 5: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	2, // 6: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	4, // 7: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -734,6 +777,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 		return
 	}
 	file_reprise_peer_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
+	file_reprise_peer_v1_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
