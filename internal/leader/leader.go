@@ -30,6 +30,8 @@ type Log interface {
 	Propose(data []byte) error
 	// ReadIndex calls done once everything committed before the call is applied.
 	ReadIndex(done func(error))
+	// GetLease returns the lease of the term.
+	GetLease() *platform.Lease
 }
 
 // Settings are the operator's choices. Every field must be positive.
