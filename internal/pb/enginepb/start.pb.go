@@ -23,12 +23,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// StartCheck is the leader's result for a start that a transaction is about to commit.
+// StartCheck is the leader's result for a PreparedStart. It is void if that is absent or checked, or if deployment
+// was removed. Without deployment and failure_code, an identical transaction exists and nothing is started.
 type StartCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The deployment that accepted the input. The ID is reserved, and the transaction will start on it.
+	Deployment uint32 `protobuf:"varint,2,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	// The parent aborts with these.
+	FailureCode    string `protobuf:"bytes,3,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
+	FailureMessage string `protobuf:"bytes,4,opt,name=failure_message,json=failureMessage,proto3" json:"failure_message,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartCheck) Reset() {
@@ -68,14 +74,254 @@ func (x *StartCheck) GetSequence() uint64 {
 	return 0
 }
 
+func (x *StartCheck) GetDeployment() uint32 {
+	if x != nil {
+		return x.Deployment
+	}
+	return 0
+}
+
+func (x *StartCheck) GetFailureCode() string {
+	if x != nil {
+		return x.FailureCode
+	}
+	return ""
+}
+
+func (x *StartCheck) GetFailureMessage() string {
+	if x != nil {
+		return x.FailureMessage
+	}
+	return ""
+}
+
+// PreparedStart is a start effect of a parent that is prepared in this group.
+type PreparedStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parent's reference.
+	Parent uint64 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	// An encoded reprise.program.v1.Effect.
+	Effect    []byte `protobuf:"bytes,2,opt,name=effect,proto3" json:"effect,omitempty"`
+	IsChecked bool   `protobuf:"varint,3,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
+	// From the StartCheck. Not zero if the start is counted in the IDReservation of its ID.
+	Deployment    uint32 `protobuf:"varint,4,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedStart) Reset() {
+	*x = PreparedStart{}
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedStart) ProtoMessage() {}
+
+func (x *PreparedStart) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedStart.ProtoReflect.Descriptor instead.
+func (*PreparedStart) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_start_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PreparedStart) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *PreparedStart) GetEffect() []byte {
+	if x != nil {
+		return x.Effect
+	}
+	return nil
+}
+
+func (x *PreparedStart) GetIsChecked() bool {
+	if x != nil {
+		return x.IsChecked
+	}
+	return false
+}
+
+func (x *PreparedStart) GetDeployment() uint32 {
+	if x != nil {
+		return x.Deployment
+	}
+	return 0
+}
+
+// PreparedParent locates the PreparedStarts of one parent, whose sequences are consecutive.
+type PreparedParent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	StartCount    uint64                 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	// PREPARED is sent when this reaches start_count.
+	AcceptedCount uint64 `protobuf:"varint,3,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedParent) Reset() {
+	*x = PreparedParent{}
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedParent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedParent) ProtoMessage() {}
+
+func (x *PreparedParent) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedParent.ProtoReflect.Descriptor instead.
+func (*PreparedParent) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_start_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PreparedParent) GetFirstSequence() uint64 {
+	if x != nil {
+		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *PreparedParent) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+func (x *PreparedParent) GetAcceptedCount() uint64 {
+	if x != nil {
+		return x.AcceptedCount
+	}
+	return 0
+}
+
+// IDReservation keeps a transaction ID for one program and input.
+type IDReservation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Program string                 `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	Input   []byte                 `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	// The prepared and scheduled starts that share it.
+	StartCount    uint64 `protobuf:"varint,3,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDReservation) Reset() {
+	*x = IDReservation{}
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDReservation) ProtoMessage() {}
+
+func (x *IDReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_start_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDReservation.ProtoReflect.Descriptor instead.
+func (*IDReservation) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_start_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IDReservation) GetProgram() string {
+	if x != nil {
+		return x.Program
+	}
+	return ""
+}
+
+func (x *IDReservation) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *IDReservation) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_start_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_start_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/start.proto\x12\x11reprise.engine.v1\"(\n" +
+	"\x1dreprise/engine/v1/start.proto\x12\x11reprise.engine.v1\"\x94\x01\n" +
 	"\n" +
 	"StartCheck\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequenceB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x02 \x01(\rR\n" +
+	"deployment\x12!\n" +
+	"\ffailure_code\x18\x03 \x01(\tR\vfailureCode\x12'\n" +
+	"\x0ffailure_message\x18\x04 \x01(\tR\x0efailureMessage\"~\n" +
+	"\rPreparedStart\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
+	"\x06effect\x18\x02 \x01(\fR\x06effect\x12\x1d\n" +
+	"\n" +
+	"is_checked\x18\x03 \x01(\bR\tisChecked\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x04 \x01(\rR\n" +
+	"deployment\"\x7f\n" +
+	"\x0ePreparedParent\x12%\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
+	"\vstart_count\x18\x02 \x01(\x04R\n" +
+	"startCount\x12%\n" +
+	"\x0eaccepted_count\x18\x03 \x01(\x04R\racceptedCount\"`\n" +
+	"\rIDReservation\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x14\n" +
+	"\x05input\x18\x02 \x01(\fR\x05input\x12\x1f\n" +
+	"\vstart_count\x18\x03 \x01(\x04R\n" +
+	"startCountB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_start_proto_rawDescOnce sync.Once
@@ -89,9 +335,12 @@ func file_reprise_engine_v1_start_proto_rawDescGZIP() []byte {
 	return file_reprise_engine_v1_start_proto_rawDescData
 }
 
-var file_reprise_engine_v1_start_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_reprise_engine_v1_start_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_reprise_engine_v1_start_proto_goTypes = []any{
-	(*StartCheck)(nil), // 0: reprise.engine.v1.StartCheck
+	(*StartCheck)(nil),     // 0: reprise.engine.v1.StartCheck
+	(*PreparedStart)(nil),  // 1: reprise.engine.v1.PreparedStart
+	(*PreparedParent)(nil), // 2: reprise.engine.v1.PreparedParent
+	(*IDReservation)(nil),  // 3: reprise.engine.v1.IDReservation
 }
 var file_reprise_engine_v1_start_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -112,7 +361,7 @@ func file_reprise_engine_v1_start_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_start_proto_rawDesc), len(file_reprise_engine_v1_start_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

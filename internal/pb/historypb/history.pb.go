@@ -309,8 +309,10 @@ func (x *Audit) GetStartTime() int64 {
 type MessageReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes that identify address, sender and message ID.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	ExpiryTime    int64  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	Digest     []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	ExpiryTime int64  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// Tells a retry from another message with the same ID. Zero before format version 3.
+	ContentDigest uint64 `protobuf:"fixed64,3,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *MessageReceipt) GetExpiryTime() int64 {
 	return 0
 }
 
+func (x *MessageReceipt) GetContentDigest() uint64 {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return 0
+}
+
 var File_reprise_history_v1_history_proto protoreflect.FileDescriptor
 
 const file_reprise_history_v1_history_proto_rawDesc = "" +
@@ -392,11 +401,12 @@ const file_reprise_history_v1_history_proto_rawDesc = "" +
 	"completion\x12\x1c\n" +
 	"\tattesters\x18\x06 \x01(\rR\tattesters\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\a \x01(\x03R\tstartTime\"I\n" +
+	"start_time\x18\a \x01(\x03R\tstartTime\"p\n" +
 	"\x0eMessageReceipt\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTimeB9Z7github.com/gendry-freight/reprise/internal/pb/historypbb\x06proto3"
+	"expiryTime\x12%\n" +
+	"\x0econtent_digest\x18\x03 \x01(\x06R\rcontentDigestB9Z7github.com/gendry-freight/reprise/internal/pb/historypbb\x06proto3"
 
 var (
 	file_reprise_history_v1_history_proto_rawDescOnce sync.Once

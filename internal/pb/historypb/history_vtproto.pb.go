@@ -292,6 +292,12 @@ func (m *MessageReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContentDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentDigest))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.ExpiryTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryTime))
 		i--
@@ -427,6 +433,9 @@ func (m *MessageReceipt) SizeVT() (n int) {
 	}
 	if m.ExpiryTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryTime))
+	}
+	if m.ContentDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1200,6 +1209,16 @@ func (m *MessageReceipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentDigest", wireType)
+			}
+			m.ContentDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1987,6 +2006,16 @@ func (m *MessageReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentDigest", wireType)
+			}
+			m.ContentDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
