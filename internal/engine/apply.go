@@ -18,6 +18,8 @@ type Result struct {
 	Resumed []*Transaction
 	// Fetches lists new fetch operations, and Claimed the successful claims.
 	Fetches, Claimed []Fetch
+	// EndedFetches lists the fetches that are no longer pending.
+	EndedFetches []Fetch
 	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
 	Replays []*Transaction
 	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
@@ -76,6 +78,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	applyEach(s, entry.Migrations, s.migrateTransaction)
+	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
 	applyPrefetched(s, entry.Verdicts, s.prefetchVerdicts, s.applyVerdict)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
@@ -111,7 +114,7 @@ func (s *State) beginEntry() {
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
 	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
-	r.Block.Audits = truncateSlice(r.Block.Audits)
+	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
 }
 

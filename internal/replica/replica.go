@@ -29,7 +29,7 @@ import (
 
 // The defaults of topology.Settings.
 const (
-	DefaultAttestationWait     = 20 * time.Millisecond
+	DefaultAttestationWait     = 50 * time.Millisecond
 	DefaultBatchInterval       = 6 * time.Millisecond
 	DefaultMaxOpenTransactions = 10_000_000
 	DefaultMaxBacklog          = 16_384

@@ -59,7 +59,8 @@ type Endpoint struct {
 
 // Settings tune every node. A zero value selects the default of the component that uses it.
 type Settings struct {
-	// AttestationWait is how long a leader that has a majority waits for the other in-sync replicas.
+	// AttestationWait is how long a leader that has a majority waits for a healthy replica, beyond two of its
+	// round trips.
 	AttestationWait Duration `toml:"attestation_wait,omitempty"`
 	// BatchInterval is the time between log entries under sustained load.
 	BatchInterval Duration `toml:"batch_interval,omitempty"`

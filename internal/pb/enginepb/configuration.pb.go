@@ -25,8 +25,12 @@ const (
 
 // ShardMap assigns each shard to a group.
 type ShardMap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is 1 when a cluster is created, and grows with each change of the assignment.
+	Epoch      uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	GroupCount uint32 `protobuf:"varint,2,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	// The group of each shard, as a little-endian uint16.
+	Groups        []byte `protobuf:"bytes,3,opt,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,11 +72,27 @@ func (x *ShardMap) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ShardMap) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *ShardMap) GetGroups() []byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Configuration holds no secret.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In ascending order of name.
-	Endpoints     []*EndpointDeclaration `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Endpoints []*EndpointDeclaration `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// How long results and records are kept. It is positive.
+	Retention     int64 `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,18 +134,29 @@ func (x *Configuration) GetEndpoints() []*EndpointDeclaration {
 	return nil
 }
 
+func (x *Configuration) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
 // EndpointDeclaration is a topology.Endpoint without its headers. A zero value selects the default.
 type EndpointDeclaration struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Url            string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	Idempotent     bool                   `protobuf:"varint,3,opt,name=idempotent,proto3" json:"idempotent,omitempty"`
-	PublicKeys     [][]byte               `protobuf:"bytes,4,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
-	MaxConcurrency uint32                 `protobuf:"varint,5,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
-	PipelineDepth  uint32                 `protobuf:"varint,6,opt,name=pipeline_depth,json=pipelineDepth,proto3" json:"pipeline_depth,omitempty"`
-	Timeout        int64                  `protobuf:"varint,7,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Without the query, which may hold a credential.
+	Url        string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Idempotent bool   `protobuf:"varint,3,opt,name=idempotent,proto3" json:"idempotent,omitempty"`
+	// Ed25519 keys of 32 bytes.
+	PublicKeys     [][]byte `protobuf:"bytes,4,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
+	MaxConcurrency uint32   `protobuf:"varint,5,opt,name=max_concurrency,json=maxConcurrency,proto3" json:"max_concurrency,omitempty"`
+	PipelineDepth  uint32   `protobuf:"varint,6,opt,name=pipeline_depth,json=pipelineDepth,proto3" json:"pipeline_depth,omitempty"`
+	Timeout        int64    `protobuf:"varint,7,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	// How long the service remembers an idempotency key.
-	KeyRetention  int64 `protobuf:"varint,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
+	KeyRetention int64 `protobuf:"varint,8,opt,name=key_retention,json=keyRetention,proto3" json:"key_retention,omitempty"`
+	// The canonical names of the headers that each node takes from its own file, and "?" if the URL has a query. Sorted.
+	SecretNames   []string `protobuf:"bytes,9,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,15 +247,26 @@ func (x *EndpointDeclaration) GetKeyRetention() int64 {
 	return 0
 }
 
+func (x *EndpointDeclaration) GetSecretNames() []string {
+	if x != nil {
+		return x.SecretNames
+	}
+	return nil
+}
+
 var File_reprise_engine_v1_configuration_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\n" +
-	"%reprise/engine/v1/configuration.proto\x12\x11reprise.engine.v1\" \n" +
+	"%reprise/engine/v1/configuration.proto\x12\x11reprise.engine.v1\"Y\n" +
 	"\bShardMap\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"U\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vgroup_count\x18\x02 \x01(\rR\n" +
+	"groupCount\x12\x16\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\"s\n" +
 	"\rConfiguration\x12D\n" +
-	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\"\x8b\x02\n" +
+	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\"\xae\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +
@@ -236,7 +278,8 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x05 \x01(\rR\x0emaxConcurrency\x12%\n" +
 	"\x0epipeline_depth\x18\x06 \x01(\rR\rpipelineDepth\x12\x18\n" +
 	"\atimeout\x18\a \x01(\x03R\atimeout\x12#\n" +
-	"\rkey_retention\x18\b \x01(\x03R\fkeyRetentionB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
+	"\rkey_retention\x18\b \x01(\x03R\fkeyRetention\x12!\n" +
+	"\fsecret_names\x18\t \x03(\tR\vsecretNamesB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_configuration_proto_rawDescOnce sync.Once
