@@ -59,6 +59,7 @@ func printClusterStatus(output io.Writer, status *reprisev1.ClusterStatus, lists
 			printNodeRows(table, group)
 		}
 	}
+	printSkippedReplicas(table, status)
 	printDifferentSettings(table, status)
 	printProblems(table, status)
 	fmt.Fprintf(table, "\nCluster %s is %s: %s\n", status.ClusterId, programtext.FormatEnum(status.Health), summarizeCluster(status))
@@ -100,6 +101,19 @@ func printNodeRows(table io.Writer, group *reprisev1.GroupReport) {
 	}
 }
 
+func printSkippedReplicas(output io.Writer, status *reprisev1.ClusterStatus) {
+	var lines []string
+	for _, group := range status.Groups {
+		for _, replica := range group.Replicas {
+			if skipped := replica.Skipped; skipped != nil {
+				reason := strings.ReplaceAll(programtext.FormatEnum(skipped.Reason), "_", " ")
+				lines = append(lines, fmt.Sprintf("node %d/%d is %s: %s", group.Group, replica.Slot, reason, skipped.Detail))
+			}
+		}
+	}
+	printSection(output, "Commits do not wait for the replay of these nodes:", lines)
+}
+
 // printDifferentSettings does not count as a problem, because a rolling change waits for a healthy cluster.
 func printDifferentSettings(output io.Writer, status *reprisev1.ClusterStatus) {
 	nodes := map[string][]string{}
@@ -132,15 +146,19 @@ func printProblems(output io.Writer, status *reprisev1.ClusterStatus) {
 	for _, group := range slices.SortedStableFunc(slices.Values(status.Groups), func(a, b *reprisev1.GroupReport) int { return cmp.Compare(b.Health, a.Health) }) {
 		problems = append(problems, group.Problems...)
 	}
-	if len(problems) == 0 {
+	printSection(output, "Problems:", problems)
+}
+
+func printSection(output io.Writer, heading string, lines []string) {
+	if len(lines) == 0 {
 		return
 	}
-	fmt.Fprintln(output, "\nProblems:")
-	for _, problem := range problems[:min(len(problems), maxPrintedProblems)] {
+	fmt.Fprintln(output, "\n"+heading)
+	for _, line := range lines[:min(len(lines), maxPrintedProblems)] {
 		// An alarm can contain a program's error message.
-		fmt.Fprintln(output, " ", programtext.EscapeText(problem))
+		fmt.Fprintln(output, " ", programtext.EscapeText(line))
 	}
-	if len(problems) > maxPrintedProblems {
-		fmt.Fprintf(output, "  and %d more; --json lists all\n", len(problems)-maxPrintedProblems)
+	if len(lines) > maxPrintedProblems {
+		fmt.Fprintf(output, "  and %d more; --json lists all\n", len(lines)-maxPrintedProblems)
 	}
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSoleDissents is the number of entries in which a replica must be the only dissenter, with no other
-	// kind of mismatch in between, to be excluded.
+	// maxSoleDissents is the number of entries in which a replica must be the only dissenter to be excluded.
+	// Another kind of mismatch ends the series, and so does a matching replay of the program on which it last dissented.
 	maxSoleDissents = 3
 	// minExclusionTime keeps a nondeterministic program from moving the exclusion, and with it the
 	// leadership, from replica to replica.
@@ -33,7 +33,8 @@ type exclusionPolicy struct {
 // soleDissentCount is the present series of sole dissents on one deployment.
 type soleDissentCount struct {
 	slot, count int
-	lastIndex   uint64
+	// lastIndex and programHash belong to the last dissent.
+	lastIndex, programHash uint64
 }
 
 func (e *exclusionPolicy) attachLeader(l *Leader) {
@@ -85,11 +86,27 @@ func (e *exclusionPolicy) recordDissent(r *round, position int, matching, dissen
 		e.soleDissents[deployment] = soleDissents
 	}
 	if r.index != soleDissents.lastIndex {
-		soleDissents.lastIndex = r.index
+		soleDissents.lastIndex, soleDissents.programHash = r.index, r.candidates[position].programHash
 		soleDissents.count++
 	}
 	if soleDissents.count >= maxSoleDissents {
 		e.excludeReplica(slot, deployment)
+	}
+}
+
+// recordAgreements ends the series of a replica that has attested a later entry's transaction, so that the rare
+// dissents of a nondeterministic program never add up to an exclusion, which would hide the next ones. It follows
+// recordDissent, because an entry with a dissent continues the series.
+func (e *exclusionPolicy) recordAgreements(r *round) {
+	for position := 0; position < len(r.candidates) && len(e.soleDissents) > 0; position++ {
+		c := &r.candidates[position]
+		series := e.soleDissents[c.deployment]
+		if series == nil || series.lastIndex >= r.index || series.programHash != c.programHash {
+			continue
+		}
+		if matching, _ := r.countAttestations(position); matching.containsSlot(series.slot) {
+			delete(e.soleDissents, c.deployment)
+		}
 	}
 }
 

@@ -65,6 +65,8 @@ type Config struct {
 	FormatVersion uint32
 	// SelectBackupSlot returns the replica that should write the checkpoint of a backup.
 	SelectBackupSlot func() int
+	// DescribeMember returns the health and the distance of the replica in slot.
+	DescribeMember func(slot int) Member
 }
 
 // Leader is confined to the loop.

@@ -3,7 +3,10 @@ package leader
 import (
 	"crypto/sha256"
 	"math/bits"
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/engine"
@@ -20,8 +23,6 @@ const (
 	roundLifetime = 10 * time.Second
 	// maxEarlyAttestations bounds the attestations of entries that this node has not yet applied.
 	maxEarlyAttestations = 1024
-	// lagSmoothing is the weight of the average against a new sample of a replica's lag.
-	lagSmoothing = 8
 )
 
 // slotSet has bit i set for slot i.
@@ -31,8 +32,8 @@ func (s slotSet) containsSlot(slot int) bool { return s&(1<<slot) != 0 }
 func (s slotSet) getCount() int              { return bits.OnesCount32(uint32(s)) }
 
 // verdictCollector turns attestations into verdicts. A transaction is certified if a majority attests its
-// hash, on the same group state, and no replica has dissented by then. After the majority it waits a
-// bounded time for the replicas that are in sync, which means that they usually answer within that time.
+// hash, on the same group state, and no replica has dissented by then. After the majority it waits for every
+// replica that attesters awaits.
 type verdictCollector struct {
 	*Leader
 	rounds map[uint64]*round
@@ -42,10 +43,12 @@ type verdictCollector struct {
 	appliedIndex uint64
 	// undecidedCount covers the young rounds.
 	undecidedCount int
-	// lags is each replica's average delay behind the majority.
-	lags        [platform.GroupSize]time.Duration
-	exclusion   exclusionPolicy
-	newVerdicts allocator.Values[enginepb.Verdict]
+	attesters      attesterSet
+	// timed lists the rounds whose wait has begun, until each replica has answered or timed out.
+	timed        []*round
+	lastTickTime time.Duration
+	exclusion    exclusionPolicy
+	newVerdicts  allocator.Values[enginepb.Verdict]
 	// dissents holds the latest dissents, including the late and the ignored ones, which are in no verdict.
 	dissents []recentDissent
 }
@@ -61,18 +64,20 @@ type round struct {
 	candidates       []candidate
 	undecidedCount   int
 	attestations     [platform.GroupSize]*peerpb.Attestation
-	// answered includes the replicas with another state hash, whose attestations are not kept.
-	answered, counted slotSet
-	startTime         time.Duration
-	// waitStartTime is set when a majority has answered or one replica has dissented.
-	waitStartTime                  time.Duration
-	isWaiting, waitHasEnded, isOld bool
+	// answered includes the replicas with another state hash, whose attestations are not kept. timedOut holds
+	// those that had not answered at their timeout.
+	answered, counted, timedOut slotSet
+	startTime                   time.Duration
+	// waitStartTime is when a majority had answered. Until then it is when one replica had dissented.
+	waitStartTime  time.Duration
+	isTimed, isOld bool
 }
 
 type candidate struct {
 	transaction uint64
 	deployment  uint32
 	isDecided   bool
+	programHash uint64
 	// hash is the transaction hash of the logged completion.
 	hash engine.Digest
 }
@@ -83,6 +88,7 @@ func (r *round) getHash(slot, position int) engine.Digest {
 
 func (v *verdictCollector) attachLeader(l *Leader) {
 	v.Leader, v.rounds = l, map[uint64]*round{}
+	v.attesters.attestationWait = l.Settings.AttestationWait
 	v.exclusion.attachLeader(l)
 }
 
@@ -106,7 +112,9 @@ func (v *verdictCollector) handleApplied(index uint64, entry *enginepb.Entry, re
 		own := &peerpb.Attestation{Index: index, StateHash: stateHash, Hashes: make([]byte, 0, len(result.Replays)*sha256.Size)}
 		for i, t := range result.Replays {
 			hash := engine.HashTransaction(v.State.HashExecutionOf(t), t.Ending.Completion)
-			r.candidates[i] = candidate{transaction: t.Number, deployment: t.Deployment, hash: hash}
+			r.candidates[i] = candidate{
+				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
+			}
 			own.Hashes = append(own.Hashes, hash[:]...)
 		}
 		v.rounds[index] = r
@@ -131,11 +139,12 @@ func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Atte
 	if r == nil || r.answered.containsSlot(slot) {
 		return
 	}
+	now, hadMajority := v.Loop.Now(), r.hasMajority()
 	r.answered |= 1 << slot
-	if !r.isWaiting {
-		v.recordLag(slot, 0)
-	} else {
-		v.recordLag(slot, v.Loop.Now()-r.waitStartTime)
+	if !hadMajority {
+		v.attesters.recordLag(slot, 0, now)
+	} else if !r.timedOut.containsSlot(slot) {
+		v.attesters.recordLag(slot, now-r.waitStartTime, now)
 	}
 	if attestation.StateHash == r.stateHash && len(attestation.Hashes) == len(r.candidates)*sha256.Size {
 		r.counted |= 1 << slot
@@ -143,46 +152,54 @@ func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Atte
 		v.rememberDissents(r, slot)
 	}
 	if r.undecidedCount == 0 {
-		v.reviewLateDissent(r, attestation)
+		v.reviewLateAttestation(r, attestation)
 		return
 	}
-	startsWaiting := !r.isWaiting && (r.counted.getCount() >= platform.Majority || len(attestation.Dissents) > 0)
-	if startsWaiting {
-		r.isWaiting, r.waitStartTime = true, v.Loop.Now()
+	if !hadMajority && (r.hasMajority() || (!r.isTimed && len(attestation.Dissents) > 0)) {
+		v.beginWait(r, now)
 	}
-	switch {
-	case r.waitHasEnded || (r.counted.getCount() >= platform.Majority && v.getAwaited(r) == 0):
+	if r.hasMajority() && v.getAwaited(r) == 0 {
 		v.decideRound(r)
-	case startsWaiting:
-		v.scheduleCallback(v.Settings.AttestationWait, func() { v.endWait(r) })
 	}
 }
 
-func (v *verdictCollector) recordLag(slot int, lag time.Duration) {
-	v.lags[slot] += (min(lag, v.Settings.AttestationWait) - v.lags[slot]) / lagSmoothing
+func (r *round) hasMajority() bool { return r.counted.getCount() >= platform.Majority }
+
+// beginWait also restarts a wait that a dissent began, since the round's other candidates may still commit.
+func (v *verdictCollector) beginWait(r *round, now time.Duration) {
+	if !r.isTimed {
+		v.timed = append(v.timed, r)
+	}
+	r.isTimed, r.waitStartTime, r.timedOut = true, now, 0
 }
 
-// getAwaited returns the in-sync replicas that have not answered.
-func (v *verdictCollector) getAwaited(r *round) (awaited slotSet) {
-	for slot, lag := range v.lags {
-		if lag < v.Settings.AttestationWait/2 {
-			awaited |= 1 << slot
+// getAwaited returns the replicas for which the round's verdicts still wait.
+func (v *verdictCollector) getAwaited(r *round) slotSet {
+	awaited := v.attesters.getAwaited() &^ r.answered &^ r.timedOut
+	excluded := awaited
+	for position := 0; position < len(r.candidates) && excluded != 0; position++ {
+		excluded &= v.exclusion.getExcluded(r.candidates[position].deployment)
+	}
+	return awaited &^ excluded
+}
+
+// checkTimeouts ends the waits that had timed out at expiryTime, and reports whether none is left.
+func (v *verdictCollector) checkTimeouts(r *round, expiryTime time.Duration) bool {
+	lag := expiryTime - r.waitStartTime
+	for slot := range platform.GroupSize {
+		if (r.answered | r.timedOut).containsSlot(slot) || lag < v.attesters.getTimeout(slot) {
+			continue
+		}
+		r.timedOut |= 1 << slot
+		if r.hasMajority() {
+			v.attesters.recordTimeout(slot, v.Loop.Now())
 		}
 	}
-	return awaited &^ r.answered
-}
-
-func (v *verdictCollector) endWait(r *round) {
-	r.waitHasEnded = true
-	if r.undecidedCount == 0 {
-		return
+	r.isTimed = (r.answered | r.timedOut).getCount() < platform.GroupSize
+	if r.undecidedCount > 0 && v.getAwaited(r) == 0 {
+		v.decideRound(r)
 	}
-	for slot := range v.lags {
-		if !r.answered.containsSlot(slot) && r.counted.getCount() >= platform.Majority {
-			v.lags[slot] = max(v.lags[slot], v.Settings.AttestationWait*3/4)
-		}
-	}
-	v.decideRound(r)
+	return !r.isTimed
 }
 
 // countAttestations returns the replicas that attested the logged hash of a candidate, and those that attested another.
@@ -226,19 +243,28 @@ func (v *verdictCollector) decideRound(r *round) {
 		entry := &v.proposer.reserveBytes(len(verdict.Mismatch)).entry
 		entry.Verdicts = append(entry.Verdicts, verdict)
 	}
+	v.exclusion.recordAgreements(r)
 }
 
-// reviewLateDissent lets a replica that always answers after the verdict be excluded and reported too.
-func (v *verdictCollector) reviewLateDissent(r *round, attestation *peerpb.Attestation) {
+// reviewLateAttestation lets a replica that always answers after the verdict be excluded and reported too.
+func (v *verdictCollector) reviewLateAttestation(r *round, attestation *peerpb.Attestation) {
 	for _, dissent := range attestation.Dissents {
 		if position := int(dissent.Position); position < len(r.candidates) {
 			matching, dissenting := r.countAttestations(position)
 			v.exclusion.recordDissent(r, position, matching, dissenting)
 		}
 	}
+	v.exclusion.recordAgreements(r)
 }
 
 func (v *verdictCollector) handleTick(now time.Duration) {
+	for slot := range platform.GroupSize {
+		v.attesters.updateMember(slot, v.DescribeMember(slot), now)
+	}
+	// Timeouts are judged as of the previous tick: after a stall of this process, the attestations that arrived
+	// meanwhile have then been read.
+	v.timed = slices.DeleteFunc(v.timed, func(r *round) bool { return v.checkTimeouts(r, v.lastTickTime) })
+	v.lastTickTime = now
 	for v.young.Len() > 0 && now-v.young.Peek().startTime >= replayRequestDelay+v.Settings.AttestationWait {
 		r := v.young.Pop()
 		if r.undecidedCount == 0 {

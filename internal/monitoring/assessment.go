@@ -43,6 +43,7 @@ func assessGroup(index int, addresses []string, answers [platform.GroupSize]node
 		}
 		replica.SafeToStop = findReasonNotToStop(group, slot) == ""
 	}
+	markSkippedReplicas(group)
 	switch group.Problems = listProblems(group); {
 	case group.LeaderSlot == nil:
 		group.Health = reprisev1.Health_HEALTH_UNAVAILABLE
@@ -52,6 +53,18 @@ func assessGroup(index int, addresses []string, answers [platform.GroupSize]node
 		group.Health = reprisev1.Health_HEALTH_HEALTHY
 	}
 	return group
+}
+
+// markSkippedReplicas copies the leader's list into the reports of the replicas that it names.
+func markSkippedReplicas(group *reprisev1.GroupReport) {
+	if group.LeaderSlot == nil {
+		return
+	}
+	for _, skipped := range group.Replicas[*group.LeaderSlot].State.SkippedReplicas {
+		if int(skipped.Slot) < len(group.Replicas) {
+			group.Replicas[skipped.Slot].Skipped = skipped
+		}
+	}
 }
 
 // findComparableIndex returns the highest of the log indexes for which the most replicas have a state hash, or 0.

@@ -57,7 +57,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		stateHash = a.state.GetAttestedHash()
 	}
 	if entry.FullAudit {
-		a.monitor.recordStateHash(index, a.state.GetHash())
+		a.monitor.recordFullStateHash(index, a.state.GetHash())
 	} else if entry.Audit {
 		a.monitor.recordStateHash(index, stateHash)
 	}

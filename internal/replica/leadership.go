@@ -70,6 +70,7 @@ func (r *Replica) startLeading(term uint64) {
 		Loop: r.config.Loop, Log: r.getLeaderLog(), State: r.state, Data: r.data, History: r.history, Clock: r.clock,
 		Peers: r.peers, Tasks: r.leadership.tasks, Fetcher: r.config.Fetcher, Logger: r.config.Logger,
 		FormatVersion: r.selectFormatVersion(), SelectBackupSlot: r.backups.selectSlot,
+		DescribeMember: r.monitor.describeMember,
 	})
 	r.hasUnflushedEntries = true
 	r.config.Logger.Info("serving as leader", "term", term)

@@ -34,6 +34,9 @@ type groupMonitor struct {
 type member struct {
 	status      *peerpb.Status
 	receiveTime time.Duration
+	roundTrip   roundTripEstimate
+	// isBehind is set if status was more than maxReadyLag entries behind this replica when it arrived.
+	isBehind bool
 	// stateHashes is in order of index.
 	stateHashes []*peerpb.StateHash
 }
@@ -89,6 +92,9 @@ func (g *groupMonitor) sendStatus(slot int) {
 		Diverged:          g.isDiverged,
 		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             g.consensus.GetStatus().VoterSlots&(1<<g.config.Self.Slot) != 0,
+		EchoDelay:         int64(g.config.Loop.Now() - g.members[slot].receiveTime),
+		AppliedIndex:      new(g.consensus.GetStatus().AppliedIndex),
+		AwaitsFullAudit:   g.confirmation.awaitsFullAudit(),
 	}
 	if g.IsServing() {
 		status.LeaderDeploymentRevision = g.state.GetDeploymentRevision()
@@ -109,9 +115,16 @@ func (g *groupMonitor) receiveStatus(slot int, status *peerpb.Status) {
 		m.addStateHash(hash)
 	}
 	g.clock.ReceiveStatus(slot, status)
+	// The clock has converted the echo to a time of this loop.
+	if echoedTime := time.Duration(status.EchoedMonotonicTime); echoedTime != 0 {
+		m.roundTrip.addSample(echoedTime, m.receiveTime-time.Duration(status.EchoDelay))
+	}
+	m.isBehind = status.AppliedIndex != nil && *status.AppliedIndex+maxReadyLag < g.appliedIndex
 	g.checkConfirmation()
 	if g.leader == nil {
 		g.updateLeadership()
+	} else if status.AwaitsFullAudit {
+		g.leader.RequestFullAudit()
 	}
 }
 

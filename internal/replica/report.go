@@ -34,6 +34,7 @@ func (r *Replica) GetReport() *reprisev1.NodeReport {
 	if r.leader != nil {
 		writeCount, transactionCount := r.leader.GetBacklog()
 		state.WriteBacklog, state.TransactionBacklog = uint64(writeCount), uint64(transactionCount)
+		state.SkippedReplicas = r.leader.ListSkippedReplicas()
 	}
 	report := &reprisev1.NodeReport{State: state}
 	hashes := r.monitor.members[r.config.Self.Slot].stateHashes

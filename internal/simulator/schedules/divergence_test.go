@@ -90,7 +90,10 @@ func TestNondeterministicProgramTakesNoReplicaDown(t *testing.T) {
 				node.ExecutionAlteration = simulator.NoAlteration
 			}
 			s.World.RunFor(settleTime)
-			s.commitTransactions(0, 1)
+			// A matching replay ends a series of dissents.
+			if i%3 == 2 || i >= 3*len(nodes) {
+				s.commitTransactions(0, 1)
+			}
 		}
 
 		// The checks have verified that whatever committed is the majority's execution.
