@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
@@ -108,10 +109,10 @@ func (p descriptionPrinter) printFields() {
 	p.addField("Deadline", p.formatTime(summary.DeadlineMicros))
 	p.addField("Ended", p.formatTime(summary.EndTimeMicros))
 	if p.Input != nil {
-		p.addField("Input", programtext.FormatPayload(p.Input.Cbor))
+		p.addField("Input", programtext.FormatPayload(apipayload.GetBytes(p.Input)))
 	}
 	if p.Result != nil {
-		result := programtext.FormatPayload(p.Result.Cbor)
+		result := programtext.FormatPayload(apipayload.GetBytes(p.Result))
 		if summary.Status != reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED {
 			result += " (tentative, not committed)"
 		}

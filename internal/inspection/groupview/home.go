@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
@@ -25,7 +26,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.TakesNoSteps)
 		description.DeploymentPaused, description.CancellationDisabled = home.Deployment.Paused, t.CancellationDisabled
 		description.Diagnostic, description.ErrorMessage = toValidText(t.Ending.GetDiagnostic()), toValidText(t.Ending.GetFailure().GetMessage())
-		description.Result = newPayload(t.Ending.GetResult())
+		description.Result = apipayload.New(t.Ending.GetResult())
 		visitWaits(t, home.Deployment.TakesNoSteps, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {
 			description.Waits = append(description.Waits, describeHomeWait(home, kind, pending))
 		})
@@ -35,13 +36,13 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		input, record, completion = t.Input, t.Record, t.Ending.GetCompletion()
 	case outcome != nil:
 		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
-		description.Result, description.ErrorMessage = newPayload(outcome.Result), toValidText(outcome.ErrorMessage)
+		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
 		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
 		input, record, completion = audit.GetInput(), audit.GetRecord(), audit.GetCompletion()
 	default:
 		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
 	}
-	description.Input = newPayload(input)
+	description.Input = apipayload.New(input)
 	if home.Attestations != nil {
 		description.Hash = hex.EncodeToString(home.Hash[:])
 		for slot, answer := range home.Attestations {
@@ -56,13 +57,6 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 }
 
 func toValidText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
-
-func newPayload(encoded []byte) *reprisev1.Payload {
-	if len(encoded) == 0 {
-		return nil
-	}
-	return &reprisev1.Payload{Cbor: encoded}
-}
 
 func addExecution(description *reprisev1.TransactionDescription, encodedRecord, encodedCompletion []byte) error {
 	var record programpb.Record
@@ -93,7 +87,7 @@ func describeChoice(choice *programpb.Choice) *reprisev1.RecordedChoice {
 	described.Description = toValidText(described.Description)
 	switch choice.Kind {
 	case programpb.OperationKind_OPERATION_KIND_SELECT, programpb.OperationKind_OPERATION_KIND_LOCK, programpb.OperationKind_OPERATION_KIND_READ:
-		described.Value = newPayload(choice.Value)
+		described.Value = apipayload.New(choice.Value)
 	case programpb.OperationKind_OPERATION_KIND_NOW:
 		described.TimeMicros = choice.Number
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
@@ -43,7 +44,7 @@ func DescribeParticipant(group int, participation engine.ParticipationCopy, hold
 		for _, message := range hold.Listed {
 			content := message.Content
 			wait.UnmatchedMessages = append(wait.UnmatchedMessages, &reprisev1.UnmatchedMessage{
-				Key: newObjectKey(content.Address, content.Sender, content.Attributes), Id: content.Id, Payload: newPayload(content.Payload),
+				Key: newObjectKey(content.Address, content.Sender, content.Attributes), Id: content.Id, Payload: apipayload.New(content.Payload),
 				ExpiryTimeMicros: message.ExpiryTime, Reason: explainMismatch(participation, message),
 			})
 		}
