@@ -11,7 +11,7 @@ learn of nondeterminism before a replica does.
 |---|---|
 | A small interpreter of operations | Not built. It would be a second definition of matching, locks, expiry and aborts. |
 | The simulator's five replicas | Not built. It links Raft and the storage packages into every user's test. |
-| One `engine.State` under an ideal leader | Chosen. The kit adds only admission, and links neither Raft nor Pebble. |
+| One `engine.State` per group, under ideal leaders | Chosen. The kit adds only admission, and links neither Raft nor Pebble. |
 
 The kit has no encoder for keys or messages either. It runs the SDK's own call in a hidden program and takes the
 effect, so `reprisetest.Send` is typed and accepts the SDK's options.
@@ -19,6 +19,19 @@ effect, so `reprisetest.Send` is typed and accepts the SDK's options.
 The engine only tells whether a timer is due. The kit finds the next one by binary search, in at most 63 probes,
 instead of adding a method for it. A transaction that sleeps for a day costs 229 µs with all its replays
 (`BenchmarkSkipOneDay`, shared machine).
+
+## Several groups
+
+The first kit had one group. There a request is answered within its own entry, so a buffered message always won against
+`After(0)`, while on a real cluster it lost whenever another group owned the key. The default is now three groups, the
+fewest in which a home and the owners of two keys can all differ, with the real chunks between them.
+
+Delivering one chunk hop per round would let a transaction with local keys overtake one with remote keys, so whether
+`RunConcurrently` exposes a deadlock would depend on the hashes of the test's IDs. Instead each round applies the leaders'
+commands, exchanges chunks until none is left, and only then executes steps. Timers fire in every entry, also in those
+that precede the answer of another group, as in production.
+
+Each group numbers its transactions from 1, so the random seed includes the group's index.
 
 ## How many replays
 

@@ -1,6 +1,7 @@
 // Package reprisetest runs programs inside go test, without a cluster.
 //
-// A [Cluster] applies the state machine and the step function of a real node to an in-memory log. Its
+// A [Cluster] applies the state machine and the step function of a real node to the in-memory logs of
+// three groups, which divide keys and transactions among them as those of a real cluster do. Its
 // clock moves only when the test skips time. After each call, every transaction has either ended or is
 // waiting. Each transaction is replayed when it ends, and again at the end of the test; a replay that
 // differs fails the test.
@@ -11,38 +12,30 @@ package reprisetest
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sort"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 const (
-	// maxEntriesPerInstant stops transactions that start each other forever without waiting.
-	maxEntriesPerInstant = 200_000
-	// entryBudget is the number of timers, and of waiters of a wake-up, that one entry handles.
-	entryBudget = 1024
-	// allAttesters stands for five matching replays.
-	allAttesters = 0b11111
+	// defaultGroupCount lets a transaction's home and the owners of two of its keys all differ.
+	defaultGroupCount = 3
+	maxGroupCount     = 64
 )
 
 var initialTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Cluster is one simulated group whose leader never fails. Clusters are independent of each other.
+// Cluster is a set of simulated groups whose leaders never fail. Clusters are independent of each other.
 type Cluster struct {
-	t     testing.TB
-	state *engine.State
+	t      testing.TB
+	groups []*group
 	// runtimes holds the runtime of deployment number n at index n-1.
 	runtimes []*execution.Runtime
-	// nextEntry collects the commands of the next log entry.
-	nextEntry *enginepb.Entry
 	// time is in microseconds since the Unix epoch.
 	time           int64
 	seed           uint64
@@ -58,14 +51,26 @@ type Cluster struct {
 	setupCount    int
 }
 
-// New returns an empty cluster on which programs are deployed. Its time is 2030-01-01 00:00 UTC.
+// New returns an empty cluster of three groups on which programs are deployed. Its time is 2030-01-01 00:00 UTC.
 func New(t testing.TB, programs ...reprise.Program) *Cluster {
 	t.Helper()
+	return NewWithGroups(t, defaultGroupCount, programs...)
+}
+
+// NewWithGroups is like [New], for a cluster of 1 to 64 groups. Each key and transaction ID belongs to the same
+// group as in a real cluster of that size.
+func NewWithGroups(t testing.TB, groupCount int, programs ...reprise.Program) *Cluster {
+	t.Helper()
+	if groupCount < 1 || groupCount > maxGroupCount {
+		t.Fatalf("reprisetest: groupCount is %d, expected 1 to %d", groupCount, maxGroupCount)
+	}
 	c := &Cluster{
-		t: t, state: engine.New(0, 1), nextEntry: &enginepb.Entry{}, time: initialTime.UnixMicro(), replayCount: defaultReplayCount,
+		t: t, time: initialTime.UnixMicro(), replayCount: defaultReplayCount,
 		transactions: map[string]*Transaction{}, messageExpiry: map[string]int64{}, endpoints: map[string]mockHandler{},
 	}
-	c.state.AttachData(memoryData{})
+	for index := range groupCount {
+		c.groups = append(c.groups, newGroup(index, groupCount))
+	}
 	c.registerDeployment(c.newSetupProgram())
 	c.Deploy(programs...)
 	t.Cleanup(c.replayAll)
@@ -77,7 +82,7 @@ func New(t testing.TB, programs ...reprise.Program) *Cluster {
 func (c *Cluster) Deploy(programs ...reprise.Program) {
 	c.t.Helper()
 	digest := c.registerDeployment(programs...)
-	c.nextEntry.DeploymentChanges = append(c.nextEntry.DeploymentChanges, &enginepb.DeploymentChange{Digest: digest})
+	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest})
 	c.runUntilIdle()
 }
 
@@ -85,8 +90,20 @@ func (c *Cluster) registerDeployment(programs ...reprise.Program) []byte {
 	runtime := execution.NewRuntime(programs...)
 	c.runtimes = append(c.runtimes, runtime)
 	digest := sha256.Sum256(fmt.Append(nil, len(c.runtimes)))
-	c.nextEntry.DeploymentChanges = append(c.nextEntry.DeploymentChanges, &enginepb.DeploymentChange{Digest: digest[:], Manifest: runtime.GetManifest()})
+	c.queueDeploymentChange(&enginepb.DeploymentChange{Digest: digest[:], Manifest: runtime.GetManifest()})
 	return digest[:]
+}
+
+func (c *Cluster) queueDeploymentChange(change *enginepb.DeploymentChange) {
+	for _, g := range c.groups {
+		g.nextEntry.DeploymentChanges = append(g.nextEntry.DeploymentChanges, change)
+	}
+}
+
+func (c *Cluster) getHome(id string) *group { return c.groups[keyspace.GetHome(id, len(c.groups))] }
+
+func (c *Cluster) getOwner(address []byte) *group {
+	return c.groups[keyspace.GetOwner(address, len(c.groups))]
 }
 
 // SetSeed selects the values of later calls of [reprise.Tx.Random]. The default is 0, so tests repeat.
@@ -108,7 +125,7 @@ func (c *Cluster) SkipTime(duration time.Duration) {
 	}
 }
 
-// RunConcurrently puts the starts, messages and cancellations that function issues into one log entry.
+// RunConcurrently puts the starts, messages and cancellations that function issues into one log entry per group.
 // The transactions that they concern then advance in lockstep, one operation each, which exposes races
 // and deadlocks that do not occur when each runs until it waits.
 func (c *Cluster) RunConcurrently(function func()) {
@@ -133,78 +150,18 @@ func (c *Cluster) skipToNextEvent(endTime int64) {
 	if len(c.delayedReplies) > 0 {
 		endTime = min(endTime, c.delayedReplies[0].dueTime)
 	}
-	c.time += int64(sort.Search(int(endTime-c.time), func(offset int) bool { return c.state.HasDueTimer(c.time + int64(offset)) }))
+	for _, g := range c.groups {
+		isDue := func(offset int) bool { return g.state.HasDueTimer(c.time + int64(offset)) }
+		endTime = c.time + int64(sort.Search(int(endTime-c.time), isDue))
+	}
+	c.time = endTime
 	c.releaseDueReplies()
 	c.runUntilIdle()
-}
-
-func (c *Cluster) runUntilIdle() {
-	c.t.Helper()
-	for entryCount := 0; c.nextEntry.SizeVT() > 0 || c.state.HasWakeUps() || c.state.HasDueTimer(c.time); entryCount++ {
-		if entryCount == maxEntriesPerInstant {
-			c.t.Fatalf("reprisetest: transactions are still running after the limit of %d log entries without a wait; the latest is %q",
-				maxEntriesPerInstant, c.startOrder[len(c.startOrder)-1].id)
-		}
-		c.applyNextEntry()
-	}
-}
-
-// applyNextEntry applies one entry, and does the leader's work that follows from it.
-func (c *Cluster) applyNextEntry() {
-	c.t.Helper()
-	c.nextEntry.Time, c.nextEntry.RandomSeed = c.time, fmt.Append(nil, c.seed)
-	c.nextEntry.TimerBudget, c.nextEntry.WakeBudget = entryBudget, entryBudget
-	// Apply may modify its entry, so it gets a copy, as it does from a real log.
-	entry := &enginepb.Entry{}
-	c.requireNoError(entry.UnmarshalVT(wire.Encode(c.nextEntry)))
-	c.nextEntry = &enginepb.Entry{}
-	result := c.state.Apply(entry)
-
-	for _, outcome := range result.Block.Outcomes {
-		c.transactions[outcome.Id].recordOutcome(outcome)
-	}
-	for _, receipt := range result.Block.Messages {
-		c.messageExpiry[string(receipt.Digest)] = receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds()
-	}
-	// A transaction is listed once for each choice that it got.
-	stepped := map[uint64]bool{}
-	for _, t := range result.Runnable {
-		if t.IsRunnable() && !stepped[t.Number] {
-			stepped[t.Number] = true
-			step := c.transactions[t.Id].executeStep(t.NewTask(slices.Clone(t.Record)))
-			step.Transaction, step.Deployment, step.RecordHash = t.Number, t.Deployment, t.HashRecord(t.Record)
-			c.nextEntry.Steps = append(c.nextEntry.Steps, step)
-		}
-	}
-	for _, fetch := range result.Fetches {
-		if fetch.Transaction.FindPending(fetch.Operation.Id) != nil {
-			c.answerFetch(fetch)
-		}
-	}
-	for _, t := range result.Replays {
-		c.nextEntry.Verdicts = append(c.nextEntry.Verdicts, &enginepb.Verdict{Transaction: t.Number, Attesters: allAttesters})
-	}
-	for _, sequence := range result.ScheduledStarts {
-		c.admitScheduledStart(sequence)
-	}
 }
 
 func (c *Cluster) requireNoError(err error) {
 	if err != nil {
 		c.t.Helper()
 		c.t.Fatalf("reprisetest: %v", err)
-	}
-}
-
-// memoryData implements engine.Data. Nothing compares its hash, because there is only one replica.
-type memoryData map[string][]byte
-
-func (d memoryData) Get(address []byte) []byte { return d[string(address)] }
-func (d memoryData) GetHash() uint64           { return 0 }
-func (d memoryData) Put(address, value []byte) {
-	if len(value) == 0 {
-		delete(d, string(address))
-	} else {
-		d[string(address)] = slices.Clone(value)
 	}
 }

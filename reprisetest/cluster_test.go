@@ -265,6 +265,18 @@ func TestSeedSelectsRandomValues(t *testing.T) {
 	}
 }
 
+func TestTransactionsOfDifferentGroupsDrawDifferentValues(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (uint64, error) { return tx.Random().Uint64(), nil })
+	const transactionCount = 30
+	results := map[string]bool{}
+	for index := range transactionCount {
+		results[c.Start(fmt.Sprint(index), "p", nil).RequireCommit(nil).String()] = true
+	}
+	if len(results) != transactionCount {
+		t.Fatalf("%d transactions drew %d distinct values", transactionCount, len(results))
+	}
+}
+
 func TestNondeterminismFailsTheTest(t *testing.T) {
 	var executionCount int64
 	largeMap := map[int]bool{}

@@ -30,6 +30,7 @@ type mockHandler func(body []byte) (choice *programpb.Choice, latency time.Durat
 
 type delayedReply struct {
 	dueTime int64
+	home    *group
 	reply   *enginepb.FetchReply
 }
 
@@ -88,7 +89,8 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 	}
 	choice, latency := handler(fetch.Operation.Body)
 	choice.Operation = fetch.Operation.Id
-	delayed := delayedReply{c.time + latency.Microseconds(), &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}}
+	reply := &enginepb.FetchReply{Transaction: fetch.Transaction.Number, Choice: choice}
+	delayed := delayedReply{c.time + latency.Microseconds(), c.getHome(fetch.Transaction.Id), reply}
 	index := sort.Search(len(c.delayedReplies), func(index int) bool { return c.delayedReplies[index].dueTime > delayed.dueTime })
 	c.delayedReplies = slices.Insert(c.delayedReplies, index, delayed)
 	c.releaseDueReplies()
@@ -96,7 +98,8 @@ func (c *Cluster) answerFetch(fetch engine.Fetch) {
 
 func (c *Cluster) releaseDueReplies() {
 	for len(c.delayedReplies) > 0 && c.delayedReplies[0].dueTime <= c.time {
-		c.nextEntry.FetchReplies = append(c.nextEntry.FetchReplies, c.delayedReplies[0].reply)
+		entry := c.delayedReplies[0].home.nextEntry
+		entry.FetchReplies = append(entry.FetchReplies, c.delayedReplies[0].reply)
 		c.delayedReplies = c.delayedReplies[1:]
 	}
 }

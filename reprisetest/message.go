@@ -59,7 +59,8 @@ func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*rep
 		return errors.New("the message is refused: " + rejection)
 	}
 	c.messageExpiry[digest] = math.MaxInt64 // The entry's receipt replaces it.
-	c.nextEntry.Messages = append(c.nextEntry.Messages, &enginepb.Message{
+	entry := c.getOwner(effect.Address).nextEntry
+	entry.Messages = append(entry.Messages, &enginepb.Message{
 		Content: &enginepb.MessageContent{Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes},
 		Ttl:     effect.Duration, Consumers: effect.Consumers, Digest: []byte(digest),
 	})

@@ -42,7 +42,7 @@ func (x *Transaction) TryMigrate() error {
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
 	}
 	x.deployment = target
-	c.nextEntry.Migrations = append(c.nextEntry.Migrations, migration)
+	x.home.nextEntry.Migrations = append(x.home.nextEntry.Migrations, migration)
 	c.runUntilIdle()
 	return nil
 }

@@ -97,7 +97,9 @@ func (x *Transaction) executeStep(task *programpb.Task) *enginepb.Step {
 	}
 	x.record, task.Record = task.Record, nil
 	x.steps = append(x.steps, executedStep{task, x.deployment, len(x.record), result})
-	x.operations = append(x.operations, result.step.Operations...)
+	for _, operation := range result.step.Operations {
+		x.operations[operation.Id] = operation
+	}
 	return &enginepb.Step{Progress: encoded.Step}
 }
 

@@ -71,7 +71,7 @@ func (c *Cluster) admitStart(start *enginepb.Start) error {
 		return nil
 	}
 	if start.Deployment == 0 {
-		start.Deployment = c.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
+		start.Deployment = c.getHome(start.Id).state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
 	if start.Deployment == 0 {
 		return fmt.Errorf("program: no deployment has a program named %q; the latest has %s",
@@ -87,18 +87,18 @@ func (c *Cluster) admitStart(start *enginepb.Start) error {
 
 func (c *Cluster) queueStart(x *Transaction, start *enginepb.Start) {
 	c.transactions[x.id], c.startOrder = x, append(c.startOrder, x)
-	c.nextEntry.Starts = append(c.nextEntry.Starts, start)
+	x.home.nextEntry.Starts = append(x.home.nextEntry.Starts, start)
 }
 
 // admitScheduledStart handles a Tx.Start. It has no client to refuse, so its outcome reports a rejection.
-func (c *Cluster) admitScheduledStart(sequence uint64) {
+func (c *Cluster) admitScheduledStart(g *group, sequence uint64) {
 	c.t.Helper()
-	start := c.state.GetScheduledStart(sequence)
+	start := g.state.GetScheduledStart(sequence)
 	if err := c.admitStart(start); err != nil {
 		start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: err.Error()}}
 		c.queueStart(c.newTransaction(start), start)
 	}
-	c.nextEntry.ResolvedScheduledStarts = append(c.nextEntry.ResolvedScheduledStarts, sequence)
+	g.nextEntry.ResolvedScheduledStarts = append(g.nextEntry.ResolvedScheduledStarts, sequence)
 }
 
 // GetTransaction returns the transaction with the given id, such as one that a program has started.

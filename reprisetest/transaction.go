@@ -19,14 +19,15 @@ import (
 // Transaction is a transaction of a [Cluster], open or ended.
 type Transaction struct {
 	cluster            *Cluster
+	home               *group
 	id                 string
 	deployment         uint32
 	hasDefaultDeadline bool
 	// steps lists the executed steps. record is the latest record, of which each step saw a prefix.
 	steps  []executedStep
 	record []byte
-	// operations is indexed by operation ID.
-	operations []*programpb.Operation
+	// operations is keyed by operation ID.
+	operations map[uint32]*programpb.Operation
 	// lastWait is what the transaction waited for when Wait last skipped time.
 	lastWait           string
 	isNondeterministic bool
@@ -56,7 +57,10 @@ func (o Outcome) String() string {
 }
 
 func (c *Cluster) newTransaction(start *enginepb.Start) *Transaction {
-	return &Transaction{cluster: c, id: start.Id, deployment: start.Deployment, hasDefaultDeadline: start.Duration == 0}
+	return &Transaction{
+		cluster: c, home: c.getHome(start.Id), id: start.Id, deployment: start.Deployment,
+		hasDefaultDeadline: start.Duration == 0, operations: map[uint32]*programpb.Operation{},
+	}
 }
 
 func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
@@ -72,8 +76,8 @@ func (x *Transaction) recordOutcome(outcome *historypb.Outcome) {
 func (x *Transaction) findOpen() *engine.Transaction {
 	x.cluster.t.Helper()
 	x.cluster.runUntilIdle()
-	if number, isOpen := x.cluster.state.FindTransactionNumber(x.id); isOpen {
-		return x.cluster.state.FindTransaction(number)
+	if number, isOpen := x.home.state.FindTransactionNumber(x.id); isOpen {
+		return x.home.state.FindTransaction(number)
 	}
 	return nil
 }
@@ -147,7 +151,7 @@ func (x *Transaction) RequireCommit(expectedResult any) Outcome {
 	if expectedResult != nil {
 		expected, err := payload.Marshal(expectedResult)
 		x.cluster.requireNoError(err)
-		if !bytes.Equal(outcome.result, expected) {
+		if !payload.Equal(outcome.result, expected) {
 			x.cluster.t.Fatalf("transaction %q %v, expected %s", x.id, outcome, programtext.FormatPayload(expected))
 		}
 	}
@@ -173,10 +177,11 @@ func (x *Transaction) Cancel() {
 func (x *Transaction) TryCancel() error {
 	c := x.cluster
 	c.t.Helper()
-	if number, isOpen := c.state.FindTransactionNumber(x.id); isOpen && c.state.FindTransaction(number).CancellationDisabled {
+	number, isOpen := x.home.state.FindTransactionNumber(x.id)
+	if isOpen && x.home.state.FindTransaction(number).CancellationDisabled {
 		return fmt.Errorf("the program of transaction %q has disabled cancellation", x.id)
 	}
-	c.nextEntry.Cancellations = append(c.nextEntry.Cancellations, x.id)
+	x.home.nextEntry.Cancellations = append(x.home.nextEntry.Cancellations, x.id)
 	c.finishWrite()
 	return nil
 }
