@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -46,6 +47,9 @@ func (l *Leader) Submit(r *Request, done func(*reprisev1.SubmitResponse)) {
 			a.prefetchWrites(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
 		}
 		w := &r.writes[i]
+		if version := l.State.GetFormatVersion(); version < formatversion.Latest {
+			w.encodePayload(version)
+		}
 		w.refusal = load.checkWrite(w)
 		a.addWrite(w)
 	}

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -36,6 +38,8 @@ type write struct {
 	start       *enginepb.Start
 	message     *enginepb.Message
 	cancelledID string
+	// payload is the input or the message payload as the client sent it.
+	payload *reprisev1.Payload
 
 	// The remaining properties of a message.
 	name       string
@@ -61,9 +65,9 @@ func NewRequest(submitted *reprisev1.SubmitRequest) *Request {
 	starts, steps := make([]enginepb.Start, len(submitted.Starts)), make([]enginepb.Step, len(submitted.Starts))
 	for i, source := range submitted.Starts {
 		start := &starts[i]
-		start.Id, start.Program, start.Input, start.Duration = source.Id, source.Program, source.Input.GetCbor(), source.DeadlineMs*1000
+		start.Id, start.Program, start.Duration = source.Id, source.Program, source.DeadlineMs*1000
 		start.Step = &steps[i]
-		r.writes = append(r.writes, write{start: start})
+		r.writes = append(r.writes, write{start: start, payload: source.Input})
 	}
 	for _, send := range submitted.Sends {
 		r.writes = append(r.writes, newMessageWrite(send, keyspace.Channel, programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE))
@@ -79,6 +83,7 @@ func NewRequest(submitted *reprisev1.SubmitRequest) *Request {
 	for i := range r.writes {
 		w := &r.writes[i]
 		w.request, w.result, results[i] = r, &storage[i], &storage[i]
+		w.encodePayload(formatversion.Latest)
 		if w.message != nil {
 			w.message.Digest = w.digest[:]
 		}
@@ -102,7 +107,6 @@ func newMessageWrite(message *reprisev1.MessageRequest, kind keyspace.Kind, vali
 		Address: keyspace.NewAddress(kind, message.Name, message.Key...),
 		Id:      message.Id,
 		Sender:  message.Sender,
-		Payload: message.Payload.GetCbor(),
 	}
 	if len(message.Attributes) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(message.Attributes)) {
@@ -111,6 +115,7 @@ func newMessageWrite(message *reprisev1.MessageRequest, kind keyspace.Kind, vali
 	}
 	return write{
 		message:    &enginepb.Message{Content: content, Ttl: message.TtlMs * 1000, Consumers: message.Consumers},
+		payload:    message.Payload,
 		name:       message.Name,
 		validation: validation,
 		digest:     hashMessageID(content),
@@ -124,6 +129,15 @@ func hashMessageID(content *enginepb.MessageContent) messageDigest {
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(content.Sender))), content.Sender...)
 	hash := sha256.Sum256(append(buffer, content.Id...))
 	return messageDigest(hash[:])
+}
+
+// encodePayload sets the payload in the form that the log has under formatVersion.
+func (w *write) encodePayload(formatVersion uint32) {
+	if w.start != nil {
+		w.start.Input = apipayload.GetLogBytes(w.payload, formatVersion)
+	} else if w.message != nil {
+		w.message.Content.Payload = apipayload.GetLogBytes(w.payload, formatVersion)
+	}
 }
 
 func (w *write) getTransactionID() string {
