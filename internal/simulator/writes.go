@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
 )
@@ -32,7 +33,7 @@ func NewPayload(value any) *reprisev1.Payload {
 	if err != nil {
 		panic(err)
 	}
-	return &reprisev1.Payload{Cbor: encoded}
+	return apipayload.New(encoded)
 }
 
 // Start starts a transaction. A deadline of zero selects the default.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 )
 
 // writeKey identifies a start or a cancellation by id, and a message also by address and sender.
@@ -88,7 +90,7 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 				}
 			default:
 				w.acceptedCount++
-				if w.checkCounts(); i < len(request.Starts) && !bytes.Equal(c.transactions[w.key.id].start.Input, request.Starts[i].Input.GetCbor()) {
+				if w.checkCounts(); i < len(request.Starts) && !payload.Equal(c.transactions[w.key.id].start.Input, apipayload.GetBytes(request.Starts[i].Input)) {
 					Fail(CheckReply, "the start of transaction %q is acknowledged, but the transaction has another input", w.key.id)
 				}
 			}
@@ -183,7 +185,7 @@ func (c *Checker) ObserveOutcomes(group int, cursor uint64, batch *reprisev1.Out
 func (t *transaction) checkReportedOutcome(actual *reprisev1.Transaction) {
 	expected := t.outcome
 	if actual.Id != t.id || actual.Status != t.getStatus() || actual.ErrorCode != expected.ErrorCode || actual.Timestamp != expected.Timestamp ||
-		actual.ReleasePending != expected.ReleasePending || !bytes.Equal(actual.Result.GetCbor(), expected.Result) ||
+		actual.ReleasePending != expected.ReleasePending || !bytes.Equal(apipayload.GetBytes(actual.Result), expected.Result) ||
 		(actual.Audit != nil && (!bytes.Equal(actual.Audit.Record, t.record) || !bytes.Equal(actual.Audit.Completion, t.audit.Completion))) {
 		Fail(CheckReply, "a client gets the outcome {%v}, but the log has {%v}", actual, expected)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/simulator/script"
 )
@@ -151,8 +152,8 @@ func (c *Checker) BeginRead(keys []*reprisev1.ReadKey) func(*reprisev1.ReadRespo
 						readKey, response.Timestamp, v.transactionID, v.timestamp)
 				}
 			}
-			if actual := response.Values[i]; actual.Amount != amount || !bytes.Equal(actual.Value.GetCbor(), value) {
-				actualJSON, _ := payload.ToJSON(actual.Value.GetCbor())
+			if actual := response.Values[i]; actual.Amount != amount || !bytes.Equal(apipayload.GetBytes(actual.Value), value) {
+				actualJSON, _ := payload.ToJSON(apipayload.GetBytes(actual.Value))
 				expectedJSON, _ := payload.ToJSON(value)
 				Fail(CheckRead, "a read of {%v} at timestamp %d returns %d, %s, expected %d, %s", readKey, response.Timestamp, actual.Amount, actualJSON, amount, expectedJSON)
 			}

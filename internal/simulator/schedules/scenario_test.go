@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/simulator"
 	"github.com/gendry-freight/reprise/internal/simulator/checker"
 	"github.com/gendry-freight/reprise/internal/simulator/script"
@@ -128,7 +129,7 @@ func (s *scenario) requireOutcome(id, expectedCode string) *reprisev1.Transactio
 // requireReport waits for the commit of a script, and returns its result.
 func (s *scenario) requireReport(id string) (report script.Report) {
 	s.t.Helper()
-	err := payload.Unmarshal(s.requireOutcome(id, committed).Result.GetCbor(), &report)
+	err := payload.Unmarshal(apipayload.GetBytes(s.requireOutcome(id, committed).Result), &report)
 	s.require(err == nil, "the result of %s does not decode: %v", id, err)
 	return report
 }
