@@ -262,7 +262,8 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 			err := results[index].GetError()
 			if err == nil {
 				queue.backoff = routing.Backoff{}
-				queue.finishWrite(write, WriteResult{Duplicate: results[index].GetDuplicate()}, nil)
+				result := WriteResult{Duplicate: results[index].GetDuplicate(), Expired: results[index].GetExpired()}
+				queue.finishWrite(write, result, nil)
 				finished = append(finished, write)
 				continue
 			}

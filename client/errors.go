@@ -19,6 +19,8 @@ const (
 	ErrNotFound Code = "not_found"
 	// ErrFailedPrecondition means that the state does not allow the request.
 	ErrFailedPrecondition Code = "failed_precondition"
+	// ErrConflict means that the ID belongs to a start or message with other content.
+	ErrConflict Code = "conflict"
 	// ErrUnavailable means that no leader accepted the request before the context ended.
 	ErrUnavailable Code = "unavailable"
 	// ErrOverloaded means that a queue or a capacity limit was reached.
@@ -43,6 +45,7 @@ var codes = map[reprisev1.ErrorCode]Code{
 	rpc.InvalidArgument:    ErrInvalidArgument,
 	rpc.NotFound:           ErrNotFound,
 	rpc.FailedPrecondition: ErrFailedPrecondition,
+	rpc.Conflict:           ErrConflict,
 	rpc.NotLeader:          ErrUnavailable,
 	rpc.Unavailable:        ErrUnavailable,
 	rpc.Overloaded:         ErrOverloaded,

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
 
@@ -46,7 +47,7 @@ func (c *Client) Read(ctx context.Context, keys ...ReadKey) (Snapshot, error) {
 	}
 	snapshot := Snapshot{Values: make([]ReadValue, len(keys)), Timestamp: response.Timestamp}
 	for index, value := range response.Values {
-		snapshot.Values[index] = ReadValue{Amount: value.Amount, Value: value.Value.GetCbor(), Group: int(value.Group)}
+		snapshot.Values[index] = ReadValue{Amount: value.Amount, Value: apipayload.GetBytes(value.Value), Group: int(value.Group)}
 	}
 	return snapshot, nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/programtext"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
@@ -72,7 +73,7 @@ type Transaction struct {
 func convertTransaction(source *reprisev1.Transaction) Transaction {
 	return Transaction{
 		ID: source.Id, Status: statuses[source.Status], Group: int(source.Group),
-		Result: source.Result.GetCbor(), Timestamp: source.Timestamp,
+		Result: apipayload.GetBytes(source.Result), Timestamp: source.Timestamp,
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
 		ReleasePending: source.ReleasePending, Audit: source.Audit,
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,

@@ -8,13 +8,15 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
 
 // StartRequest describes a new transaction.
 type StartRequest struct {
-	// ID identifies the transaction forever. A repeated ID has no second effect.
+	// ID identifies the transaction forever. A repeated ID has no second effect; with another Program or Input
+	// the start fails with ErrConflict.
 	ID      string
 	Program string
 	// Input is the program's argument. Nil stands for its zero value.
@@ -35,7 +37,8 @@ type Message struct {
 	// Payload is a value of the channel's or topic's type. Nil stands for its zero value.
 	Payload    any
 	Attributes map[string]string
-	// TTL is how long the message is kept, rounded up to milliseconds. Zero selects the default of 7 days.
+	// TTL is how long the message is kept, rounded up to milliseconds. Zero keeps it for 7 days, and beyond that
+	// while a part of Key is the ID of an open transaction.
 	TTL time.Duration
 	// Consumers is how many receivers of a channel get the message. Zero means one.
 	Consumers uint32
@@ -46,6 +49,9 @@ type WriteResult struct {
 	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had
 	// already ended. An earlier attempt of the same call, whose answer was lost, can be the reason.
 	Duplicate bool
+	// Expired means that the first use of a duplicate ID is past the retention period, so this request was not
+	// compared with it.
+	Expired bool
 }
 
 // Callback receives the result of an asynchronous write. Callbacks run concurrently on the client's
@@ -164,7 +170,7 @@ func encodePayload(field string, value any) (*reprisev1.Payload, error) {
 	if err != nil {
 		return nil, newError(validation.NewError(field, "%v", err), nil)
 	}
-	return &reprisev1.Payload{Cbor: data}, nil
+	return apipayload.New(data), nil
 }
 
 // roundToMilliseconds rounds away from zero, because zero would select the default.

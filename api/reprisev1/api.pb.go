@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// PayloadEncoding selects the rules by which a payload is decoded into a Go type.
+type PayloadEncoding int32
+
+const (
+	// In a response, the rules of worker protocol 1. In a request, the same as CBOR.
+	PayloadEncoding_PAYLOAD_ENCODING_UNSPECIFIED PayloadEncoding = 0
+	// The rules of encoding/json.
+	PayloadEncoding_PAYLOAD_ENCODING_JSON PayloadEncoding = 1
+	// The rules of encoding/json, but also accepting the forms that a Go client of worker protocol 1 writes.
+	PayloadEncoding_PAYLOAD_ENCODING_CBOR PayloadEncoding = 2
+)
+
+// Enum value maps for PayloadEncoding.
+var (
+	PayloadEncoding_name = map[int32]string{
+		0: "PAYLOAD_ENCODING_UNSPECIFIED",
+		1: "PAYLOAD_ENCODING_JSON",
+		2: "PAYLOAD_ENCODING_CBOR",
+	}
+	PayloadEncoding_value = map[string]int32{
+		"PAYLOAD_ENCODING_UNSPECIFIED": 0,
+		"PAYLOAD_ENCODING_JSON":        1,
+		"PAYLOAD_ENCODING_CBOR":        2,
+	}
+)
+
+func (x PayloadEncoding) Enum() *PayloadEncoding {
+	p := new(PayloadEncoding)
+	*p = x
+	return p
+}
+
+func (x PayloadEncoding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PayloadEncoding) Descriptor() protoreflect.EnumDescriptor {
+	return file_reprise_v1_api_proto_enumTypes[0].Descriptor()
+}
+
+func (PayloadEncoding) Type() protoreflect.EnumType {
+	return &file_reprise_v1_api_proto_enumTypes[0]
+}
+
+func (x PayloadEncoding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PayloadEncoding.Descriptor instead.
+func (PayloadEncoding) EnumDescriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
 type ErrorCode int32
 
 const (
@@ -45,6 +98,8 @@ const (
 	ErrorCode_ERROR_CODE_UNAUTHENTICATED ErrorCode = 9
 	// Refused: no scope of the token allows the request.
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 10
+	// Refused: the ID belongs to a start or message with other content. A retry gets the same answer.
+	ErrorCode_ERROR_CODE_CONFLICT ErrorCode = 11
 )
 
 // Enum value maps for ErrorCode.
@@ -61,6 +116,7 @@ var (
 		8:  "ERROR_CODE_INTERNAL",
 		9:  "ERROR_CODE_UNAUTHENTICATED",
 		10: "ERROR_CODE_PERMISSION_DENIED",
+		11: "ERROR_CODE_CONFLICT",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -74,6 +130,7 @@ var (
 		"ERROR_CODE_INTERNAL":            8,
 		"ERROR_CODE_UNAUTHENTICATED":     9,
 		"ERROR_CODE_PERMISSION_DENIED":   10,
+		"ERROR_CODE_CONFLICT":            11,
 	}
 )
 
@@ -88,11 +145,11 @@ func (x ErrorCode) String() string {
 }
 
 func (ErrorCode) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_api_proto_enumTypes[0].Descriptor()
+	return file_reprise_v1_api_proto_enumTypes[1].Descriptor()
 }
 
 func (ErrorCode) Type() protoreflect.EnumType {
-	return &file_reprise_v1_api_proto_enumTypes[0]
+	return &file_reprise_v1_api_proto_enumTypes[1]
 }
 
 func (x ErrorCode) Number() protoreflect.EnumNumber {
@@ -101,7 +158,7 @@ func (x ErrorCode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ErrorCode.Descriptor instead.
 func (ErrorCode) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
 type TransactionStatus int32
@@ -141,11 +198,11 @@ func (x TransactionStatus) String() string {
 }
 
 func (TransactionStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_api_proto_enumTypes[1].Descriptor()
+	return file_reprise_v1_api_proto_enumTypes[2].Descriptor()
 }
 
 func (TransactionStatus) Type() protoreflect.EnumType {
-	return &file_reprise_v1_api_proto_enumTypes[1]
+	return &file_reprise_v1_api_proto_enumTypes[2]
 }
 
 func (x TransactionStatus) Number() protoreflect.EnumNumber {
@@ -154,7 +211,7 @@ func (x TransactionStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TransactionStatus.Descriptor instead.
 func (TransactionStatus) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 type DeploymentAction int32
@@ -198,11 +255,11 @@ func (x DeploymentAction) String() string {
 }
 
 func (DeploymentAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_reprise_v1_api_proto_enumTypes[2].Descriptor()
+	return file_reprise_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (DeploymentAction) Type() protoreflect.EnumType {
-	return &file_reprise_v1_api_proto_enumTypes[2]
+	return &file_reprise_v1_api_proto_enumTypes[3]
 }
 
 func (x DeploymentAction) Number() protoreflect.EnumNumber {
@@ -211,14 +268,18 @@ func (x DeploymentAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeploymentAction.Descriptor instead.
 func (DeploymentAction) EnumDescriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 // Payload is a value of a program's own type. In the JSON encoding of the API it is written as the
 // plain JSON value, and 64-bit integers stay exact.
 type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cbor          []byte                 `protobuf:"bytes,1,opt,name=cbor,proto3" json:"cbor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cbor     []byte                 `protobuf:"bytes,1,opt,name=cbor,proto3" json:"cbor,omitempty"`
+	Encoding PayloadEncoding        `protobuf:"varint,2,opt,name=encoding,proto3,enum=reprise.v1.PayloadEncoding" json:"encoding,omitempty"`
+	// With PAYLOAD_ENCODING_JSON only: the value as JSON text, if cbor does not convert to that text. cbor is then what
+	// programs and clients of worker protocol 1 read.
+	Json          []byte `protobuf:"bytes,3,opt,name=json,proto3" json:"json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +317,20 @@ func (*Payload) Descriptor() ([]byte, []int) {
 func (x *Payload) GetCbor() []byte {
 	if x != nil {
 		return x.Cbor
+	}
+	return nil
+}
+
+func (x *Payload) GetEncoding() PayloadEncoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return PayloadEncoding_PAYLOAD_ENCODING_UNSPECIFIED
+}
+
+func (x *Payload) GetJson() []byte {
+	if x != nil {
+		return x.Json
 	}
 	return nil
 }
@@ -401,7 +476,7 @@ type MessageRequest struct {
 	Sender     string            `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	Payload    *Payload          `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Attributes map[string]string `protobuf:"bytes,6,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Zero selects the default.
+	// Zero keeps the message for 7 days, and beyond that while a part of its key is the ID of an open transaction.
 	TtlMs int64 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Channels only: how many receivers get the message. Zero means one.
 	Consumers     uint32 `protobuf:"varint,8,opt,name=consumers,proto3" json:"consumers,omitempty"`
@@ -544,7 +619,9 @@ type WriteResult struct {
 	// The ID was already known or, for a cancellation, the transaction had already ended.
 	Duplicate bool `protobuf:"varint,1,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Set only in a SubmitResponse; single calls return errors as RPC errors.
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// With duplicate: the ID's first use is past the retention period, so this request was not compared with it.
+	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +668,13 @@ func (x *WriteResult) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *WriteResult) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 type SubmitRequest struct {
@@ -2632,9 +2716,11 @@ var File_reprise_v1_api_proto protoreflect.FileDescriptor
 const file_reprise_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x14reprise/v1/api.proto\x12\n" +
-	"reprise.v1\"\x1d\n" +
+	"reprise.v1\"j\n" +
 	"\aPayload\x12\x12\n" +
-	"\x04cbor\x18\x01 \x01(\fR\x04cbor\"\x82\x01\n" +
+	"\x04cbor\x18\x01 \x01(\fR\x04cbor\x127\n" +
+	"\bencoding\x18\x02 \x01(\x0e2\x1b.reprise.v1.PayloadEncodingR\bencoding\x12\x12\n" +
+	"\x04json\x18\x03 \x01(\fR\x04json\"\x82\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.reprise.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2662,10 +2748,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"T\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"n\n" +
 	"\vWriteResult\x12\x1c\n" +
 	"\tduplicate\x18\x01 \x01(\bR\tduplicate\x12'\n" +
-	"\x05error\x18\x02 \x01(\v2\x11.reprise.v1.ErrorR\x05error\"\xf4\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x11.reprise.v1.ErrorR\x05error\x12\x18\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\"\xf4\x01\n" +
 	"\rSubmitRequest\x120\n" +
 	"\x06starts\x18\x01 \x03(\v2\x18.reprise.v1.StartRequestR\x06starts\x120\n" +
 	"\x05sends\x18\x02 \x03(\v2\x1a.reprise.v1.MessageRequestR\x05sends\x12>\n" +
@@ -2830,7 +2917,11 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0esnapshot_index\x18\f \x01(\x04R\rsnapshotIndex\x12)\n" +
 	"\x10history_complete\x18\r \x01(\bR\x0fhistoryComplete\x12\x16\n" +
 	"\x06alarms\x18\x0e \x03(\tR\x06alarmsB\x0e\n" +
-	"\f_leader_slot*\xd3\x02\n" +
+	"\f_leader_slot*i\n" +
+	"\x0fPayloadEncoding\x12 \n" +
+	"\x1cPAYLOAD_ENCODING_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15PAYLOAD_ENCODING_JSON\x10\x01\x12\x19\n" +
+	"\x15PAYLOAD_ENCODING_CBOR\x10\x02*\xec\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -2843,7 +2934,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x13ERROR_CODE_INTERNAL\x10\b\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\t\x12 \n" +
 	"\x1cERROR_CODE_PERMISSION_DENIED\x10\n" +
-	"*\x94\x01\n" +
+	"\x12\x17\n" +
+	"\x13ERROR_CODE_CONFLICT\x10\v*\x94\x01\n" +
 	"\x11TransactionStatus\x12 \n" +
 	"\x1cTRANSACTION_STATUS_NOT_FOUND\x10\x00\x12\x1b\n" +
 	"\x17TRANSACTION_STATUS_OPEN\x10\x01\x12 \n" +
@@ -2887,119 +2979,121 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 	return file_reprise_v1_api_proto_rawDescData
 }
 
-var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_reprise_v1_api_proto_goTypes = []any{
-	(ErrorCode)(0),                      // 0: reprise.v1.ErrorCode
-	(TransactionStatus)(0),              // 1: reprise.v1.TransactionStatus
-	(DeploymentAction)(0),               // 2: reprise.v1.DeploymentAction
-	(*Payload)(nil),                     // 3: reprise.v1.Payload
-	(*Error)(nil),                       // 4: reprise.v1.Error
-	(*StartRequest)(nil),                // 5: reprise.v1.StartRequest
-	(*MessageRequest)(nil),              // 6: reprise.v1.MessageRequest
-	(*CancelRequest)(nil),               // 7: reprise.v1.CancelRequest
-	(*WriteResult)(nil),                 // 8: reprise.v1.WriteResult
-	(*SubmitRequest)(nil),               // 9: reprise.v1.SubmitRequest
-	(*SubmitResponse)(nil),              // 10: reprise.v1.SubmitResponse
-	(*Transaction)(nil),                 // 11: reprise.v1.Transaction
-	(*Audit)(nil),                       // 12: reprise.v1.Audit
-	(*CounterChange)(nil),               // 13: reprise.v1.CounterChange
-	(*WaitRequest)(nil),                 // 14: reprise.v1.WaitRequest
-	(*LookupRequest)(nil),               // 15: reprise.v1.LookupRequest
-	(*LookupResponse)(nil),              // 16: reprise.v1.LookupResponse
-	(*StreamOutcomesRequest)(nil),       // 17: reprise.v1.StreamOutcomesRequest
-	(*OutcomeBatch)(nil),                // 18: reprise.v1.OutcomeBatch
-	(*ReadKey)(nil),                     // 19: reprise.v1.ReadKey
-	(*ReadRequest)(nil),                 // 20: reprise.v1.ReadRequest
-	(*ReadValue)(nil),                   // 21: reprise.v1.ReadValue
-	(*ReadResponse)(nil),                // 22: reprise.v1.ReadResponse
-	(*GetTopologyRequest)(nil),          // 23: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                    // 24: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 25: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 26: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 27: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 28: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 29: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 30: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 31: reprise.v1.ListDeploymentsResponse
-	(*DeploymentStatus)(nil),            // 32: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 33: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 34: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 35: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 36: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 37: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 38: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 39: reprise.v1.NodeStatus
-	nil,                                 // 40: reprise.v1.MessageRequest.AttributesEntry
+	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
+	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
+	(TransactionStatus)(0),              // 2: reprise.v1.TransactionStatus
+	(DeploymentAction)(0),               // 3: reprise.v1.DeploymentAction
+	(*Payload)(nil),                     // 4: reprise.v1.Payload
+	(*Error)(nil),                       // 5: reprise.v1.Error
+	(*StartRequest)(nil),                // 6: reprise.v1.StartRequest
+	(*MessageRequest)(nil),              // 7: reprise.v1.MessageRequest
+	(*CancelRequest)(nil),               // 8: reprise.v1.CancelRequest
+	(*WriteResult)(nil),                 // 9: reprise.v1.WriteResult
+	(*SubmitRequest)(nil),               // 10: reprise.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 11: reprise.v1.SubmitResponse
+	(*Transaction)(nil),                 // 12: reprise.v1.Transaction
+	(*Audit)(nil),                       // 13: reprise.v1.Audit
+	(*CounterChange)(nil),               // 14: reprise.v1.CounterChange
+	(*WaitRequest)(nil),                 // 15: reprise.v1.WaitRequest
+	(*LookupRequest)(nil),               // 16: reprise.v1.LookupRequest
+	(*LookupResponse)(nil),              // 17: reprise.v1.LookupResponse
+	(*StreamOutcomesRequest)(nil),       // 18: reprise.v1.StreamOutcomesRequest
+	(*OutcomeBatch)(nil),                // 19: reprise.v1.OutcomeBatch
+	(*ReadKey)(nil),                     // 20: reprise.v1.ReadKey
+	(*ReadRequest)(nil),                 // 21: reprise.v1.ReadRequest
+	(*ReadValue)(nil),                   // 22: reprise.v1.ReadValue
+	(*ReadResponse)(nil),                // 23: reprise.v1.ReadResponse
+	(*GetTopologyRequest)(nil),          // 24: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 25: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 26: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 27: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 28: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 29: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 30: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 31: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 32: reprise.v1.ListDeploymentsResponse
+	(*DeploymentStatus)(nil),            // 33: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 34: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 35: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 36: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 37: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 38: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 39: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 40: reprise.v1.NodeStatus
+	nil,                                 // 41: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
-	0,  // 0: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
-	3,  // 1: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
-	3,  // 2: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	40, // 3: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
-	4,  // 4: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
-	5,  // 5: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
-	6,  // 6: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
-	6,  // 7: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
-	7,  // 8: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
-	8,  // 9: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
-	8,  // 10: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
-	8,  // 11: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
-	8,  // 12: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
-	1,  // 13: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
-	3,  // 14: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
-	12, // 15: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
-	3,  // 16: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
-	13, // 17: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
-	11, // 18: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
-	11, // 19: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
-	19, // 20: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
-	3,  // 21: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
-	21, // 22: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	25, // 23: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	32, // 24: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	33, // 25: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
-	2,  // 26: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	37, // 27: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
-	5,  // 28: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
-	6,  // 29: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
-	6,  // 30: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
-	7,  // 31: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
-	9,  // 32: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
-	14, // 33: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
-	15, // 34: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
-	17, // 35: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
-	20, // 36: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	23, // 37: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	26, // 38: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	27, // 39: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	28, // 40: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	30, // 41: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	34, // 42: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	35, // 43: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	38, // 44: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	8,  // 45: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	8,  // 46: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	8,  // 47: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	8,  // 48: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	10, // 49: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	11, // 50: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	16, // 51: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	18, // 52: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	22, // 53: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	24, // 54: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	29, // 55: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	29, // 56: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	29, // 57: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	31, // 58: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	29, // 59: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	36, // 60: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	39, // 61: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	45, // [45:62] is the sub-list for method output_type
-	28, // [28:45] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
+	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
+	4,  // 2: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
+	4,  // 3: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
+	41, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	5,  // 5: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
+	6,  // 6: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
+	7,  // 7: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
+	7,  // 8: reprise.v1.SubmitRequest.publications:type_name -> reprise.v1.MessageRequest
+	8,  // 9: reprise.v1.SubmitRequest.cancellations:type_name -> reprise.v1.CancelRequest
+	9,  // 10: reprise.v1.SubmitResponse.starts:type_name -> reprise.v1.WriteResult
+	9,  // 11: reprise.v1.SubmitResponse.sends:type_name -> reprise.v1.WriteResult
+	9,  // 12: reprise.v1.SubmitResponse.publications:type_name -> reprise.v1.WriteResult
+	9,  // 13: reprise.v1.SubmitResponse.cancellations:type_name -> reprise.v1.WriteResult
+	2,  // 14: reprise.v1.Transaction.status:type_name -> reprise.v1.TransactionStatus
+	4,  // 15: reprise.v1.Transaction.result:type_name -> reprise.v1.Payload
+	13, // 16: reprise.v1.Transaction.audit:type_name -> reprise.v1.Audit
+	4,  // 17: reprise.v1.Audit.input:type_name -> reprise.v1.Payload
+	14, // 18: reprise.v1.Audit.counter_changes:type_name -> reprise.v1.CounterChange
+	12, // 19: reprise.v1.LookupResponse.transactions:type_name -> reprise.v1.Transaction
+	12, // 20: reprise.v1.OutcomeBatch.transactions:type_name -> reprise.v1.Transaction
+	20, // 21: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
+	4,  // 22: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
+	22, // 23: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
+	26, // 24: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	33, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	34, // 26: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	3,  // 27: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
+	38, // 28: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	6,  // 29: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
+	7,  // 30: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
+	7,  // 31: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
+	8,  // 32: reprise.v1.RepriseService.Cancel:input_type -> reprise.v1.CancelRequest
+	10, // 33: reprise.v1.RepriseService.Submit:input_type -> reprise.v1.SubmitRequest
+	15, // 34: reprise.v1.RepriseService.Wait:input_type -> reprise.v1.WaitRequest
+	16, // 35: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
+	18, // 36: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
+	21, // 37: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
+	24, // 38: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	27, // 39: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	28, // 40: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	29, // 41: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	31, // 42: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	35, // 43: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	36, // 44: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	39, // 45: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	9,  // 46: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	9,  // 47: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	9,  // 48: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	9,  // 49: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	11, // 50: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	12, // 51: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	17, // 52: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	19, // 53: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	23, // 54: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	25, // 55: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	30, // 56: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	30, // 57: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	30, // 58: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	32, // 59: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	30, // 60: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	37, // 61: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	40, // 62: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	46, // [46:63] is the sub-list for method output_type
+	29, // [29:46] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_reprise_v1_api_proto_init() }
@@ -3017,7 +3111,7 @@ func file_reprise_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,

@@ -75,12 +75,22 @@ func printWriteResult(command *cobra.Command, flags *clusterFlags, id string, re
 		return printJSON(command, struct {
 			ID        string `json:"id"`
 			Duplicate bool   `json:"duplicate"`
-		}{id, result.Duplicate})
+			Expired   bool   `json:"expired,omitempty"`
+		}{id, result.Duplicate, result.Expired})
 	}
 	if result.Duplicate {
-		text = duplicateText
+		return printDuplicate(command.OutOrStdout(), duplicateText, id, result)
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), text+"\n", id)
+	return err
+}
+
+// printDuplicate prints format, a format for id, and whether the duplicate is expired.
+func printDuplicate(output io.Writer, format, id string, result client.WriteResult) error {
+	if result.Expired {
+		format += " Its program and input have expired, so they may differ from those of this request."
+	}
+	_, err := fmt.Fprintf(output, format+"\n", id)
 	return err
 }
 
@@ -106,7 +116,7 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 					return printWriteResult(command, flags, request.ID, result, "Started transaction %q.", duplicateText)
 				}
 				if result.Duplicate {
-					fmt.Fprintf(command.ErrOrStderr(), duplicateText+"\n", request.ID)
+					_ = printDuplicate(command.ErrOrStderr(), duplicateText, request.ID, result)
 				}
 				return waitForOutcome(ctx, command, flags, cluster, request.ID)
 			})
@@ -160,7 +170,8 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 	command.Flags().StringVar(&message.ID, "id", "", "the message's `ID`; a repeated one has no second effect (default: random)")
 	command.Flags().StringVar(&message.Sender, "sender", "", "the sender's `NAME`")
 	command.Flags().StringArrayVar(&attributes, "attribute", nil, "an attribute as `NAME=VALUE`; repeatable")
-	command.Flags().DurationVar(&message.TTL, "ttl", limits.DefaultMessageTTL, "the time for which the message is kept")
+	command.Flags().DurationVar(&message.TTL, "ttl", 0, "the time for which the message is kept "+
+		"(default: 7 days, and beyond that while a part of KEY is the ID of an open transaction)")
 	return command
 }
 

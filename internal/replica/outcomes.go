@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -34,10 +35,7 @@ func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*repris
 }
 
 func newPayload(encoded []byte) *reprisev1.Payload {
-	if len(encoded) == 0 {
-		return nil
-	}
-	return &reprisev1.Payload{Cbor: encoded}
+	return apipayload.New(encoded)
 }
 
 // fillTransaction copies a stored outcome into its API form. audit may be nil.

@@ -28,8 +28,8 @@ type WriteRequest interface{ SizeVT() int }
 // Write is one write and what its attempts have shown. It is not safe for concurrent use, except that
 // an attempt reads only Kind and Request.
 //
-// Invariant: once an attempt may have taken effect, the write ends in success or OUTCOME_UNKNOWN. A later
-// refusal says nothing about the earlier attempt.
+// Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT or OUTCOME_UNKNOWN. A conflict
+// proves that the ID belongs to another write; any other refusal says nothing about the earlier attempt.
 type Write struct {
 	Request WriteRequest
 	Kind    WriteKind
@@ -68,6 +68,8 @@ func (w *Write) RecordFailure(err *reprisev1.Error) {
 // GetFinalError returns the error to report when no further attempt on group will be made.
 func (w *Write) GetFinalError(group int) *reprisev1.Error {
 	switch {
+	case w.lastErr.GetCode() == rpc.Conflict:
+		return w.lastErr
 	case w.mayHaveApplied:
 		return reprisev1.NewError(rpc.OutcomeUnknown,
 			"the write may have taken effect in group %d; retry with the same ID: %s", group, w.lastErr.Message)

@@ -21,6 +21,7 @@ const (
 	FailedPrecondition = reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION
 	Unauthenticated    = reprisev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
 	PermissionDenied   = reprisev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	Conflict           = reprisev1.ErrorCode_ERROR_CODE_CONFLICT
 	Internal           = reprisev1.ErrorCode_ERROR_CODE_INTERNAL
 )
 
@@ -34,6 +35,7 @@ var connectCodes = map[reprisev1.ErrorCode]connect.Code{
 	FailedPrecondition: connect.CodeFailedPrecondition,
 	Unauthenticated:    connect.CodeUnauthenticated,
 	PermissionDenied:   connect.CodePermissionDenied,
+	Conflict:           connect.CodeAlreadyExists,
 }
 
 // IsRetryable reports whether repeating the request that failed with err can succeed.

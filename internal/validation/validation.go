@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 )
 
 // NewError returns an INVALID_ARGUMENT error about field.
@@ -186,7 +187,7 @@ func checkPayload(field string, value *reprisev1.Payload) *reprisev1.Error {
 	if err := checkCount(field, len(value.GetCbor()), "bytes", limits.MaxPayloadBytes); err != nil {
 		return err
 	}
-	if err := payload.Validate(value.GetCbor()); err != nil {
+	if err := apipayload.Validate(value); err != nil {
 		return NewError(field, "%v", err)
 	}
 	return nil

@@ -83,7 +83,7 @@ const (
 
 // RepriseServiceClient is a client for the reprise.v1.RepriseService service.
 type RepriseServiceClient interface {
-	// Starts a transaction. A repeated ID has no second effect.
+	// Starts a transaction. A repeated ID has no second effect; with another program or input it is a CONFLICT.
 	Start(context.Context, *reprisev1.StartRequest) (*reprisev1.WriteResult, error)
 	// Sends a message to a channel key. A repeated ID has no second effect until one hour after the TTL.
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
@@ -281,7 +281,7 @@ func (c *repriseServiceClient) GetTopology(ctx context.Context, req *reprisev1.G
 
 // RepriseServiceHandler is an implementation of the reprise.v1.RepriseService service.
 type RepriseServiceHandler interface {
-	// Starts a transaction. A repeated ID has no second effect.
+	// Starts a transaction. A repeated ID has no second effect; with another program or input it is a CONFLICT.
 	Start(context.Context, *reprisev1.StartRequest) (*reprisev1.WriteResult, error)
 	// Sends a message to a channel key. A repeated ID has no second effect until one hour after the TTL.
 	Send(context.Context, *reprisev1.MessageRequest) (*reprisev1.WriteResult, error)
