@@ -75,28 +75,29 @@ type TopicKey[T any] struct {
 type messageSource[T any] struct {
 	kind keyspace.Kind
 	name string
-	// isValid is created once per declaration, because a generic function value is an allocation.
-	isValid func(*programpb.Choice) bool
+	// checkValue is created once per declaration, because a generic function value is an allocation.
+	checkValue func(*programpb.Choice) error
 }
 
 func declareSource[T any](kind keyspace.Kind, name string) messageSource[T] {
 	execution.DeclareMessageType[T](kind, name)
-	return messageSource[T]{kind: kind, name: name, isValid: func(choice *programpb.Choice) bool {
+	return messageSource[T]{kind: kind, name: name, checkValue: func(choice *programpb.Choice) error {
 		_, err := execution.DecodeMessage[T](choice.Value)
-		return err == nil
+		return err
 	}}
 }
 
 func (s messageSource[T]) newReceiver(keyParts []string) Receiver[T] {
 	address, err := execution.BuildAddress(s.kind, s.name, keyParts...)
-	return Receiver[T]{pattern: execution.Case{Address: address, Err: err, Accept: s.isValid}}
+	return Receiver[T]{pattern: execution.Case{Address: address, Err: err, Accept: s.checkValue}}
 }
 
 // Receiver is a key of a channel or topic together with filters. It is immutable. As a [Case], it
 // receives a message and discards it. Messages that do not match stay available to other receivers.
 //
-// A message that another deployment accepted, but that is not a valid T, is received and skipped.
-// The wait then starts again, with its full timeout.
+// A message that another deployment accepted, but that is not a valid T, is rejected: it stays available to
+// other transactions, and the wait continues until its original timeout. After a migration, the transaction is
+// offered the channel messages that it has rejected again.
 type Receiver[T any] struct {
 	pattern execution.Case
 }
@@ -126,10 +127,10 @@ func (r Receiver[T]) Receive(tx *Tx) Message[T] {
 
 // Into returns a case that stores the message in target if it is chosen.
 func (r Receiver[T]) Into(target *Message[T]) Case {
-	r.pattern.Accept = func(choice *programpb.Choice) bool {
+	r.pattern.Accept = func(choice *programpb.Choice) error {
 		value, err := execution.DecodeMessage[T](choice.Value)
 		if err != nil {
-			return false
+			return err
 		}
 		// The strings of a choice alias a buffer that the worker reuses.
 		*target = Message[T]{Value: value, ID: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender)}
@@ -139,7 +140,7 @@ func (r Receiver[T]) Into(target *Message[T]) Case {
 		for _, attribute := range choice.Attributes {
 			target.Attributes[strings.Clone(attribute.Name)] = strings.Clone(attribute.Value)
 		}
-		return true
+		return nil
 	}
 	return untypedCase(r.pattern)
 }

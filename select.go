@@ -28,7 +28,9 @@ type untypedCase execution.Case
 
 func (c untypedCase) getCase() execution.Case { return execution.Case(c) }
 
-// After returns a case that is ready once timeout has passed since the start of the Select.
+// After returns a case that is ready once timeout has passed since the start of the Select. A message wins against it
+// if and only if the group that owns its key has accepted it before that time. While such a group is unreachable,
+// the case is delayed, at most until the transaction's deadline.
 func After(timeout time.Duration) Case {
 	microseconds, err := execution.ConvertDuration("timeout", timeout)
 	return untypedCase{Timeout: microseconds, Err: err}

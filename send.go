@@ -37,7 +37,8 @@ type MessageOption struct {
 	apply func(*programpb.Effect) error
 }
 
-// WithTTL sets how long the message is kept for receivers. The default is 7 days.
+// WithTTL sets how long the message is kept for receivers. The default is 7 days, and beyond that
+// for as long as a part of the key is the ID of an open transaction.
 func WithTTL(ttl time.Duration) MessageOption {
 	return MessageOption{func(effect *programpb.Effect) (err error) {
 		effect.Duration, err = execution.ConvertDuration("TTL", ttl)

@@ -86,6 +86,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.fireTimers(int(entry.TimerBudget))
 
 	s.endEntry()
+	s.extendOutputHash(entry)
 	return &s.result
 }
 

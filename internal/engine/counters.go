@@ -3,6 +3,8 @@ package engine
 import (
 	"bytes"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
@@ -43,7 +45,7 @@ type counterSlot struct {
 func (t *counterTable) getHash() uint64 { return t.table.GetHash() + t.correction.Hash }
 
 func (t *counterTable) getSlot(address []byte) *counterSlot {
-	return &t.slots[hashAddress(address)&uint64(len(t.slots)-1)]
+	return &t.slots[xxh3.Hash(address)&uint64(len(t.slots)-1)]
 }
 
 func (t *counterTable) getAmounts(address []byte) (reserved, preparedCredit int64) {

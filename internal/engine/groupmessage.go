@@ -17,6 +17,8 @@ const (
 	messageChoiceTag      = 7*wire.TagStride + wire.BytesTag
 	messageFailureTag     = 8*wire.TagStride + wire.BytesTag
 	messageTopicTag       = 9*wire.TagStride + wire.BytesTag
+	messageProbeTag       = 10*wire.TagStride + wire.BytesTag
+	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
 )
 
 // The kinds of group messages.
@@ -32,6 +34,15 @@ const (
 	kindSubscribe   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE
 	kindUnsubscribe = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE
 	kindPublication = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION
+
+	kindExpire          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE
+	kindExpired         = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED
+	kindProbeLock       = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK
+	kindProbeHolder     = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER
+	kindDeadlock        = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_DEADLOCK
+	kindQueryRecipient  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT
+	kindReportRecipient = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT
+	kindReject          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REJECT
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps
@@ -46,6 +57,8 @@ type groupMessage struct {
 	choice      *programpb.Choice
 	failure     *enginepb.Failure
 	topic       *enginepb.TopicMessage
+	probe       *enginepb.DeadlockProbe
+	recipient   *enginepb.RecipientQuery
 }
 
 func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
@@ -67,6 +80,12 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	}
 	if m.topic != nil {
 		buffer = wire.AppendField(buffer, messageTopicTag/wire.TagStride, m.topic)
+	}
+	if m.probe != nil {
+		buffer = wire.AppendField(buffer, messageProbeTag/wire.TagStride, m.probe)
+	}
+	if m.recipient != nil {
+		buffer = wire.AppendField(buffer, messageRecipientTag/wire.TagStride, m.recipient)
 	}
 	return wire.EndField(buffer, offset)
 }
@@ -99,6 +118,12 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 		case messageTopicTag:
 			m.topic = &enginepb.TopicMessage{}
 			decodeMessage(reader.Bytes, m.topic)
+		case messageProbeTag:
+			m.probe = &enginepb.DeadlockProbe{}
+			decodeMessage(reader.Bytes, m.probe)
+		case messageRecipientTag:
+			m.recipient = &enginepb.RecipientQuery{}
+			decodeMessage(reader.Bytes, m.recipient)
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)

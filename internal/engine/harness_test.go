@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -42,6 +43,9 @@ type cluster struct {
 	// isCutOff holds groups whose chunks are not delivered. withholdVerdicts stops certification.
 	isCutOff         map[int]bool
 	withholdVerdicts bool
+	// formatVersion is the least version of each entry. checksInvariants calls CheckInvariants after each.
+	formatVersion    uint32
+	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
 	executeStep func(*Transaction) []byte
 }
@@ -138,6 +142,7 @@ func applyEncoded(state *State, encoded []byte) *Result {
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
+	entry.FormatVersion = max(entry.FormatVersion, c.formatVersion)
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := applyEncoded(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
@@ -166,6 +171,9 @@ func (c *cluster) applyNext(group int) {
 		if outcome.ErrorCode != "" {
 			c.outcomes[outcome.Id] = outcome.ErrorCode
 		}
+	}
+	if c.checksInvariants {
+		testkit.RequireNoError(c, c.states[group].CheckInvariants())
 	}
 }
 

@@ -68,7 +68,7 @@ func (s *State) CopyParticipation(transaction TransactionReference) Participatio
 	for i, hold := range stored.Holds {
 		target := &copied.Holds[i]
 		target.Hold = hold
-		if hold.Message != 0 && grantedCount < maxCopiedMessages {
+		if hold.Message != 0 && !hold.IsRejected && grantedCount < maxCopiedMessages {
 			grantedCount++
 			var message enginepb.StoredMessage
 			s.messages.copyRecord(hold.Message, &message)
@@ -87,23 +87,23 @@ func (s *State) explainWaiter(hold *HoldCopy, messageBudget *int) {
 	case operationLock:
 		var lock enginepb.LockState
 		loadRecord(&s.locks, operation.Address, &lock)
-		hold.LockHoldCount, hold.PrecedingWaiterCount = int(lock.HoldCount), countPrecedingWaiters(&s.lockWaiters, operation.Address, hold.Position)
+		hold.LockHoldCount, hold.PrecedingWaiterCount = int(lock.HoldCount), s.countPrecedingWaiters(&s.lockWaiters, operation.Address, hold.Position)
 	case operationReserve, operationRead:
-		if item, exists := s.prepared.SeekKey(hashAddress(operation.Address), 0); exists {
+		if item, exists := s.prepared.SeekKey(s.hashAddress(operation.Address), 0); exists {
 			hold.Prepared = new(newTransactionReference(item.Value))
 		}
 	case operationSelect:
 		for _, selectCase := range operation.Cases {
 			s.copyListedMessages(hold, selectCase, messageBudget)
 			if !isTopic(selectCase.Address) && hold.PrecedingWaiterCount < maxCountedWaiters {
-				hold.PrecedingWaiterCount = max(hold.PrecedingWaiterCount, countPrecedingWaiters(&s.messageWaiters, selectCase.Address, hold.Position))
+				hold.PrecedingWaiterCount = max(hold.PrecedingWaiterCount, s.countPrecedingWaiters(&s.messageWaiters, selectCase.Address, hold.Position))
 			}
 		}
 	}
 }
 
-func countPrecedingWaiters(waiters orderedIndex, address []byte, position uint64) (count int) {
-	addressHash := hashAddress(address)
+func (s *State) countPrecedingWaiters(waiters orderedIndex, address []byte, position uint64) (count int) {
+	addressHash := s.hashAddress(address)
 	for item := (memory.Item{}); count < maxCountedWaiters; count++ {
 		var exists bool
 		if item, exists = waiters.SeekKey(addressHash, item.Rank+1); !exists || item.Rank >= position {
@@ -114,7 +114,7 @@ func countPrecedingWaiters(waiters orderedIndex, address []byte, position uint64
 }
 
 func (s *State) copyListedMessages(hold *HoldCopy, selectCase *programpb.SelectCase, messageBudget *int) {
-	index, addressHash := orderedIndex(&s.messageIndex), hashAddress(selectCase.Address)
+	index, addressHash := orderedIndex(&s.messageIndex), s.hashAddress(selectCase.Address)
 	if isTopic(selectCase.Address) {
 		index = &s.copyIndex
 	}
@@ -126,7 +126,7 @@ func (s *State) copyListedMessages(hold *HoldCopy, selectCase *programpb.SelectC
 		if s.messages.copyRecord(item.Value, message) && bytes.Equal(message.Content.Address, selectCase.Address) {
 			hold.Listed = append(hold.Listed, ListedMessage{message, item.Value, selectCase})
 		}
-		item, exists = index.SeekKey(addressHash, item.Rank+1)
+		item, exists = s.seekNextMessage(index, item)
 	}
 	hold.HasMoreListed = hold.HasMoreListed || exists
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/keyspace"
@@ -41,7 +42,7 @@ func (m *storedMessage) decodeFields(encoded []byte) { decodeMessage(encoded, m)
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
 func (s *State) hasExpired(m *storedMessage) bool {
-	return s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number)
+	return !m.HasDefaultTtl && (s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
 }
 
 // matchesCase reports whether content has the address, sender and attributes that c asks for.
@@ -73,6 +74,7 @@ func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase
 func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
 	receipt.Digest, receipt.ExpiryTime = message.Digest, s.acceptMessage(message.Content, message.Ttl, message.Consumers)
+	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 }
 
@@ -80,6 +82,9 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32) int64 {
 	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime = content, s.root.Time+s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
+	if s.hasOrdering() {
+		m.AcceptTime, m.HasDefaultTtl = s.getAcceptTime(), ttl <= 0
+	}
 	if isTopic(content.Address) {
 		s.setListed(m, true)
 		s.forwardPublication(m)
@@ -90,15 +95,23 @@ func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consu
 	return m.ExpiryTime
 }
 
+func (s *State) getMessageIndex(m *storedMessage) orderedIndex {
+	if m.isCopy() {
+		return &s.copyIndex
+	}
+	return &s.messageIndex
+}
+
+func (s *State) newMessageItem(m *storedMessage) memory.Item {
+	return memory.Item{Key: s.hashAddress(m.Content.Address), Rank: cmp.Or(m.OriginSequence, m.Number), Value: m.Number}
+}
+
 func (s *State) setListed(m *storedMessage, listed bool) {
 	if m.Listed == listed {
 		return
 	}
 	m.Listed, m.modified = listed, true
-	index, item := orderedIndex(&s.messageIndex), memory.Item{Key: hashAddress(m.Content.Address), Rank: m.Number, Value: m.Number}
-	if m.isCopy() {
-		index, item.Rank = &s.copyIndex, m.OriginSequence
-	}
+	index, item := s.getMessageIndex(m), s.newMessageItem(m)
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		index.Insert(item)
 		s.timers.Insert(timer)
@@ -124,12 +137,23 @@ func (s *State) settleMessage(m *storedMessage) {
 // scanMessages calls visit for the messages that index lists for address, from minimumRank on, until it
 // returns false. visit may unlist the message.
 func (s *State) scanMessages(index orderedIndex, address []byte, minimumRank uint64, visit func(*storedMessage) bool) {
-	addressHash := hashAddress(address)
-	for item, exists := index.SeekKey(addressHash, minimumRank); exists; item, exists = index.SeekKey(addressHash, item.Rank+1) {
+	addressHash := s.hashAddress(address)
+	for item, exists := index.SeekKey(addressHash, minimumRank); exists; item, exists = s.seekNextMessage(index, item) {
 		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) && !visit(m) {
 			return
 		}
 	}
+}
+
+// seekNextMessage returns the item of index that follows previous under the same address hash. The copies from two
+// owners can have equal ranks, which format version 2 overlooks.
+func (s *State) seekNextMessage(index orderedIndex, previous memory.Item) (next memory.Item, exists bool) {
+	if index != orderedIndex(&s.copyIndex) || !s.hasOrdering() {
+		return index.SeekKey(previous.Key, previous.Rank+1)
+	}
+	previous.Value++
+	next, exists = s.copyIndex.Seek(previous)
+	return next, exists && next.Key == previous.Key
 }
 
 // findMessage returns the earliest listed message that one case of hold can receive, or nil.
@@ -149,22 +173,39 @@ func (s *State) findMessage(p *participation, h *hold, c *selectCase) (found *st
 
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
 	precededMessage := h.position != 0 && h.position < m.Number
-	return (precededMessage || !s.hasExpired(m)) && matchesCase(m.Content, c) &&
+	return (precededMessage || !s.hasExpired(m)) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
 		!slices.ContainsFunc(p.holds, func(other *hold) bool { return other.message == m.Number })
 }
 
-func (s *State) requestMessage(p *participation, h *hold) {
+// tryReceive grants a hold the earliest message of its first case that has one. It leaves out a message that earlier
+// waiters must be offered first, and reports that as isDeferred. A wake-up then reaches the hold.
+func (s *State) tryReceive(p *participation, h *hold) (isGranted, isDeferred bool) {
 	for c := range h.visitCases {
-		if m := s.findMessage(p, h, &c); m != nil {
-			s.grantMessage(p, h, &c, m)
-			s.settleMessage(m)
-			return
+		m := s.findMessage(p, h, &c)
+		if m == nil {
+			continue
 		}
+		if waking := s.findPrecedingWakeUp(m); waking != nil {
+			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
+			isDeferred = true
+			continue
+		}
+		s.grantMessage(p, h, &c, m)
+		s.settleMessage(m)
+		return true, false
+	}
+	return false, isDeferred
+}
+
+func (s *State) requestMessage(p *participation, h *hold) {
+	isGranted, _ := s.tryReceive(p, h)
+	if isGranted {
+		return
 	}
 	h.position = s.takeSequence()
 	for c := range h.visitCases {
-		s.messageWaiters.Insert(newWaiterItem(p, h, c.address))
+		s.messageWaiters.Insert(s.newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.addSubscriptionWaiter(c.address)
 		}
@@ -173,7 +214,7 @@ func (s *State) requestMessage(p *participation, h *hold) {
 
 func (s *State) removeMessageWaiter(p *participation, h *hold) {
 	for c := range h.visitCases {
-		s.messageWaiters.Delete(newWaiterItem(p, h, c.address))
+		s.messageWaiters.Delete(s.newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
 		}
@@ -182,22 +223,30 @@ func (s *State) removeMessageWaiter(p *participation, h *hold) {
 
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
 func (s *State) grantMessage(p *participation, h *hold, c *selectCase, m *storedMessage) {
+	answerTime := s.getAnswerTime(h, m.AcceptTime)
 	s.removeWaiter(p, h)
 	choice := s.newMessageChoice(m.Content, c)
 	if m.isCopy() {
 		choice.Number = int64(m.OriginSequence)
 		p.removeHold(h)
 	} else {
+		if m.RemainingCount == 0 {
+			s.failAssertion("message %d on %s is granted, but has no remaining consumer", m.Number, describeAddress(m.Content.Address))
+		}
 		m.RemainingCount--
 		m.HeldCount++
 		m.modified = true
-		h.position, h.message, h.cases = 0, m.Number, nil
+		h.position, h.timeoutTime, h.message, h.cases = 0, 0, m.Number, nil
 	}
-	s.answerHold(p, h, choice)
+	s.answerHold(p, h, choice, answerTime)
 }
 
 func (s *State) releaseMessage(sequence uint64, consumed bool) {
 	m := s.messages.modifyRecord(sequence)
+	if m == nil || m.HeldCount == 0 {
+		s.failAssertion("message %d is released with consumed=%t, but is not held", sequence, consumed)
+		return
+	}
 	m.HeldCount--
 	if !consumed {
 		m.RemainingCount++
@@ -210,8 +259,9 @@ func (s *State) releaseMessage(sequence uint64, consumed bool) {
 	s.settleMessage(m)
 }
 
-// HasWaiter reports whether a transaction waits in this group for a message on address.
+// HasWaiter reports whether a transaction waits for a message on address, or a group subscribes to it.
 func (s *State) HasWaiter(address []byte) bool {
-	_, exists := s.messageWaiters.SeekKey(hashAddress(address), 0)
-	return exists
+	_, hasWaiter := s.messageWaiters.SeekKey(s.hashAddress(address), 0)
+	_, hasSubscriber := s.subscribers.Get(address)
+	return hasWaiter || hasSubscriber
 }

@@ -153,6 +153,7 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 		source.HeldTransactionCount--
 		t.Phase, t.Ending, t.Runnable = phaseRunning, nil, true
 	}
+	s.releaseRejections(t)
 	source.OpenTransactionCount--
 	target.OpenTransactionCount++
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled

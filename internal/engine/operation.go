@@ -22,6 +22,7 @@ const (
 	operationTimeoutTag   = 8*wire.TagStride + wire.VarintTag
 	operationEndpointTag  = 9*wire.TagStride + wire.BytesTag
 	operationBodyTag      = 10*wire.TagStride + wire.BytesTag
+	operationContinuedTag = 15*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
 	caseAddressTag       = 2*wire.TagStride + wire.BytesTag
@@ -48,9 +49,10 @@ type request struct {
 // operation is a programpb.Operation.
 type operation struct {
 	request
-	digest         uint64
-	timeout        int64
-	endpoint, body []byte
+	digest             uint64
+	timeout            int64
+	endpoint, body     []byte
+	continuedOperation uint32
 }
 
 // decodeFields reports whether the fields are well-formed. It does not look into the cases.
@@ -81,6 +83,8 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.endpoint = reader.Bytes
 		case operationBodyTag:
 			o.body = reader.Bytes
+		case operationContinuedTag:
+			o.continuedOperation = uint32(reader.Number)
 		}
 	}
 	return !reader.IsMalformed

@@ -31,6 +31,13 @@ func (s *State) sendMessage(group int, message *groupMessage) {
 	}
 }
 
+// sendOperationMessage sends a message that only names an operation of a transaction.
+func (s *State) sendOperationMessage(group int, kind enginepb.GroupMessageKind, transaction uint64, operationID uint32) {
+	message := s.newGroupMessage(kind, transaction)
+	message.operationID = operationID
+	s.sendMessage(group, message)
+}
+
 func (s *State) drainLocalQueue() {
 	for i := 0; i < len(s.localQueue); i++ {
 		s.handleGroupMessage(s.group, s.localQueue[i])
@@ -122,7 +129,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
 	switch message.kind {
 	case kindRequest:
-		s.handleRequest(transaction, message.request)
+		s.handleRequest(transaction, message.request, message.timestamp)
 	case kindRelease:
 		s.handleRelease(transaction, message.operationID)
 	case kindPrepare:
@@ -132,7 +139,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindAbort:
 		s.handleAbort(transaction)
 	case kindAnswer:
-		s.handleAnswer(source, message.transaction, message.choice)
+		s.handleTimedAnswer(source, message)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -142,7 +149,23 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindUnsubscribe:
 		s.handleUnsubscribe(source, message.topic)
 	case kindPublication:
-		s.handlePublication(message.topic)
+		s.handlePublication(source, message.topic)
+	case kindExpire:
+		s.handleExpire(transaction, message.operationID)
+	case kindExpired:
+		s.handleExpired(source, message.transaction, message.operationID)
+	case kindProbeLock:
+		s.handleLockProbe(transaction, message.operationID, message.probe)
+	case kindProbeHolder:
+		s.handleHolderProbe(message.transaction, message.probe)
+	case kindDeadlock:
+		s.handleDeadlock(message.transaction, message.operationID)
+	case kindQueryRecipient:
+		s.handleRecipientQuery(source, message.recipient)
+	case kindReportRecipient:
+		s.handleRecipientReport(message.recipient)
+	case kindReject:
+		s.handleReject(transaction, message.operationID)
 	default:
 		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.kind))
 	}

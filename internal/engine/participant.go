@@ -21,8 +21,8 @@ func (s *State) openParticipation(transaction reference) *participation {
 	return s.participations.createRecord(transaction)
 }
 
-func newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
-	return memory.Item{Key: hashAddress(address), Rank: h.position, Value: p.Number}
+func (s *State) newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
+	return memory.Item{Key: s.hashAddress(address), Rank: h.position, Value: p.Number}
 }
 
 // findWaiter resolves an item of one of the waiter sets.
@@ -37,20 +37,34 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 	panic(fmt.Sprintf("engine: waiter %d of transaction reference %#x has no hold", item.Rank, item.Value))
 }
 
-// answerHold sends the choice for a hold to the transaction's home group.
-func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice) {
+// modifyHold returns the hold of an operation. h is nil if there is none.
+func (s *State) modifyHold(transaction reference, operationID uint32) (p *participation, h *hold) {
+	p = s.participations.modifyRecord(transaction)
+	if p == nil {
+		return nil, nil
+	}
+	for _, h := range p.holds {
+		if h.id == operationID {
+			return p, h
+		}
+	}
+	return p, nil
+}
+
+// answerHold sends the choice for a hold to the transaction's home group. answerTime is from getAnswerTime, or zero.
+func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
 	p.modified = true
 	choice.Operation = h.id
 	home, number := splitReference(p.Number)
 	message := s.newGroupMessage(kindAnswer, number)
-	message.choice = choice
+	message.choice, message.timestamp = choice, answerTime
 	s.sendMessage(home, message)
 }
 
-func (s *State) handleRequest(transaction reference, requested *request) {
+func (s *State) handleRequest(transaction reference, requested *request, timeoutTime int64) {
 	p := s.openParticipation(transaction)
 	h := p.addHold()
-	h.request = *requested
+	h.request, h.timeoutTime = *requested, timeoutTime
 	switch h.kind {
 	case operationReserve, operationRead:
 		s.requestCommittedValue(p, h)
@@ -62,17 +76,19 @@ func (s *State) handleRequest(transaction reference, requested *request) {
 }
 
 func (s *State) handleRelease(transaction reference, operationID uint32) {
-	p := s.participations.modifyRecord(transaction)
-	if p == nil {
+	p, h := s.modifyHold(transaction, operationID)
+	if h == nil {
 		return
 	}
-	for _, h := range p.holds {
-		if h.id == operationID {
-			p.removeHold(h)
-			s.removeWaiter(p, h)
-			s.releaseHold(h, false)
-			return
-		}
+	p.removeHold(h)
+	s.removeWaiter(p, h)
+	s.releaseHold(p, h, false)
+	if h.message == 0 || !s.hasOrdering() {
+		return
+	}
+	// The hold has kept the transaction's other waiters from the message, so a wake-up may have passed them.
+	if m := s.messages.modifyRecord(h.message); m != nil && m.Listed && (h.isRejected || m.Waking) {
+		s.startWakeUp(m)
 	}
 }
 
@@ -83,23 +99,23 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 	}
 	switch h.kind {
 	case operationReserve, operationRead:
-		s.blockedWaiters.Delete(newWaiterItem(p, h, h.address))
+		s.blockedWaiters.Delete(s.newWaiterItem(p, h, h.address))
 	case operationLock:
-		s.lockWaiters.Delete(newWaiterItem(p, h, h.address))
+		s.lockWaiters.Delete(s.newWaiterItem(p, h, h.address))
 	case operationSelect:
 		s.removeMessageWaiter(p, h)
 	}
 }
 
 // releaseHold gives up a hold that is in no queue, and serves the waiters that it delayed.
-func (s *State) releaseHold(h *hold, committed bool) {
+func (s *State) releaseHold(p *participation, h *hold, committed bool) {
 	isGranted := h.position == 0
 	switch {
 	case h.kind == operationLock:
-		s.releaseLock(h, isGranted)
+		s.releaseLock(p, h, isGranted)
 	case h.kind == operationReserve && isGranted:
 		s.counters.addAmounts(h.address, -h.amount, 0)
-	case h.kind == operationSelect && isGranted:
+	case h.kind == operationSelect && isGranted && !h.isRejected:
 		s.releaseMessage(h.message, committed)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	holdPositionTag  = 2*wire.TagStride + wire.VarintTag
 	holdBlockingTag  = 3*wire.TagStride + wire.VarintTag
 	holdMessageTag   = 4*wire.TagStride + wire.VarintTag
+	holdTimeoutTag   = 5*wire.TagStride + wire.VarintTag
+	holdRejectedTag  = 6*wire.TagStride + wire.VarintTag
 )
 
 // participation is what one transaction holds in this group, stored as an enginepb.Participation. Its Number is
@@ -40,6 +42,8 @@ type hold struct {
 	request
 	position, message uint64
 	blockingTimestamp int64
+	timeoutTime       int64
+	isRejected        bool
 }
 
 func (p *participation) initializeFields() {
@@ -95,7 +99,12 @@ func (p *participation) appendEncoding(buffer []byte) []byte {
 		buffer, offset = wire.BeginField(buffer, participationHoldsTag)
 		buffer = wire.AppendNumber(h.appendField(buffer, holdOperationTag), holdPositionTag, h.position)
 		buffer = wire.AppendNumber(buffer, holdBlockingTag, uint64(h.blockingTimestamp))
-		buffer = wire.EndField(wire.AppendNumber(buffer, holdMessageTag, h.message), offset)
+		buffer = wire.AppendNumber(buffer, holdMessageTag, h.message)
+		buffer = wire.AppendNumber(buffer, holdTimeoutTag, uint64(h.timeoutTime))
+		if h.isRejected {
+			buffer = wire.AppendNumber(buffer, holdRejectedTag, 1)
+		}
+		buffer = wire.EndField(buffer, offset)
 	}
 	buffer = wire.AppendNumber(buffer, participationTimestampTag, uint64(p.prepareTimestamp))
 	for i := range p.effects {
@@ -131,6 +140,10 @@ func (h *hold) decodeFields(encoded []byte) {
 			h.blockingTimestamp = int64(reader.Number)
 		case holdMessageTag:
 			h.message = reader.Number
+		case holdTimeoutTag:
+			h.timeoutTime = int64(reader.Number)
+		case holdRejectedTag:
+			h.isRejected = reader.Number != 0
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)

@@ -22,7 +22,7 @@ func (s *State) predictExtension(record []byte, operation *enginepb.PendingOpera
 // PredictMatch returns the suspended transaction of this group that a channel message would resume if it
 // were applied now, and the record that would result, as PredictRecord does. It looks at the first waiter only.
 func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []byte) {
-	item, exists := s.messageWaiters.SeekKey(hashAddress(content.Address), 0)
+	item, exists := s.messageWaiters.SeekKey(s.hashAddress(content.Address), 0)
 	home, number := splitReference(item.Value)
 	if !exists || home != s.group || isTopic(content.Address) {
 		return nil, nil

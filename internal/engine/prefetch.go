@@ -32,11 +32,11 @@ func (s *State) PrefetchStarts(starts []*enginepb.Start) {
 // PrefetchMatches prepares for matching each message with its first waiter.
 func (s *State) PrefetchMatches(messages []*enginepb.Message) {
 	for _, message := range messages {
-		s.messageWaiters.AddPrefetch(hashAddress(message.Content.Address))
+		s.messageWaiters.AddPrefetch(s.hashAddress(message.Content.Address))
 	}
 	s.messageWaiters.Heads.Prefetch()
 	for _, message := range messages {
-		if waiter, exists := s.messageWaiters.SeekKey(hashAddress(message.Content.Address), 0); exists {
+		if waiter, exists := s.messageWaiters.SeekKey(s.hashAddress(message.Content.Address), 0); exists {
 			s.addWaiterPrefetch(waiter.Value)
 		}
 	}
@@ -105,7 +105,7 @@ func (s *State) addProgressPrefetch(step *progress) {
 
 func (s *State) addRequestPrefetch(requested *request) {
 	for c := range requested.visitCases {
-		addressHash := hashAddress(c.address)
+		addressHash := s.hashAddress(c.address)
 		s.messageWaiters.AddPrefetch(addressHash)
 		s.messageIndex.AddPrefetch(addressHash)
 	}

@@ -28,7 +28,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 			s.counters.addAmounts(e.address, 0, e.delta)
 		}
 	}
-	p.visitPreparedItems(s.prepared.Insert)
+	s.visitPreparedItems(p, s.prepared.Insert)
 	reply.timestamp = p.prepareTimestamp
 	s.sendMessage(home, reply)
 }
@@ -50,9 +50,9 @@ func (s *State) checkEffect(p *participation, e *effect) *enginepb.Failure {
 
 // visitPreparedItems visits the items that a prepared participation has in State.prepared: one for each
 // address whose value or free amount its outcome can change.
-func (p *participation) visitPreparedItems(visit func(memory.Item)) {
+func (s *State) visitPreparedItems(p *participation, visit func(memory.Item)) {
 	visitAddress := func(address []byte) {
-		visit(memory.Item{Key: hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
+		visit(memory.Item{Key: s.hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
 	}
 	for _, e := range p.effects {
 		if e.kind == effectAdd || e.kind == effectWrite {
@@ -108,7 +108,7 @@ func (s *State) endParticipation(p *participation, committed bool) {
 	}
 	p.deleted = true
 	for _, h := range p.holds {
-		s.releaseHold(h, committed)
+		s.releaseHold(p, h, committed)
 	}
 	if p.prepareTimestamp == 0 {
 		return
@@ -118,7 +118,7 @@ func (s *State) endParticipation(p *participation, committed bool) {
 			s.counters.addAmounts(e.address, 0, -e.delta)
 		}
 	}
-	p.visitPreparedItems(func(item memory.Item) {
+	s.visitPreparedItems(p, func(item memory.Item) {
 		s.prepared.Delete(item)
 		s.resumeBlockedWaiters(item.Key)
 	})

@@ -1,8 +1,12 @@
 package engine
 
 import (
+	"bytes"
+	"slices"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
@@ -15,6 +19,7 @@ const (
 	stepCompletionTag           = 4*wire.TagStride + wire.BytesTag
 	stepDiagnosticTag           = 5*wire.TagStride + wire.BytesTag
 	stepHeldTag                 = 6*wire.TagStride + wire.VarintTag
+	stepRejectionsTag           = 15*wire.TagStride + wire.BytesTag
 
 	completionErrorCodeTag    = 1*wire.TagStride + wire.BytesTag
 	completionErrorMessageTag = 2*wire.TagStride + wire.BytesTag
@@ -30,6 +35,8 @@ type progress struct {
 	operations                         []operation
 	cancelledOperations                []uint32
 	completion, diagnostic             []byte
+	// rejections holds encoded programpb.Rejection values, which rejectMessages checks.
+	rejections [][]byte
 
 	errorCode, errorMessage, result []byte
 	effects                         []effect
@@ -53,6 +60,8 @@ func (p *progress) decodeFields(encoded []byte) {
 			p.diagnostic = reader.Bytes
 		case stepHeldTag:
 			p.held = reader.Number != 0
+		case stepRejectionsTag:
+			p.rejections = append(p.rejections, reader.Bytes)
 		}
 	}
 	p.isMalformed = p.isMalformed || reader.IsMalformed
@@ -102,6 +111,35 @@ func (p *progress) decodeCompletion() (isWellFormed bool) {
 		}
 	}
 	return !reader.IsMalformed
+}
+
+// hasValidAddresses reports whether each reservation, lock and change addresses an object of its kind, and no counter
+// is changed twice. The invariants of counters depend on both.
+func (p *progress) hasValidAddresses() bool {
+	for i := range p.operations {
+		issued := &p.operations[i]
+		kind := keyspace.GetKind(issued.address)
+		if issued.kind != operationSelect && issued.cases != nil {
+			return false
+		}
+		if (issued.kind == operationReserve && kind != keyspace.Counter) || (issued.kind == operationLock && kind != keyspace.Map) {
+			return false
+		}
+	}
+	var storage [4][]byte
+	counters := storage[:0]
+	for i := range p.effects {
+		e := &p.effects[i]
+		kind := keyspace.GetKind(e.address)
+		if (e.kind == effectAdd && kind != keyspace.Counter) || (e.kind == effectWrite && kind != keyspace.Map) {
+			return false
+		}
+		if e.kind == effectAdd {
+			counters = append(counters, e.address)
+		}
+	}
+	slices.SortFunc(counters, bytes.Compare)
+	return len(slices.CompactFunc(counters, bytes.Equal)) == len(counters)
 }
 
 // ListInvolvedGroups returns the owners of the keys of an encoded programpb.Step's operations and effects.

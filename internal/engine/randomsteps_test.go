@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,6 +115,14 @@ func (g stepGenerator) drawStep(operationCount uint32) []byte {
 		for range g.drawCount() {
 			completion.Effects = append(completion.Effects, g.drawEffect())
 		}
+		if !g.breaksRules {
+			isChanged := map[string]bool{}
+			completion.Effects = slices.DeleteFunc(completion.Effects, func(e *programpb.Effect) bool {
+				isRepeated := isChanged[string(e.Address)]
+				isChanged[string(e.Address)] = e.Kind == effectAdd
+				return isRepeated
+			})
+		}
 		if g.IntN(10) == 0 {
 			completion.ErrorCode, completion.ErrorMessage, completion.Effects = "failed", g.drawText(), nil
 		}
@@ -123,13 +132,22 @@ func (g stepGenerator) drawStep(operationCount uint32) []byte {
 }
 
 // runRandomSteps applies random transactions. Each group changes to the format version with margins at another
-// time, or never. From then on, every second entry has a margin.
+// time, or never. From then on, every second entry has a margin. The latest version follows, or never does.
 func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
-	var upgradeRounds []int
-	for range c.states {
+	c.checksInvariants = !generator.breaksRules
+	var upgradeRounds, latestRounds []int
+	hashBitCount := []int{2, 64}[generator.IntN(2)]
+	for _, state := range c.states {
+		state.SetAddressHashBits(hashBitCount)
+		latestRounds = append(latestRounds, generator.IntN(2*roundCount)-roundCount*3/4)
 		upgradeRounds = append(upgradeRounds, generator.IntN(2*roundCount)-roundCount/2)
+	}
+	if generator.breaksRules {
+		// Version 2 accepts invalid steps, after which the assertions of version 3 do not hold.
+		latestRounds = slices.Repeat([]int{roundCount}, len(c.states))
+		c.formatVersion = []uint32{0, formatversion.Latest}[generator.IntN(2)]
 	}
 	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
 	for round := range roundCount {
@@ -137,6 +155,9 @@ func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 		for group, entry := range c.next {
 			if round >= upgradeRounds[group] {
 				entry.FormatVersion = formatversion.TimerMargins
+				if round >= latestRounds[group] {
+					entry.FormatVersion = formatversion.Latest
+				}
 				entry.ElapsedTime, entry.LatestTime = 1, c.time+generator.Int64N(2)*generator.Int64N(60)
 			}
 			for index := range generator.drawCount() / len(c.next) {
@@ -163,6 +184,7 @@ func reloadState(t *testing.T, state *State) *State {
 	var dump bytes.Buffer
 	frozen, loaded := state.Freeze(), New(state.group, state.groupCount)
 	defer frozen.Release()
+	loaded.addressHashShift = state.addressHashShift
 	loaded.AttachData(maps.Clone(state.data.(mapData)))
 	if err := cmp.Or(frozen.Dump(&dump), loaded.Load(&dump)); err != nil {
 		t.Fatal(err)
@@ -174,6 +196,7 @@ func reloadState(t *testing.T, state *State) *State {
 func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 	for group, log := range c.logs {
 		cached, reloaded := New(group, len(c.logs)), New(group, len(c.logs))
+		cached.addressHashShift, reloaded.addressHashShift = c.states[group].addressHashShift, c.states[group].addressHashShift
 		cached.AttachData(mapData{})
 		reloaded.AttachData(mapData{})
 		for index, entry := range log {
@@ -191,7 +214,7 @@ func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 }
 
 func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		generator := stepGenerator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

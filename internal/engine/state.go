@@ -31,6 +31,7 @@ type Data interface {
 // State is the replicated state of one group. It is not safe for concurrent use.
 type State struct {
 	group, groupCount int
+	addressHashShift  uint8
 	data              Data
 	// dataPrefetcher is data, or nil.
 	dataPrefetcher dataPrefetcher
@@ -199,4 +200,8 @@ func splitReference(r reference) (home int, number uint64) {
 
 // hashAddress returns the key of an address in the sets. Collisions cost time only: users of the sets
 // compare the addresses where it matters.
-func hashAddress(address []byte) uint64 { return xxh3.Hash(address) }
+func (s *State) hashAddress(address []byte) uint64 { return xxh3.Hash(address) >> s.addressHashShift }
+
+// SetAddressHashBits shortens the hashes of addresses, so that tests meet collisions. Every replica of a group must
+// call it with the same bitCount, before Load and Apply.
+func (s *State) SetAddressHashBits(bitCount int) { s.addressHashShift = uint8(64 - bitCount) }

@@ -97,12 +97,13 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
 			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
+			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
 		},
 	})
 }
 
 // handlePublication keeps a copy for later waiters and wakes the present ones.
-func (s *State) handlePublication(publication *enginepb.TopicMessage) {
+func (s *State) handlePublication(source int, publication *enginepb.TopicMessage) {
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, publication.Content.Address, &subscription)
 	if subscription.Generation != publication.Generation {
@@ -110,6 +111,7 @@ func (s *State) handlePublication(publication *enginepb.TopicMessage) {
 	}
 	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
+	m.AcceptTime, m.HasDefaultTtl = max(0, publication.AcceptTime-s.getClockAllowance(source)), publication.HasDefaultTtl
 	s.limitCopyTTL(m, publication.RemainingTtl)
 	s.setListed(m, true)
 	s.startWakeUp(m)

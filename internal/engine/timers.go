@@ -15,6 +15,8 @@ const (
 	timerRelease      timerKind = 2 // An aborted transaction's wait for its participants.
 	timerMessage      timerKind = 3 // A listed message's expiry.
 	timerSubscription timerKind = 4 // The end of an idle subscription, by generation.
+	timerConfirmation timerKind = 5 // The next attempt to confirm a timeout, by reference.
+	timerDeadlock     timerKind = 6 // A transaction's next deadlock probe.
 )
 
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
@@ -55,7 +57,11 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerRelease:
 		s.reportAbort(s.transactions.modifyRecord(subject))
 	case timerMessage:
-		s.settleMessage(s.messages.modifyRecord(subject))
+		s.expireMessage(s.messages.modifyRecord(subject))
+	case timerConfirmation:
+		s.handleExpire(subject, uint32(timer.Rank))
+	case timerDeadlock:
+		s.startDeadlockProbe(s.transactions.modifyRecord(subject))
 	case timerSubscription:
 		s.endIdleSubscription(subject)
 	}

@@ -62,6 +62,7 @@ func (t *Transaction) addPending(issued *operation) (pending *enginepb.PendingOp
 	if len(t.Pending) == 0 && t.pendingStorage.Kind != operationFetch {
 		pending = &t.pendingStorage
 		pending.Groups, pending.TimeoutTime, pending.Claimed = t.groupStorage[:0], 0, false
+		pending.UnconfirmedGroups = nil
 	} else {
 		pending = &enginepb.PendingOperation{}
 	}
@@ -232,7 +233,7 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress) {
 	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
-	if step.Deployment == t.Deployment && step.RecordHash == t.HashRecord(t.Record) {
+	if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
 		s.advanceTransaction(t, step.Failure, decoded)
 	} else {
 		s.result.Runnable = append(s.result.Runnable, t)
@@ -250,6 +251,10 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
 		return
 	}
+	if s.hasOrdering() && !step.hasValidAddresses() {
+		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
+		return
+	}
 	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
 	if step.held {
 		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
@@ -257,11 +262,14 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.result.LastHeld = t
 		return
 	}
+	// An owner must learn of a rejection before the request that continues the wait.
+	s.rejectMessages(t, step.rejections)
 	for i := range step.operations {
 		if t.Phase == phaseRunning {
 			s.issueOperation(t, &step.operations[i])
 		}
 	}
+	t.StoppedTimers = nil
 	if t.Phase != phaseRunning {
 		return
 	}
@@ -276,13 +284,13 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	t.OperationCount += uint32(len(step.operations))
 	t.CancellationCount += uint32(len(step.cancelledOperations))
 	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)
+	s.scheduleDeadlockProbe(t, firstProbeInterval)
 }
 
 func (s *State) issueOperation(t *Transaction, issued *operation) {
 	pending := t.addPending(issued)
 	if issued.timeout > 0 {
-		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
-		s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+		s.startOperationTimer(t, pending, issued)
 	}
 	switch issued.kind {
 	case operationReserve, operationLock, operationRead:
@@ -305,7 +313,7 @@ func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, 
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
 	message := s.newGroupMessage(kindRequest, t.Number)
-	message.request = requested
+	message.request, message.timestamp = requested, s.getRequestTimeoutTime(pending, group)
 	s.sendMessage(group, message)
 }
 
@@ -355,9 +363,7 @@ const noGroup = -1
 func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptGroup int) {
 	for _, group := range groups {
 		if int(group) != exceptGroup {
-			release := s.newGroupMessage(kindRelease, t.Number)
-			release.operationID = id
-			s.sendMessage(int(group), release)
+			s.sendOperationMessage(int(group), kindRelease, t.Number, id)
 		}
 	}
 }
@@ -368,6 +374,12 @@ func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation
 	}
 	position := slices.Index(t.Pending, pending)
 	t.Pending = slices.Delete(t.Pending, position, position+1)
+	if len(t.Pending) == 0 {
+		s.cancelDeadlockProbe(t)
+	}
+	if IsFetch(pending) {
+		s.result.EndedFetches = append(s.result.EndedFetches, Fetch{t, pending})
+	}
 }
 
 // handleAnswer records the first answer to an operation. A later one has already been released.
@@ -382,16 +394,32 @@ func (s *State) handleAnswer(source int, number uint64, choice *programpb.Choice
 	}
 }
 
-func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
-	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
-	record := append(append(s.recordBytes.New(len(t.Record)+len(s.encodeBuffer)), t.Record...), s.encodeBuffer...)
-	if len(record) > limits.MaxRecordBytes {
+// extendRecord appends encoded choices to the record of t, or aborts t if the record would exceed its limit.
+func (s *State) extendRecord(t *Transaction, encoded []byte) {
+	size := len(t.Record) + len(encoded)
+	if size > limits.MaxRecordBytes {
 		s.abortTransaction(t, abortcode.LimitExceeded,
-			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", len(record), limits.MaxRecordBytes))
+			fmt.Sprintf("the choice record has %d bytes; the limit MaxRecordBytes is %d", size, limits.MaxRecordBytes))
 		return
 	}
+	t.Record = append(append(s.recordBytes.New(size), t.Record...), encoded...)
+}
+
+func (s *State) recordChoice(t *Transaction, pending *enginepb.PendingOperation, choice *programpb.Choice) {
+	s.encodeBuffer = appendChoice(s.encodeBuffer[:0], pending, choice)
+	s.extendRecord(t, s.encodeBuffer)
+	if t.Phase == phaseAborting {
+		return
+	}
+	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK && s.hasOrdering() {
+		if choice.Kind == operationSelect && pending.TimeoutTime != 0 {
+			s.saveOperationTimer(t, pending)
+		} else if choice.Kind == operationLock && t.DeadlockCheck == nil {
+			t.DeadlockCheck = &enginepb.DeadlockCheck{}
+		}
+	}
 	s.removePending(t, pending)
-	t.Record, t.Runnable = record, true
+	t.Runnable = true
 	s.result.Runnable = append(s.result.Runnable, t)
 	if choice.Kind == operationSelect {
 		s.result.Resumed = append(s.result.Resumed, t)

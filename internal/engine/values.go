@@ -44,13 +44,17 @@ func (c Change) applyWithBuffer(buffer, value []byte) []byte {
 func (s *State) GetValue(address []byte) []byte { return s.data.Get(address) }
 
 func (s *State) commitChange(change Change) {
-	s.data.Put(change.Address, change.applyWithBuffer(s.scratch.amount[:0], s.data.Get(change.Address)))
+	stored := s.data.Get(change.Address)
+	if change.Delta != 0 {
+		s.assertCounter(change.Address, 0, DecodeCounter(stored)+change.Delta)
+	}
+	s.data.Put(change.Address, change.applyWithBuffer(s.scratch.amount[:0], stored))
 	s.result.Changes = append(s.result.Changes, change)
 }
 
 // FindPrepared reports whether a transaction is prepared on address at or below timestamp, and its home.
 func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists bool) {
-	item, exists := s.prepared.SeekKey(hashAddress(address), 0)
+	item, exists := s.prepared.SeekKey(s.hashAddress(address), 0)
 	home, _ = splitReference(item.Value)
 	return home, exists && int64(item.Rank) <= timestamp
 }
@@ -77,7 +81,7 @@ func (s *State) checkCounterChange(p *participation, e *effect) *enginepb.Failur
 func (s *State) requestCommittedValue(p *participation, h *hold) {
 	if !s.tryCommittedValue(p, h, s.root.Clock) {
 		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
-		s.blockedWaiters.Insert(newWaiterItem(p, h, h.address))
+		s.blockedWaiters.Insert(s.newWaiterItem(p, h, h.address))
 	}
 }
 
@@ -86,10 +90,11 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 	value := s.data.Get(h.address)
 	if h.kind == operationReserve {
 		reserved, _ := s.counters.getAmounts(h.address)
+		s.assertCounter(h.address, reserved, DecodeCounter(value))
 		if h.amount >= 0 && h.amount <= DecodeCounter(value)-reserved {
 			s.counters.addAmounts(h.address, h.amount, 0)
 			h.position, h.blockingTimestamp = 0, 0
-			s.answerHold(p, h, s.scratch.choices.allocateElement())
+			s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)
 			return true
 		}
 	}
@@ -106,7 +111,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		choice.Value = value
 	}
 	p.removeHold(h)
-	s.answerHold(p, h, choice)
+	s.answerHold(p, h, choice, 0)
 	return true
 }
 

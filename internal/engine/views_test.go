@@ -56,6 +56,7 @@ func trimToRequest(operation *programpb.Operation) *programpb.Operation {
 		operation = &programpb.Operation{}
 	}
 	operation.Digest, operation.Timeout, operation.Endpoint, operation.Body = 0, 0, "", nil
+	operation.ContinuedOperation = 0
 	return operation
 }
 
@@ -71,10 +72,15 @@ func convertProgress(view *progress) (*programpb.Step, *programpb.Completion) {
 		CancelledOperations: view.cancelledOperations, CancellationDisabled: view.cancellationDisabled,
 		Completion: view.completion, Diagnostic: string(view.diagnostic), Held: view.held,
 	}
+	for _, encoded := range view.rejections {
+		rejection := &programpb.Rejection{}
+		decodeMessage(encoded, rejection)
+		step.Rejections = append(step.Rejections, rejection)
+	}
 	for _, o := range view.operations {
 		converted := &programpb.Operation{
 			Id: o.id, Kind: o.kind, Digest: o.digest, Address: o.address, Amount: o.amount, Exclusive: o.exclusive,
-			Timeout: o.timeout, Endpoint: string(o.endpoint), Body: o.body,
+			Timeout: o.timeout, Endpoint: string(o.endpoint), Body: o.body, ContinuedOperation: o.continuedOperation,
 		}
 		for c := range o.visitCases {
 			convertedCase := &programpb.SelectCase{Index: c.index, Address: c.address, Sender: string(c.sender), AfterSequence: c.afterSequence}

@@ -12,15 +12,30 @@ import (
 const wakeUpQuantum = 32
 
 // startWakeUp offers a channel message or a publication's copy to the waiters of its key, in their order.
-// A channel message is not listed meanwhile, so a new waiter cannot overtake an older one.
+// Under format version 2 a channel message is not listed meanwhile, so a new waiter cannot overtake an older one.
 func (s *State) startWakeUp(m *storedMessage) {
+	if s.usesChannelQueue(m) {
+		s.startChannelWakeUp(m)
+		return
+	}
 	m.Waking = true
 	s.runWakeUpTurn(m, 0)
 }
 
 // runWakeUpTurn visits waiters from position on and returns how many. It queues the next turn if needed.
 func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int) {
-	addressHash := hashAddress(m.Content.Address)
+	position, visitCount, isComplete := s.visitWaiters(m, position, wakeUpQuantum)
+	if isComplete {
+		s.endWakeUp(m)
+	} else {
+		s.queueTurn(m.Number, position)
+	}
+	return visitCount
+}
+
+// visitWaiters offers m to at most visitLimit waiters from position on.
+func (s *State) visitWaiters(m *storedMessage, position uint64, visitLimit int) (nextPosition uint64, visitCount int, isComplete bool) {
+	addressHash := s.hashAddress(m.Content.Address)
 	if m.isCopy() || m.RemainingCount > 1 {
 		s.prefetchWaiters(addressHash, position)
 	}
@@ -30,17 +45,23 @@ func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int
 		if !exists || (m.isCopy() && item.Rank > m.Number) {
 			break
 		}
-		if visitCount == wakeUpQuantum {
-			s.wakeUps.Insert(memory.Item{Key: s.takeSequence(), Rank: m.Number, Value: position})
-			return visitCount
+		if visitCount == visitLimit {
+			return position, visitCount, false
 		}
 		visitCount++
 		position = item.Rank + 1
 		s.offerMessage(m, item)
 	}
-	m.Waking, m.modified = false, true
+	return position, visitCount, true
+}
+
+func (s *State) queueTurn(message, position uint64) {
+	s.wakeUps.Insert(memory.Item{Key: s.takeSequence(), Rank: message, Value: position})
+}
+
+func (s *State) endWakeUp(m *storedMessage) {
+	m.Waking, m.FirstDeferredPosition, m.modified = false, 0, true
 	s.settleMessage(m)
-	return visitCount
 }
 
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
@@ -71,10 +92,14 @@ func (s *State) continueWakeUps(budget int) {
 		s.wakeUps.Delete(turn)
 		budget--
 		// A copy is deleted with its subscription.
-		if m := s.messages.findRecord(turn.Rank); m != nil {
+		switch m := s.messages.findRecord(turn.Rank); {
+		case m == nil:
+		case s.usesChannelQueue(m):
+			budget -= s.runChannelTurn(s.hashAddress(m.Content.Address))
+		default:
 			budget -= s.runWakeUpTurn(m, turn.Value)
-			s.drainLocalQueue()
 		}
+		s.drainLocalQueue()
 	}
 }
 

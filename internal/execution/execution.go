@@ -70,6 +70,7 @@ type Execution struct {
 
 	effects        effectSet
 	topicSequences map[string]int64
+	rejections     rejectionSet
 	random         *rand.Rand
 	// randomWaiters is non-nil once the RANDOM operation has been issued.
 	randomWaiters []*branch

@@ -53,6 +53,9 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	id := len(e.operations)
 	e.Require(CheckLimit("number of operations", id+1, "MaxOperations", limits.MaxOperations))
 	w := e.workspace
+	// The digest omits ContinuedOperation, which the records of worker protocol 1 do not have.
+	continuedOperation := request.ContinuedOperation
+	request.ContinuedOperation = 0
 	w.scratch = appendOperation(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)
 	e.operations = append(e.operations, operation{digest: digest, waiter: waiter, kind: request.Kind})
@@ -66,7 +69,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	if id < e.knownOperationCount {
 		return
 	}
-	request.Id, request.Digest = uint32(id), digest
+	request.Id, request.Digest, request.ContinuedOperation = uint32(id), digest, continuedOperation
 	size := request.SizeVT()
 	// Beyond the limit only the size matters, because the step will not be returned.
 	if w.operationBytes += size; w.operationBytes <= limits.MaxEffectBytes {
@@ -115,7 +118,7 @@ func (e *Execution) deliverChoice() *branch {
 }
 
 // takeChoice decodes the next choice into the workspace and returns the operation that it answers.
-// On a mismatch it aborts the execution and returns nil.
+// On a mismatch it aborts the execution and returns nil. It also returns nil for the marker of a rejection.
 func (e *Execution) takeChoice() *operation {
 	choice := &e.workspace.choice
 	*choice = programpb.Choice{}
@@ -123,7 +126,7 @@ func (e *Execution) takeChoice() *operation {
 	if err == nil {
 		err = choice.UnmarshalVTUnsafe(encoded)
 	}
-	if err == nil {
+	if err == nil && choice.Rejection == nil {
 		err = e.checkChoice(choice)
 	}
 	if err != nil {
@@ -132,6 +135,9 @@ func (e *Execution) takeChoice() *operation {
 	}
 	e.record = rest
 	e.deliveredCount++
+	if choice.Rejection != nil {
+		return nil
+	}
 	answered := &e.operations[choice.Operation]
 	answered.answered = true
 	return answered

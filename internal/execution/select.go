@@ -19,8 +19,8 @@ type Case struct {
 	Address    []byte
 	Sender     string
 	Attributes []*programpb.Attribute
-	// Accept stores the message of a choice for the program, or reports false if it is invalid.
-	Accept func(*programpb.Choice) bool
+	// Accept stores the message of a choice for the program, or returns why it is invalid.
+	Accept func(*programpb.Choice) error
 
 	Private *PrivateChannel
 	// Store, unless nil, receives the value of the private channel.
@@ -77,16 +77,16 @@ func (c *PrivateChannel) Send(value any) {
 
 // Select blocks until one of cases is ready and returns its index.
 //
-// A message that Accept refuses is skipped by waiting again. Its operation is not cancelled, because
-// the message would then become available and match again.
+// A message that Accept refuses is rejected, and a further operation continues the wait.
 func (e *Execution) Select(cases []Case) int {
 	e.checkCases(cases)
+	var continuedOperation uint32
 	for {
 		if index, found := takeBufferedValue(cases); found {
 			return index
 		}
 		waiter := e.current
-		timeoutIndex := e.startWaiting(cases)
+		timeoutIndex := e.startWaiting(cases, continuedOperation)
 		e.blockBranch()
 		if delivery := waiter.privateDelivery; delivery != nil {
 			waiter.privateDelivery = nil
@@ -103,9 +103,15 @@ func (e *Execution) Select(cases []Case) int {
 			e.Require(nil)
 		}
 		e.advanceTopicSequence(cases[index].Address, choice.Number)
-		if cases[index].Accept(choice) {
+		continuedOperation = choice.Operation + 1
+		if e.rejections.isMarked[choice.Operation] {
+			continue
+		}
+		err := cases[index].Accept(choice)
+		if err == nil {
 			return index
 		}
+		e.rejections.addRejection(choice.Operation, err)
 	}
 }
 
@@ -144,7 +150,7 @@ func (c *Case) storeValue(value any) {
 
 // startWaiting enqueues the current branch on the private cases and issues one operation for all
 // other cases. It returns the index of the shortest timeout, or -1.
-func (e *Execution) startWaiting(cases []Case) (timeoutIndex int) {
+func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeoutIndex int) {
 	timeoutIndex = -1
 	waiter, w := e.current, e.workspace
 	request := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_SELECT, Cases: w.caseList[:0]}
@@ -164,6 +170,7 @@ func (e *Execution) startWaiting(cases []Case) (timeoutIndex int) {
 		}
 	}
 	if len(request.Cases) > 0 || timeoutIndex >= 0 {
+		request.ContinuedOperation = continuedOperation
 		e.issueOperation(&request, waiter)
 	}
 	return timeoutIndex

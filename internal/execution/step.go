@@ -37,6 +37,7 @@ type workspace struct {
 // beginStep prepares e to consume record, the part of task.Record that it has not seen.
 func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
+	e.rejections.readMarkers(record)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		e.requestLog = &requestLog{requests: map[uint32][]byte{}}
@@ -75,6 +76,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	w := e.workspace
 	step := &w.stepFields
 	*step = programpb.Step{CancellationDisabled: e.cancellationDisabled, Diagnostic: e.diagnostic}
+	step.Rejections = e.rejections.listUnmarked()
 	newlyCancelledIDs := e.cancelledIDs[min(int(task.KnownCancellationCount), len(e.cancelledIDs)):]
 	switch e.state {
 	case stateSuspended:

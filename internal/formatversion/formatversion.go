@@ -33,6 +33,8 @@ const (
 	FetchStates = 3
 	// WorkerProtocol2 admits executables of worker protocol 2, which a node of an earlier release cannot run.
 	WorkerProtocol2 = 3
+	// Confirmations hashes the outputs of each entry, which the leader releases once a peer has had the same hash.
+	Confirmations = 3
 	// Latest is the highest version that this source tree implements.
 	Latest = 3
 )

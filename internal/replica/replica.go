@@ -52,6 +52,8 @@ type Config struct {
 	FlushNetwork func()
 	// Observer is nil outside the simulator.
 	Observer Observer
+	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.
+	AddressHashBits int
 	// Statistics may be nil.
 	Statistics *Statistics
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path/filepath"
@@ -82,6 +83,7 @@ func (r *Replica) loadState(directory string) (*engine.State, *datastore.Store, 
 		return nil, nil, err
 	}
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
+	state.SetAddressHashBits(cmp.Or(r.config.AddressHashBits, 64))
 	state.AttachData(data)
 	if directory != "" {
 		if err := r.loadMemory(state, filepath.Join(directory, memoryFileName)); err != nil {

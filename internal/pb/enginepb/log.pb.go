@@ -96,6 +96,20 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE   GroupMessageKind = 9
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE GroupMessageKind = 10
 	GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION GroupMessageKind = 11
+	// The remaining kinds are sent from format version 3.
+	// The home group reports that an operation's timeout has passed. The owner confirms that no answer follows.
+	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE  GroupMessageKind = 12
+	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED GroupMessageKind = 13
+	// A deadlock probe alternates between the owner of a lock and the home group of one of its holders.
+	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_LOCK   GroupMessageKind = 14
+	GroupMessageKind_GROUP_MESSAGE_KIND_PROBE_HOLDER GroupMessageKind = 15
+	// To the home group of the wait that ends a deadlock.
+	GroupMessageKind_GROUP_MESSAGE_KIND_DEADLOCK GroupMessageKind = 16
+	// Between a group with an expiring message and the home group of one of its key parts.
+	GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT  GroupMessageKind = 17
+	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
+	// Like RELEASE, but the transaction is not granted the same message again until a RELEASE follows.
+	GroupMessageKind_GROUP_MESSAGE_KIND_REJECT GroupMessageKind = 19
 )
 
 // Enum value maps for GroupMessageKind.
@@ -113,20 +127,36 @@ var (
 		9:  "GROUP_MESSAGE_KIND_SUBSCRIBE",
 		10: "GROUP_MESSAGE_KIND_UNSUBSCRIBE",
 		11: "GROUP_MESSAGE_KIND_PUBLICATION",
+		12: "GROUP_MESSAGE_KIND_EXPIRE",
+		13: "GROUP_MESSAGE_KIND_EXPIRED",
+		14: "GROUP_MESSAGE_KIND_PROBE_LOCK",
+		15: "GROUP_MESSAGE_KIND_PROBE_HOLDER",
+		16: "GROUP_MESSAGE_KIND_DEADLOCK",
+		17: "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
+		18: "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
+		19: "GROUP_MESSAGE_KIND_REJECT",
 	}
 	GroupMessageKind_value = map[string]int32{
-		"GROUP_MESSAGE_KIND_UNSPECIFIED": 0,
-		"GROUP_MESSAGE_KIND_REQUEST":     1,
-		"GROUP_MESSAGE_KIND_RELEASE":     2,
-		"GROUP_MESSAGE_KIND_PREPARE":     3,
-		"GROUP_MESSAGE_KIND_COMMIT":      4,
-		"GROUP_MESSAGE_KIND_ABORT":       5,
-		"GROUP_MESSAGE_KIND_ANSWER":      6,
-		"GROUP_MESSAGE_KIND_PREPARED":    7,
-		"GROUP_MESSAGE_KIND_ABORTED":     8,
-		"GROUP_MESSAGE_KIND_SUBSCRIBE":   9,
-		"GROUP_MESSAGE_KIND_UNSUBSCRIBE": 10,
-		"GROUP_MESSAGE_KIND_PUBLICATION": 11,
+		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
+		"GROUP_MESSAGE_KIND_REQUEST":          1,
+		"GROUP_MESSAGE_KIND_RELEASE":          2,
+		"GROUP_MESSAGE_KIND_PREPARE":          3,
+		"GROUP_MESSAGE_KIND_COMMIT":           4,
+		"GROUP_MESSAGE_KIND_ABORT":            5,
+		"GROUP_MESSAGE_KIND_ANSWER":           6,
+		"GROUP_MESSAGE_KIND_PREPARED":         7,
+		"GROUP_MESSAGE_KIND_ABORTED":          8,
+		"GROUP_MESSAGE_KIND_SUBSCRIBE":        9,
+		"GROUP_MESSAGE_KIND_UNSUBSCRIBE":      10,
+		"GROUP_MESSAGE_KIND_PUBLICATION":      11,
+		"GROUP_MESSAGE_KIND_EXPIRE":           12,
+		"GROUP_MESSAGE_KIND_EXPIRED":          13,
+		"GROUP_MESSAGE_KIND_PROBE_LOCK":       14,
+		"GROUP_MESSAGE_KIND_PROBE_HOLDER":     15,
+		"GROUP_MESSAGE_KIND_DEADLOCK":         16,
+		"GROUP_MESSAGE_KIND_QUERY_RECIPIENT":  17,
+		"GROUP_MESSAGE_KIND_REPORT_RECIPIENT": 18,
+		"GROUP_MESSAGE_KIND_REJECT":           19,
 	}
 )
 
@@ -918,11 +948,13 @@ func (x *Start) GetStep() *Step {
 // Message is a channel message or a publication from a client. The leader has established that the
 // history has no receipt with its digest.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Content       *MessageContent        `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
-	Ttl           int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
-	Consumers     uint32                 `protobuf:"varint,3,opt,name=consumers,proto3" json:"consumers,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Content   *MessageContent        `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	Ttl       int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	Consumers uint32                 `protobuf:"varint,3,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	Digest    []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Identifies the payload, attributes and consumers. From format version 3.
+	ContentDigest uint64 `protobuf:"fixed64,5,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +1015,13 @@ func (x *Message) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *Message) GetContentDigest() uint64 {
+	if x != nil {
+		return x.ContentDigest
+	}
+	return 0
 }
 
 type MessageContent struct {
@@ -1185,18 +1224,23 @@ type GroupMessage struct {
 	Transaction uint64 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// REQUEST.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// RELEASE.
+	// RELEASE, REJECT, EXPIRE, EXPIRED, PROBE_LOCK and DEADLOCK.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
-	// PREPARED and COMMIT.
+	// PREPARED and COMMIT: the timestamp. REQUEST: Hold.timeout_time. ANSWER, for a wait that began before format
+	// version 3: when the message was accepted or the lock became free.
 	Timestamp int64 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// ANSWER.
 	Choice *programpb.Choice `protobuf:"bytes,7,opt,name=choice,proto3" json:"choice,omitempty"`
 	// PREPARED, if the participant refuses.
 	Failure *Failure `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
 	// SUBSCRIBE, UNSUBSCRIBE and PUBLICATION.
-	Topic         *TopicMessage `protobuf:"bytes,9,opt,name=topic,proto3" json:"topic,omitempty"`
+	Topic *TopicMessage `protobuf:"bytes,9,opt,name=topic,proto3" json:"topic,omitempty"`
+	// PROBE_LOCK and PROBE_HOLDER.
+	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
+	// QUERY_RECIPIENT and REPORT_RECIPIENT.
+	Recipient     *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1338,203 @@ func (x *GroupMessage) GetTopic() *TopicMessage {
 	return nil
 }
 
+func (x *GroupMessage) GetProbe() *DeadlockProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+func (x *GroupMessage) GetRecipient() *RecipientQuery {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+type DeadlockProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each waits for a lock that the transaction of the next one holds.
+	Waits         []*LockWait `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadlockProbe) Reset() {
+	*x = DeadlockProbe{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlockProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlockProbe) ProtoMessage() {}
+
+func (x *DeadlockProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlockProbe.ProtoReflect.Descriptor instead.
+func (*DeadlockProbe) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DeadlockProbe) GetWaits() []*LockWait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+type LockWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Transaction   uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation     uint32                 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	TimeoutTime   int64                  `protobuf:"varint,4,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockWait) Reset() {
+	*x = LockWait{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockWait) ProtoMessage() {}
+
+func (x *LockWait) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockWait.ProtoReflect.Descriptor instead.
+func (*LockWait) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LockWait) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *LockWait) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *LockWait) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *LockWait) GetTimeoutTime() int64 {
+	if x != nil {
+		return x.TimeoutTime
+	}
+	return 0
+}
+
+// RecipientQuery asks whether a part of a message's key is the ID of an open transaction.
+type RecipientQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The message's sequence in the group that asks.
+	Message       uint64 `protobuf:"varint,1,opt,name=message,proto3" json:"message,omitempty"`
+	KeyPartIndex  uint32 `protobuf:"varint,2,opt,name=key_part_index,json=keyPartIndex,proto3" json:"key_part_index,omitempty"`
+	KeyPart       string `protobuf:"bytes,3,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	IsOpen        bool   `protobuf:"varint,4,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecipientQuery) Reset() {
+	*x = RecipientQuery{}
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecipientQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecipientQuery) ProtoMessage() {}
+
+func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
+func (*RecipientQuery) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecipientQuery) GetMessage() uint64 {
+	if x != nil {
+		return x.Message
+	}
+	return 0
+}
+
+func (x *RecipientQuery) GetKeyPartIndex() uint32 {
+	if x != nil {
+		return x.KeyPartIndex
+	}
+	return 0
+}
+
+func (x *RecipientQuery) GetKeyPart() string {
+	if x != nil {
+		return x.KeyPart
+	}
+	return ""
+}
+
+func (x *RecipientQuery) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
 type TopicMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Tells the successive subscriptions of one group to one key apart.
@@ -1302,6 +1543,9 @@ type TopicMessage struct {
 	Content    *MessageContent `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	Sequence   uint64          `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ExpiryTime int64           `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// As in StoredMessage.
+	AcceptTime    int64 `protobuf:"varint,5,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
+	HasDefaultTtl bool  `protobuf:"varint,6,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
 	// Set if expiry_time includes a margin: the microseconds that remain of the TTL. Since format version 2.
 	RemainingTtl  int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1310,7 +1554,7 @@ type TopicMessage struct {
 
 func (x *TopicMessage) Reset() {
 	*x = TopicMessage{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1566,7 @@ func (x *TopicMessage) String() string {
 func (*TopicMessage) ProtoMessage() {}
 
 func (x *TopicMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1579,7 @@ func (x *TopicMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopicMessage.ProtoReflect.Descriptor instead.
 func (*TopicMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TopicMessage) GetGeneration() uint64 {
@@ -1366,6 +1610,20 @@ func (x *TopicMessage) GetExpiryTime() int64 {
 	return 0
 }
 
+func (x *TopicMessage) GetAcceptTime() int64 {
+	if x != nil {
+		return x.AcceptTime
+	}
+	return 0
+}
+
+func (x *TopicMessage) GetHasDefaultTtl() bool {
+	if x != nil {
+		return x.HasDefaultTtl
+	}
+	return false
+}
+
 func (x *TopicMessage) GetRemainingTtl() int64 {
 	if x != nil {
 		return x.RemainingTtl
@@ -1384,7 +1642,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1654,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1667,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetCode() string {
@@ -1436,7 +1694,7 @@ type FetchReply struct {
 
 func (x *FetchReply) Reset() {
 	*x = FetchReply{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1706,7 @@ func (x *FetchReply) String() string {
 func (*FetchReply) ProtoMessage() {}
 
 func (x *FetchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[15]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1719,7 @@ func (x *FetchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReply.ProtoReflect.Descriptor instead.
 func (*FetchReply) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchReply) GetTransaction() uint64 {
@@ -1490,7 +1748,7 @@ type FetchClaim struct {
 
 func (x *FetchClaim) Reset() {
 	*x = FetchClaim{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1760,7 @@ func (x *FetchClaim) String() string {
 func (*FetchClaim) ProtoMessage() {}
 
 func (x *FetchClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[16]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1773,7 @@ func (x *FetchClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchClaim.ProtoReflect.Descriptor instead.
 func (*FetchClaim) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchClaim) GetTransaction() uint64 {
@@ -1542,14 +1800,16 @@ type Step struct {
 	// An encoded reprise.program.v1.Step.
 	Progress []byte `protobuf:"bytes,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Set instead of progress if the step could not be executed.
-	Failure       *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Unless it is zero: the hash of the ID, the program and the input on which the step ran.
+	InputHash     uint32 `protobuf:"fixed32,6,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1821,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[17]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1834,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Step) GetTransaction() uint64 {
@@ -1612,6 +1872,13 @@ func (x *Step) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Step) GetInputHash() uint32 {
+	if x != nil {
+		return x.InputHash
+	}
+	return 0
+}
+
 // Verdict reports the attestations of a finished transaction.
 type Verdict struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1626,7 +1893,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1905,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_log_proto_msgTypes[18]
+	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1918,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Verdict) GetTransaction() uint64 {
@@ -1757,12 +2024,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
-	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\"\x8e\x01\n" +
+	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\"\xb5\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +
 	"\tconsumers\x18\x03 \x01(\rR\tconsumers\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xab\x01\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12%\n" +
+	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\"\xab\x01\n" +
 	"\x0eMessageContent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1777,7 +2045,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xbe\x03\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xb7\x04\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -1787,7 +2055,22 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x122\n" +
 	"\x06choice\x18\a \x01(\v2\x1a.reprise.program.v1.ChoiceR\x06choice\x124\n" +
 	"\afailure\x18\b \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x125\n" +
-	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\"\xcd\x01\n" +
+	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x126\n" +
+	"\x05probe\x18\n" +
+	" \x01(\v2 .reprise.engine.v1.DeadlockProbeR\x05probe\x12?\n" +
+	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\"B\n" +
+	"\rDeadlockProbe\x121\n" +
+	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\"\x81\x01\n" +
+	"\bLockWait\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1c\n" +
+	"\toperation\x18\x03 \x01(\rR\toperation\x12!\n" +
+	"\ftimeout_time\x18\x04 \x01(\x03R\vtimeoutTime\"\x84\x01\n" +
+	"\x0eRecipientQuery\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
+	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
+	"\bkey_part\x18\x03 \x01(\tR\akeyPart\x12\x17\n" +
+	"\ais_open\x18\x04 \x01(\bR\x06isOpen\"\x96\x02\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1795,7 +2078,10 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vexpiry_time\x18\x04 \x01(\x03R\n" +
-	"expiryTime\x12#\n" +
+	"expiryTime\x12\x1f\n" +
+	"\vaccept_time\x18\x05 \x01(\x03R\n" +
+	"acceptTime\x12&\n" +
+	"\x0fhas_default_ttl\x18\x06 \x01(\bR\rhasDefaultTtl\x12#\n" +
 	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -1807,7 +2093,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"FetchClaim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\"\xbb\x01\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\"\xda\x01\n" +
 	"\x04Step\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1e\n" +
 	"\n" +
@@ -1816,7 +2102,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vrecord_hash\x18\x03 \x01(\x06R\n" +
 	"recordHash\x12\x1a\n" +
 	"\bprogress\x18\x04 \x01(\fR\bprogress\x124\n" +
-	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\"e\n" +
+	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
+	"\n" +
+	"input_hash\x18\x06 \x01(\aR\tinputHash\"e\n" +
 	"\aVerdict\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
@@ -1825,7 +2113,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\x9d\x03\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xb5\x05\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -1839,7 +2127,15 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1cGROUP_MESSAGE_KIND_SUBSCRIBE\x10\t\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSUBSCRIBE\x10\n" +
 	"\x12\"\n" +
-	"\x1eGROUP_MESSAGE_KIND_PUBLICATION\x10\vB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
+	"\x1eGROUP_MESSAGE_KIND_PUBLICATION\x10\v\x12\x1d\n" +
+	"\x19GROUP_MESSAGE_KIND_EXPIRE\x10\f\x12\x1e\n" +
+	"\x1aGROUP_MESSAGE_KIND_EXPIRED\x10\r\x12!\n" +
+	"\x1dGROUP_MESSAGE_KIND_PROBE_LOCK\x10\x0e\x12#\n" +
+	"\x1fGROUP_MESSAGE_KIND_PROBE_HOLDER\x10\x0f\x12\x1f\n" +
+	"\x1bGROUP_MESSAGE_KIND_DEADLOCK\x10\x10\x12&\n" +
+	"\"GROUP_MESSAGE_KIND_QUERY_RECIPIENT\x10\x11\x12'\n" +
+	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
+	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13B8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once
@@ -1854,7 +2150,7 @@ func file_reprise_engine_v1_log_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_reprise_engine_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(DeploymentAction)(0),       // 0: reprise.engine.v1.DeploymentAction
 	(GroupMessageKind)(0),       // 1: reprise.engine.v1.GroupMessageKind
@@ -1871,21 +2167,24 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*Chunk)(nil),               // 12: reprise.engine.v1.Chunk
 	(*ChunkContent)(nil),        // 13: reprise.engine.v1.ChunkContent
 	(*GroupMessage)(nil),        // 14: reprise.engine.v1.GroupMessage
-	(*TopicMessage)(nil),        // 15: reprise.engine.v1.TopicMessage
-	(*Failure)(nil),             // 16: reprise.engine.v1.Failure
-	(*FetchReply)(nil),          // 17: reprise.engine.v1.FetchReply
-	(*FetchClaim)(nil),          // 18: reprise.engine.v1.FetchClaim
-	(*Step)(nil),                // 19: reprise.engine.v1.Step
-	(*Verdict)(nil),             // 20: reprise.engine.v1.Verdict
-	(*ShardMap)(nil),            // 21: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),       // 22: reprise.engine.v1.Configuration
-	(*StartCheck)(nil),          // 23: reprise.engine.v1.StartCheck
-	(*FetchUpdate)(nil),         // 24: reprise.engine.v1.FetchUpdate
-	(*programpb.Manifest)(nil),  // 25: reprise.program.v1.Manifest
-	(*programpb.Attribute)(nil), // 26: reprise.program.v1.Attribute
-	(*programpb.Operation)(nil), // 27: reprise.program.v1.Operation
-	(*programpb.Effect)(nil),    // 28: reprise.program.v1.Effect
-	(*programpb.Choice)(nil),    // 29: reprise.program.v1.Choice
+	(*DeadlockProbe)(nil),       // 15: reprise.engine.v1.DeadlockProbe
+	(*LockWait)(nil),            // 16: reprise.engine.v1.LockWait
+	(*RecipientQuery)(nil),      // 17: reprise.engine.v1.RecipientQuery
+	(*TopicMessage)(nil),        // 18: reprise.engine.v1.TopicMessage
+	(*Failure)(nil),             // 19: reprise.engine.v1.Failure
+	(*FetchReply)(nil),          // 20: reprise.engine.v1.FetchReply
+	(*FetchClaim)(nil),          // 21: reprise.engine.v1.FetchClaim
+	(*Step)(nil),                // 22: reprise.engine.v1.Step
+	(*Verdict)(nil),             // 23: reprise.engine.v1.Verdict
+	(*ShardMap)(nil),            // 24: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),       // 25: reprise.engine.v1.Configuration
+	(*StartCheck)(nil),          // 26: reprise.engine.v1.StartCheck
+	(*FetchUpdate)(nil),         // 27: reprise.engine.v1.FetchUpdate
+	(*programpb.Manifest)(nil),  // 28: reprise.program.v1.Manifest
+	(*programpb.Attribute)(nil), // 29: reprise.program.v1.Attribute
+	(*programpb.Operation)(nil), // 30: reprise.program.v1.Operation
+	(*programpb.Effect)(nil),    // 31: reprise.program.v1.Effect
+	(*programpb.Choice)(nil),    // 32: reprise.program.v1.Choice
 }
 var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	5,  // 0: reprise.engine.v1.Entry.deployment_changes:type_name -> reprise.engine.v1.DeploymentChange
@@ -1894,37 +2193,40 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	9,  // 3: reprise.engine.v1.Entry.starts:type_name -> reprise.engine.v1.Start
 	10, // 4: reprise.engine.v1.Entry.messages:type_name -> reprise.engine.v1.Message
 	12, // 5: reprise.engine.v1.Entry.chunks:type_name -> reprise.engine.v1.Chunk
-	17, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
-	19, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
+	20, // 6: reprise.engine.v1.Entry.fetch_replies:type_name -> reprise.engine.v1.FetchReply
+	22, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	6,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
-	18, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	20, // 10: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
+	21, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
+	23, // 10: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
 	3,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	4,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
-	21, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
-	22, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
-	23, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
-	24, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
-	25, // 17: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
+	24, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap
+	25, // 14: reprise.engine.v1.Entry.configuration:type_name -> reprise.engine.v1.Configuration
+	26, // 15: reprise.engine.v1.Entry.start_checks:type_name -> reprise.engine.v1.StartCheck
+	27, // 16: reprise.engine.v1.Entry.fetch_updates:type_name -> reprise.engine.v1.FetchUpdate
+	28, // 17: reprise.engine.v1.DeploymentChange.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 18: reprise.engine.v1.DeploymentChange.action:type_name -> reprise.engine.v1.DeploymentAction
-	19, // 19: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
+	22, // 19: reprise.engine.v1.Start.step:type_name -> reprise.engine.v1.Step
 	11, // 20: reprise.engine.v1.Message.content:type_name -> reprise.engine.v1.MessageContent
-	26, // 21: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
+	29, // 21: reprise.engine.v1.MessageContent.attributes:type_name -> reprise.program.v1.Attribute
 	14, // 22: reprise.engine.v1.ChunkContent.messages:type_name -> reprise.engine.v1.GroupMessage
 	1,  // 23: reprise.engine.v1.GroupMessage.kind:type_name -> reprise.engine.v1.GroupMessageKind
-	27, // 24: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
-	28, // 25: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
-	29, // 26: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
-	16, // 27: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
-	15, // 28: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
-	11, // 29: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
-	29, // 30: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
-	16, // 31: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 24: reprise.engine.v1.GroupMessage.operation:type_name -> reprise.program.v1.Operation
+	31, // 25: reprise.engine.v1.GroupMessage.effects:type_name -> reprise.program.v1.Effect
+	32, // 26: reprise.engine.v1.GroupMessage.choice:type_name -> reprise.program.v1.Choice
+	19, // 27: reprise.engine.v1.GroupMessage.failure:type_name -> reprise.engine.v1.Failure
+	18, // 28: reprise.engine.v1.GroupMessage.topic:type_name -> reprise.engine.v1.TopicMessage
+	15, // 29: reprise.engine.v1.GroupMessage.probe:type_name -> reprise.engine.v1.DeadlockProbe
+	17, // 30: reprise.engine.v1.GroupMessage.recipient:type_name -> reprise.engine.v1.RecipientQuery
+	16, // 31: reprise.engine.v1.DeadlockProbe.waits:type_name -> reprise.engine.v1.LockWait
+	11, // 32: reprise.engine.v1.TopicMessage.content:type_name -> reprise.engine.v1.MessageContent
+	32, // 33: reprise.engine.v1.FetchReply.choice:type_name -> reprise.program.v1.Choice
+	19, // 34: reprise.engine.v1.Step.failure:type_name -> reprise.engine.v1.Failure
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_log_proto_init() }
@@ -1941,7 +2243,7 @@ func file_reprise_engine_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_log_proto_rawDesc), len(file_reprise_engine_v1_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,10 @@ type Root struct {
 	// From format version 3.
 	ShardMap      *ShardMap      `protobuf:"bytes,17,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,18,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The value of sequence when the format version reached 3. Holds up to this position may lack their timeout_time.
+	LastVersion2Sequence uint64 `protobuf:"varint,19,opt,name=last_version2_sequence,json=lastVersion2Sequence,proto3" json:"last_version2_sequence,omitempty"`
+	// A hash chain over the results of entries that the other fields and the attested containers do not retain.
+	OutputHash    uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +268,20 @@ func (x *Root) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *Root) GetLastVersion2Sequence() uint64 {
+	if x != nil {
+		return x.LastVersion2Sequence
+	}
+	return 0
+}
+
+func (x *Root) GetOutputHash() uint64 {
+	if x != nil {
+		return x.OutputHash
+	}
+	return 0
 }
 
 type Restoration struct {
@@ -567,8 +585,15 @@ type Transaction struct {
 	Ending *Ending `protobuf:"bytes,15,opt,name=ending,proto3" json:"ending,omitempty"`
 	// Covers the IDs of the cancellation_count cancelled operations, in order.
 	CancellationHash uint64 `protobuf:"fixed64,20,opt,name=cancellation_hash,json=cancellationHash,proto3" json:"cancellation_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From format version 3.
+	// The timers of the SELECT operations that were answered since the last step, which may reject their messages.
+	StoppedTimers []*StoppedTimer `protobuf:"bytes,21,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
+	// The operations whose messages the present deployment has rejected.
+	RejectedOperations []uint32 `protobuf:"varint,22,rep,packed,name=rejected_operations,json=rejectedOperations,proto3" json:"rejected_operations,omitempty"`
+	// Set once the transaction has been granted a lock.
+	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -713,6 +738,141 @@ func (x *Transaction) GetCancellationHash() uint64 {
 	return 0
 }
 
+func (x *Transaction) GetStoppedTimers() []*StoppedTimer {
+	if x != nil {
+		return x.StoppedTimers
+	}
+	return nil
+}
+
+func (x *Transaction) GetRejectedOperations() []uint32 {
+	if x != nil {
+		return x.RejectedOperations
+	}
+	return nil
+}
+
+func (x *Transaction) GetDeadlockCheck() *DeadlockCheck {
+	if x != nil {
+		return x.DeadlockCheck
+	}
+	return nil
+}
+
+type StoppedTimer struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Operation   uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	TimeoutTime int64                  `protobuf:"varint,2,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	// The due time of the monotonic timer, or zero.
+	MonotonicTime int64 `protobuf:"varint,3,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoppedTimer) Reset() {
+	*x = StoppedTimer{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoppedTimer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoppedTimer) ProtoMessage() {}
+
+func (x *StoppedTimer) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoppedTimer.ProtoReflect.Descriptor instead.
+func (*StoppedTimer) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoppedTimer) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *StoppedTimer) GetTimeoutTime() int64 {
+	if x != nil {
+		return x.TimeoutTime
+	}
+	return 0
+}
+
+func (x *StoppedTimer) GetMonotonicTime() int64 {
+	if x != nil {
+		return x.MonotonicTime
+	}
+	return 0
+}
+
+type DeadlockCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the next probe starts, or zero.
+	DueTime       int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	Interval      int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadlockCheck) Reset() {
+	*x = DeadlockCheck{}
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadlockCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadlockCheck) ProtoMessage() {}
+
+func (x *DeadlockCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadlockCheck.ProtoReflect.Descriptor instead.
+func (*DeadlockCheck) Descriptor() ([]byte, []int) {
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DeadlockCheck) GetDueTime() int64 {
+	if x != nil {
+		return x.DueTime
+	}
+	return 0
+}
+
+func (x *DeadlockCheck) GetInterval() int64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded reprise.program.v1.Completion.
@@ -735,7 +895,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +907,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[5]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +920,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ending) GetCompletion() []byte {
@@ -832,14 +992,16 @@ type PendingOperation struct {
 	Body        []byte   `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
 	Claimed     bool     `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	// From format version 3.
-	Fetch         *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fetch *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
+	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
 	*x = PendingOperation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1013,7 @@ func (x *PendingOperation) String() string {
 func (*PendingOperation) ProtoMessage() {}
 
 func (x *PendingOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[6]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1026,7 @@ func (x *PendingOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingOperation.ProtoReflect.Descriptor instead.
 func (*PendingOperation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingOperation) GetId() uint32 {
@@ -930,6 +1092,13 @@ func (x *PendingOperation) GetFetch() *FetchState {
 	return nil
 }
 
+func (x *PendingOperation) GetUnconfirmedGroups() []uint32 {
+	if x != nil {
+		return x.UnconfirmedGroups
+	}
+	return nil
+}
+
 // Participation is what one transaction holds or waits for in one group.
 type Participation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -943,7 +1112,7 @@ type Participation struct {
 
 func (x *Participation) Reset() {
 	*x = Participation{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1124,7 @@ func (x *Participation) String() string {
 func (*Participation) ProtoMessage() {}
 
 func (x *Participation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[7]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1137,7 @@ func (x *Participation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participation.ProtoReflect.Descriptor instead.
 func (*Participation) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Participation) GetHolds() []*Hold {
@@ -1002,14 +1171,18 @@ type Hold struct {
 	// RESERVE and READ wait for the transactions prepared at or below this timestamp.
 	BlockingTimestamp int64 `protobuf:"varint,3,opt,name=blocking_timestamp,json=blockingTimestamp,proto3" json:"blocking_timestamp,omitempty"`
 	// The sequence of the channel message that a SELECT was granted.
-	Message       uint64 `protobuf:"varint,4,opt,name=message,proto3" json:"message,omitempty"`
+	Message uint64 `protobuf:"varint,4,opt,name=message,proto3" json:"message,omitempty"`
+	// From format version 3. A message that is accepted, or a lock that becomes free, from this time on is too late.
+	TimeoutTime int64 `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	// The transaction has rejected message, and no longer holds it.
+	IsRejected    bool `protobuf:"varint,6,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1194,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[8]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1207,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Hold) GetOperation() *programpb.Operation {
@@ -1065,6 +1238,20 @@ func (x *Hold) GetMessage() uint64 {
 	return 0
 }
 
+func (x *Hold) GetTimeoutTime() int64 {
+	if x != nil {
+		return x.TimeoutTime
+	}
+	return 0
+}
+
+func (x *Hold) GetIsRejected() bool {
+	if x != nil {
+		return x.IsRejected
+	}
+	return false
+}
+
 // CounterState holds the tentative amounts of a counter. The committed value is in the data store.
 type CounterState struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,7 +1263,7 @@ type CounterState struct {
 
 func (x *CounterState) Reset() {
 	*x = CounterState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1275,7 @@ func (x *CounterState) String() string {
 func (*CounterState) ProtoMessage() {}
 
 func (x *CounterState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[9]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1288,7 @@ func (x *CounterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterState.ProtoReflect.Descriptor instead.
 func (*CounterState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CounterState) GetReserved() int64 {
@@ -1128,7 +1315,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1327,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[10]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1340,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockState) GetHoldCount() uint32 {
@@ -1183,14 +1370,21 @@ type StoredMessage struct {
 	// A wake-up is visiting the waiters of its key.
 	Waking bool `protobuf:"varint,6,opt,name=waking,proto3" json:"waking,omitempty"`
 	// New waiters can find it, and its expiry timer is set.
-	Listed        bool `protobuf:"varint,7,opt,name=listed,proto3" json:"listed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Listed bool `protobuf:"varint,7,opt,name=listed,proto3" json:"listed,omitempty"`
+	// From format version 3. The time that is compared with Hold.timeout_time. Zero precedes every timeout.
+	AcceptTime int64 `protobuf:"varint,8,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
+	// From format version 3. The message outlasts expiry_time while a part of its key is the ID of an open transaction.
+	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
+	// From format version 3. The lowest position of a waiter that has not taken a message of this key because of this
+	// message's wake-up, or zero.
+	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1396,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[11]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1409,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredMessage) GetContent() *MessageContent {
@@ -1267,6 +1461,27 @@ func (x *StoredMessage) GetListed() bool {
 	return false
 }
 
+func (x *StoredMessage) GetAcceptTime() int64 {
+	if x != nil {
+		return x.AcceptTime
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetHasDefaultTtl() bool {
+	if x != nil {
+		return x.HasDefaultTtl
+	}
+	return false
+}
+
+func (x *StoredMessage) GetFirstDeferredPosition() uint64 {
+	if x != nil {
+		return x.FirstDeferredPosition
+	}
+	return 0
+}
+
 // Subscription is this group's interest in a topic key.
 type Subscription struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1280,7 +1495,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1507,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[12]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1520,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscription) GetGeneration() uint64 {
@@ -1339,7 +1554,7 @@ type Subscribers struct {
 
 func (x *Subscribers) Reset() {
 	*x = Subscribers{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1566,7 @@ func (x *Subscribers) String() string {
 func (*Subscribers) ProtoMessage() {}
 
 func (x *Subscribers) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[13]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1579,7 @@ func (x *Subscribers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribers.ProtoReflect.Descriptor instead.
 func (*Subscribers) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscribers) GetSubscribers() []*Subscriber {
@@ -1384,7 +1599,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1611,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_engine_v1_state_proto_msgTypes[14]
+	mi := &file_reprise_engine_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1624,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_reprise_engine_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Subscriber) GetGroup() uint32 {
@@ -1430,7 +1645,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb6\x06\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\x8d\a\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1449,7 +1664,10 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"backup_cut\x18\x0f \x01(\v2\x1c.reprise.engine.v1.BackupCutR\tbackupCut\x12@\n" +
 	"\vrestoration\x18\x10 \x01(\v2\x1e.reprise.engine.v1.RestorationR\vrestoration\x128\n" +
 	"\tshard_map\x18\x11 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
-	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\"\xdb\x01\n" +
+	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x124\n" +
+	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
+	"\voutput_hash\x18\x14 \x01(\x06R\n" +
+	"outputHash\"\xdb\x01\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1477,7 +1695,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\xdc\x04\n" +
+	" \x01(\x04R\brevision\"\x9e\x06\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1498,7 +1716,17 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x15cancellation_disabled\x18\r \x01(\bR\x14cancellationDisabled\x12\"\n" +
 	"\fparticipants\x18\x0e \x03(\rR\fparticipants\x121\n" +
 	"\x06ending\x18\x0f \x01(\v2\x19.reprise.engine.v1.EndingR\x06ending\x12+\n" +
-	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\"\x9e\x02\n" +
+	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +
+	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
+	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
+	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\"v\n" +
+	"\fStoppedTimer\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
+	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"F\n" +
+	"\rDeadlockCheck\x12\x19\n" +
+	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
+	"\binterval\x18\x02 \x01(\x03R\binterval\"\x9e\x02\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -1511,7 +1739,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xab\x02\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xda\x02\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1521,23 +1749,28 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\bendpoint\x18\x06 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\a \x01(\fR\x04body\x12\x18\n" +
 	"\aclaimed\x18\b \x01(\bR\aclaimed\x123\n" +
-	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\"\xa1\x01\n" +
+	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12-\n" +
+	"\x12unconfirmed_groups\x18\n" +
+	" \x03(\rR\x11unconfirmedGroups\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
-	"\aeffects\x18\x03 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xa8\x01\n" +
+	"\aeffects\x18\x03 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xec\x01\n" +
 	"\x04Hold\x12;\n" +
 	"\toperation\x18\x01 \x01(\v2\x1d.reprise.program.v1.OperationR\toperation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12-\n" +
 	"\x12blocking_timestamp\x18\x03 \x01(\x03R\x11blockingTimestamp\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\x04R\amessage\"S\n" +
+	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
+	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
+	"\vis_rejected\x18\x06 \x01(\bR\n" +
+	"isRejected\"S\n" +
 	"\fCounterState\x12\x1a\n" +
 	"\breserved\x18\x01 \x01(\x03R\breserved\x12'\n" +
 	"\x0fprepared_credit\x18\x02 \x01(\x03R\x0epreparedCredit\"\\\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
-	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\"\x8e\x02\n" +
+	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\"\x8f\x03\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -1547,7 +1780,12 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"held_count\x18\x04 \x01(\rR\theldCount\x12'\n" +
 	"\x0forigin_sequence\x18\x05 \x01(\x04R\x0eoriginSequence\x12\x16\n" +
 	"\x06waking\x18\x06 \x01(\bR\x06waking\x12\x16\n" +
-	"\x06listed\x18\a \x01(\bR\x06listed\"}\n" +
+	"\x06listed\x18\a \x01(\bR\x06listed\x12\x1f\n" +
+	"\vaccept_time\x18\b \x01(\x03R\n" +
+	"acceptTime\x12&\n" +
+	"\x0fhas_default_ttl\x18\t \x01(\bR\rhasDefaultTtl\x126\n" +
+	"\x17first_deferred_position\x18\n" +
+	" \x01(\x04R\x15firstDeferredPosition\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1582,7 +1820,7 @@ func file_reprise_engine_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_engine_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_engine_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(Phase)(0),                   // 0: reprise.engine.v1.Phase
 	(*Root)(nil),                 // 1: reprise.engine.v1.Root
@@ -1590,53 +1828,57 @@ var file_reprise_engine_v1_state_proto_goTypes = []any{
 	(*Stream)(nil),               // 3: reprise.engine.v1.Stream
 	(*Deployment)(nil),           // 4: reprise.engine.v1.Deployment
 	(*Transaction)(nil),          // 5: reprise.engine.v1.Transaction
-	(*Ending)(nil),               // 6: reprise.engine.v1.Ending
-	(*PendingOperation)(nil),     // 7: reprise.engine.v1.PendingOperation
-	(*Participation)(nil),        // 8: reprise.engine.v1.Participation
-	(*Hold)(nil),                 // 9: reprise.engine.v1.Hold
-	(*CounterState)(nil),         // 10: reprise.engine.v1.CounterState
-	(*LockState)(nil),            // 11: reprise.engine.v1.LockState
-	(*StoredMessage)(nil),        // 12: reprise.engine.v1.StoredMessage
-	(*Subscription)(nil),         // 13: reprise.engine.v1.Subscription
-	(*Subscribers)(nil),          // 14: reprise.engine.v1.Subscribers
-	(*Subscriber)(nil),           // 15: reprise.engine.v1.Subscriber
-	(*Exclusion)(nil),            // 16: reprise.engine.v1.Exclusion
-	(*BackupCut)(nil),            // 17: reprise.engine.v1.BackupCut
-	(*ShardMap)(nil),             // 18: reprise.engine.v1.ShardMap
-	(*Configuration)(nil),        // 19: reprise.engine.v1.Configuration
-	(*programpb.Manifest)(nil),   // 20: reprise.program.v1.Manifest
-	(*Failure)(nil),              // 21: reprise.engine.v1.Failure
-	(programpb.OperationKind)(0), // 22: reprise.program.v1.OperationKind
-	(*FetchState)(nil),           // 23: reprise.engine.v1.FetchState
-	(*programpb.Effect)(nil),     // 24: reprise.program.v1.Effect
-	(*programpb.Operation)(nil),  // 25: reprise.program.v1.Operation
-	(*MessageContent)(nil),       // 26: reprise.engine.v1.MessageContent
+	(*StoppedTimer)(nil),         // 6: reprise.engine.v1.StoppedTimer
+	(*DeadlockCheck)(nil),        // 7: reprise.engine.v1.DeadlockCheck
+	(*Ending)(nil),               // 8: reprise.engine.v1.Ending
+	(*PendingOperation)(nil),     // 9: reprise.engine.v1.PendingOperation
+	(*Participation)(nil),        // 10: reprise.engine.v1.Participation
+	(*Hold)(nil),                 // 11: reprise.engine.v1.Hold
+	(*CounterState)(nil),         // 12: reprise.engine.v1.CounterState
+	(*LockState)(nil),            // 13: reprise.engine.v1.LockState
+	(*StoredMessage)(nil),        // 14: reprise.engine.v1.StoredMessage
+	(*Subscription)(nil),         // 15: reprise.engine.v1.Subscription
+	(*Subscribers)(nil),          // 16: reprise.engine.v1.Subscribers
+	(*Subscriber)(nil),           // 17: reprise.engine.v1.Subscriber
+	(*Exclusion)(nil),            // 18: reprise.engine.v1.Exclusion
+	(*BackupCut)(nil),            // 19: reprise.engine.v1.BackupCut
+	(*ShardMap)(nil),             // 20: reprise.engine.v1.ShardMap
+	(*Configuration)(nil),        // 21: reprise.engine.v1.Configuration
+	(*programpb.Manifest)(nil),   // 22: reprise.program.v1.Manifest
+	(*Failure)(nil),              // 23: reprise.engine.v1.Failure
+	(programpb.OperationKind)(0), // 24: reprise.program.v1.OperationKind
+	(*FetchState)(nil),           // 25: reprise.engine.v1.FetchState
+	(*programpb.Effect)(nil),     // 26: reprise.program.v1.Effect
+	(*programpb.Operation)(nil),  // 27: reprise.program.v1.Operation
+	(*MessageContent)(nil),       // 28: reprise.engine.v1.MessageContent
 }
 var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	3,  // 0: reprise.engine.v1.Root.streams:type_name -> reprise.engine.v1.Stream
 	4,  // 1: reprise.engine.v1.Root.deployments:type_name -> reprise.engine.v1.Deployment
-	16, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
-	17, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
+	18, // 2: reprise.engine.v1.Root.exclusion:type_name -> reprise.engine.v1.Exclusion
+	19, // 3: reprise.engine.v1.Root.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
-	18, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
-	19, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	20, // 7: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	20, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
+	21, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
+	22, // 7: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
 	0,  // 8: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	7,  // 9: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	6,  // 10: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	21, // 11: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	22, // 12: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	23, // 13: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	9,  // 14: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	24, // 15: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	25, // 16: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	26, // 17: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	15, // 18: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 9: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 10: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	6,  // 11: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	7,  // 12: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	23, // 13: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	24, // 14: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	25, // 15: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	11, // 16: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	26, // 17: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	27, // 18: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	28, // 19: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	17, // 20: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }
@@ -1653,7 +1895,7 @@ func file_reprise_engine_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_engine_v1_state_proto_rawDesc), len(file_reprise_engine_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

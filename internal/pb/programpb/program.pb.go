@@ -289,9 +289,12 @@ type Operation struct {
 	Timeout  int64  `protobuf:"varint,8,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	Endpoint string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The JSON request body of a FETCH.
-	Body          []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
+	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
+	// digest does not cover it. From worker protocol 2.
+	ContinuedOperation uint32 `protobuf:"varint,15,opt,name=continued_operation,json=continuedOperation,proto3" json:"continued_operation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -392,6 +395,13 @@ func (x *Operation) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *Operation) GetContinuedOperation() uint32 {
+	if x != nil {
+		return x.ContinuedOperation
+	}
+	return 0
 }
 
 // SelectCase is one channel key or topic key that a SELECT waits on.
@@ -544,11 +554,12 @@ type Choice struct {
 	Sender     string       `protobuf:"bytes,9,opt,name=sender,proto3" json:"sender,omitempty"`
 	Attributes []*Attribute `protobuf:"bytes,10,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	Signature  []byte       `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The cause of a failed fetch.
+	// The cause of a failed fetch, or of a lock timeout that ended a deadlock.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
-	// FETCH: the reply was recorded for worker protocol 2 or later. An empty body is then no value, and the reply type
-	// struct{} accepts every body.
-	StrictBody    bool `protobuf:"varint,13,opt,name=strict_body,json=strictBody,proto3" json:"strict_body,omitempty"`
+	// If set, this is the only field, and the element is a marker instead of an answer: every later execution skips
+	// that message, even on a deployment that could decode it. From worker protocol 2.
+	StrictBody    bool       `protobuf:"varint,13,opt,name=strict_body,json=strictBody,proto3" json:"strict_body,omitempty"`
+	Rejection     *Rejection `protobuf:"bytes,15,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +685,67 @@ func (x *Choice) GetStrictBody() bool {
 	return false
 }
 
+func (x *Choice) GetRejection() *Rejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+// Rejection states that the message that answered a SELECT is not valid for the program. The message becomes
+// available to other transactions, and to this one after a migration.
+type Rejection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operation     uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejection) Reset() {
+	*x = Rejection{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejection) ProtoMessage() {}
+
+func (x *Rejection) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Rejection) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *Rejection) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Record lists the choices of a transaction in the order of their arrival. Concatenating two
 // encoded records appends their choices.
 type Record struct {
@@ -685,7 +757,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +769,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[4]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +782,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{4}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetChoices() []*Choice {
@@ -742,7 +814,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +826,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[5]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +839,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{5}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Effect) GetKind() EffectKind {
@@ -855,7 +927,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +939,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[6]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +952,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{6}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Completion) GetErrorCode() string {
@@ -929,7 +1001,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1013,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[7]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1026,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{7}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Task) GetKind() TaskKind {
@@ -1020,14 +1092,16 @@ type Step struct {
 	// Text for operators that may differ between replicas, such as a panic's value and stack.
 	Diagnostic string `protobuf:"bytes,5,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The program panicked and had asked to be held. completion is empty.
-	Held          bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	// The rejections that have no marker in the record. From worker protocol 2.
+	Rejections    []*Rejection `protobuf:"bytes,15,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1113,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[8]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1126,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{8}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Step) GetOperations() []*Operation {
@@ -1097,6 +1171,13 @@ func (x *Step) GetHeld() bool {
 	return false
 }
 
+func (x *Step) GetRejections() []*Rejection {
+	if x != nil {
+		return x.Rejections
+	}
+	return nil
+}
+
 type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The encoded Step of a STEP task.
@@ -1113,7 +1194,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1206,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1219,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -1185,7 +1266,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1278,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1291,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -1271,7 +1352,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1364,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1377,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -1316,7 +1397,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1409,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1422,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -1355,7 +1436,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xba\x02\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xeb\x02\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1367,7 +1448,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\atimeout\x18\b \x01(\x03R\atimeout\x12\x1a\n" +
 	"\bendpoint\x18\t \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\n" +
-	" \x01(\fR\x04body\"\xba\x01\n" +
+	" \x01(\fR\x04body\x12/\n" +
+	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperation\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x18\n" +
@@ -1379,7 +1461,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc9\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x86\x04\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1399,7 +1481,11 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\tsignature\x18\v \x01(\fR\tsignature\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
-	"strictBody\">\n" +
+	"strictBody\x12;\n" +
+	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\"A\n" +
+	"\tRejection\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
 	"\x06Record\x124\n" +
 	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xbd\x02\n" +
 	"\x06Effect\x122\n" +
@@ -1430,7 +1516,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x05input\x18\x04 \x01(\fR\x05input\x12\x16\n" +
 	"\x06record\x18\x05 \x01(\fR\x06record\x122\n" +
 	"\x15known_operation_count\x18\x06 \x01(\rR\x13knownOperationCount\x128\n" +
-	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\"\x81\x02\n" +
+	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\"\xc0\x02\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -1443,7 +1529,10 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
 	"diagnostic\x18\x05 \x01(\tR\n" +
 	"diagnostic\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\"\x8a\x01\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x12=\n" +
+	"\n" +
+	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
+	"rejections\"\x8a\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
@@ -1504,7 +1593,7 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_reprise_program_v1_program_proto_goTypes = []any{
 	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
 	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
@@ -1514,15 +1603,16 @@ var file_reprise_program_v1_program_proto_goTypes = []any{
 	(*SelectCase)(nil),  // 5: reprise.program.v1.SelectCase
 	(*Attribute)(nil),   // 6: reprise.program.v1.Attribute
 	(*Choice)(nil),      // 7: reprise.program.v1.Choice
-	(*Record)(nil),      // 8: reprise.program.v1.Record
-	(*Effect)(nil),      // 9: reprise.program.v1.Effect
-	(*Completion)(nil),  // 10: reprise.program.v1.Completion
-	(*Task)(nil),        // 11: reprise.program.v1.Task
-	(*Step)(nil),        // 12: reprise.program.v1.Step
-	(*TaskResult)(nil),  // 13: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 14: reprise.program.v1.Manifest
-	(*TaskBatch)(nil),   // 15: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 16: reprise.program.v1.ResultBatch
+	(*Rejection)(nil),   // 8: reprise.program.v1.Rejection
+	(*Record)(nil),      // 9: reprise.program.v1.Record
+	(*Effect)(nil),      // 10: reprise.program.v1.Effect
+	(*Completion)(nil),  // 11: reprise.program.v1.Completion
+	(*Task)(nil),        // 12: reprise.program.v1.Task
+	(*Step)(nil),        // 13: reprise.program.v1.Step
+	(*TaskResult)(nil),  // 14: reprise.program.v1.TaskResult
+	(*Manifest)(nil),    // 15: reprise.program.v1.Manifest
+	(*TaskBatch)(nil),   // 16: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil), // 17: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -1531,19 +1621,21 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 3: reprise.program.v1.Choice.kind:type_name -> reprise.program.v1.OperationKind
 	1,  // 4: reprise.program.v1.Choice.status:type_name -> reprise.program.v1.ChoiceStatus
 	6,  // 5: reprise.program.v1.Choice.attributes:type_name -> reprise.program.v1.Attribute
-	7,  // 6: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
-	2,  // 7: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
-	6,  // 8: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
-	9,  // 9: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
-	3,  // 10: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	4,  // 11: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	11, // 12: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	13, // 13: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 6: reprise.program.v1.Choice.rejection:type_name -> reprise.program.v1.Rejection
+	7,  // 7: reprise.program.v1.Record.choices:type_name -> reprise.program.v1.Choice
+	2,  // 8: reprise.program.v1.Effect.kind:type_name -> reprise.program.v1.EffectKind
+	6,  // 9: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
+	10, // 10: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
+	3,  // 11: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
+	4,  // 12: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	8,  // 13: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	12, // 14: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	14, // 15: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -1557,7 +1649,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
