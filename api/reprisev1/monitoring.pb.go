@@ -607,8 +607,10 @@ type ReplicaState struct {
 	Settings string `protobuf:"bytes,23,opt,name=settings,proto3" json:"settings,omitempty"`
 	// On the leader: the replicas whose replay commits do not wait for.
 	SkippedReplicas []*SkippedReplica `protobuf:"bytes,30,rep,name=skipped_replicas,json=skippedReplicas,proto3" json:"skipped_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A hash of the group's replicated endpoint declarations and settings. It is empty if the group has none.
+	ConfigurationHash string `protobuf:"bytes,50,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -807,6 +809,13 @@ func (x *ReplicaState) GetSkippedReplicas() []*SkippedReplica {
 		return x.SkippedReplicas
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetConfigurationHash() string {
+	if x != nil {
+		return x.ConfigurationHash
+	}
+	return ""
 }
 
 type ReplicaAlarm struct {
@@ -1260,7 +1269,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x0eSkippedReplica\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12.\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x16.reprise.v1.SkipReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xc6\a\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xf5\a\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12*\n" +
 	"\x11start_time_micros\x18\x02 \x01(\x03R\x0fstartTimeMicros\x12\x12\n" +
@@ -1288,7 +1297,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x04disk\x18\x15 \x01(\v2\x15.reprise.v1.DiskUsageR\x04disk\x12%\n" +
 	"\x0eendpoints_hash\x18\x16 \x01(\tR\rendpointsHash\x12\x1a\n" +
 	"\bsettings\x18\x17 \x01(\tR\bsettings\x12E\n" +
-	"\x10skipped_replicas\x18\x1e \x03(\v2\x1a.reprise.v1.SkippedReplicaR\x0fskippedReplicasB\x0e\n" +
+	"\x10skipped_replicas\x18\x1e \x03(\v2\x1a.reprise.v1.SkippedReplicaR\x0fskippedReplicas\x12-\n" +
+	"\x12configuration_hash\x182 \x01(\tR\x11configurationHashB\x0e\n" +
 	"\f_leader_slot\"6\n" +
 	"\fReplicaAlarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +

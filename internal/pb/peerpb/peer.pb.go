@@ -35,6 +35,9 @@ type Frame struct {
 	// In the answer to a probe: the last chunk from the receiver's group that the sender has applied. It is evidence
 	// of lost state only, and no acknowledgment.
 	ReceivedSequence *uint64 `protobuf:"varint,11,opt,name=received_sequence,json=receivedSequence,proto3,oneof" json:"received_sequence,omitempty"`
+	// The digest of the sender's shard map, or zero until it has verified the map against its data. A node of an earlier
+	// release omits it, and has the initial map for the number of groups in its handshake.
+	ShardMapDigest *uint64 `protobuf:"fixed64,20,opt,name=shard_map_digest,json=shardMapDigest,proto3,oneof" json:"shard_map_digest,omitempty"`
 	// Within a group.
 	Status       *Status        `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
@@ -107,6 +110,13 @@ func (x *Frame) GetProbe() bool {
 func (x *Frame) GetReceivedSequence() uint64 {
 	if x != nil && x.ReceivedSequence != nil {
 		return *x.ReceivedSequence
+	}
+	return 0
+}
+
+func (x *Frame) GetShardMapDigest() uint64 {
+	if x != nil && x.ShardMapDigest != nil {
+		return *x.ShardMapDigest
 	}
 	return 0
 }
@@ -199,8 +209,11 @@ type Status struct {
 	AppliedIndex *uint64 `protobuf:"varint,31,opt,name=applied_index,json=appliedIndex,proto3,oneof" json:"applied_index,omitempty"`
 	// The sender has a snapshot that waits for an entry with full_audit.
 	AwaitsFullAudit bool `protobuf:"varint,32,opt,name=awaits_full_audit,json=awaitsFullAudit,proto3" json:"awaits_full_audit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The digest of the configuration in the sender's topology file, and its content unless the sender has applied it.
+	FileConfigurationDigest uint64                  `protobuf:"fixed64,50,opt,name=file_configuration_digest,json=fileConfigurationDigest,proto3" json:"file_configuration_digest,omitempty"`
+	FileConfiguration       *enginepb.Configuration `protobuf:"bytes,51,opt,name=file_configuration,json=fileConfiguration,proto3" json:"file_configuration,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -350,6 +363,20 @@ func (x *Status) GetAwaitsFullAudit() bool {
 		return x.AwaitsFullAudit
 	}
 	return false
+}
+
+func (x *Status) GetFileConfigurationDigest() uint64 {
+	if x != nil {
+		return x.FileConfigurationDigest
+	}
+	return 0
+}
+
+func (x *Status) GetFileConfiguration() *enginepb.Configuration {
+	if x != nil {
+		return x.FileConfiguration
+	}
+	return nil
 }
 
 type StateHash struct {
@@ -671,13 +698,14 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a\x1breprise/engine/v1/log.proto\"\xee\x04\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xb2\x05\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
 	"leaderSlot\x88\x01\x01\x12\x14\n" +
 	"\x05probe\x18\x03 \x01(\bR\x05probe\x120\n" +
-	"\x11received_sequence\x18\v \x01(\x04H\x01R\x10receivedSequence\x88\x01\x01\x12/\n" +
+	"\x11received_sequence\x18\v \x01(\x04H\x01R\x10receivedSequence\x88\x01\x01\x12-\n" +
+	"\x10shard_map_digest\x18\x14 \x01(\x06H\x02R\x0eshardMapDigest\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x12>\n" +
 	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x120\n" +
@@ -688,7 +716,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rread_requests\x18\b \x03(\v2\x1c.reprise.peer.v1.ReadRequestR\freadRequests\x12=\n" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
-	"\x12_received_sequence\"\xf6\x05\n" +
+	"\x12_received_sequenceB\x13\n" +
+	"\x11_shard_map_digest\"\x83\a\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -707,7 +736,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"echo_delay\x18\x1e \x01(\x03R\techoDelay\x12(\n" +
 	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +
-	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAuditB\x10\n" +
+	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
+	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
+	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfigurationB\x10\n" +
 	"\x0e_applied_index\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -746,14 +777,15 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 
 var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
-	(*Frame)(nil),          // 0: reprise.peer.v1.Frame
-	(*Status)(nil),         // 1: reprise.peer.v1.Status
-	(*StateHash)(nil),      // 2: reprise.peer.v1.StateHash
-	(*Attestation)(nil),    // 3: reprise.peer.v1.Attestation
-	(*Dissent)(nil),        // 4: reprise.peer.v1.Dissent
-	(*ReadRequest)(nil),    // 5: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),      // 6: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil), // 7: reprise.engine.v1.Chunk
+	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
+	(*Status)(nil),                 // 1: reprise.peer.v1.Status
+	(*StateHash)(nil),              // 2: reprise.peer.v1.StateHash
+	(*Attestation)(nil),            // 3: reprise.peer.v1.Attestation
+	(*Dissent)(nil),                // 4: reprise.peer.v1.Dissent
+	(*ReadRequest)(nil),            // 5: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 6: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 7: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 8: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	1, // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -763,12 +795,13 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	5, // 4: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
 	6, // 5: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
 	2, // 6: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	4, // 7: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 7: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	4, // 8: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
