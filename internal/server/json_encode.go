@@ -19,8 +19,7 @@ func EncodeJSON(response protoreflect.ProtoMessage) (json.RawMessage, error) {
 	return appendMessage(nil, response.ProtoReflect())
 }
 
-// appendMessage encodes a response or a part of one. It omits only absent fields and empty strings, so
-// that zero amounts, false and empty lists are shown.
+// appendMessage encodes a response or a part of one.
 func appendMessage(output []byte, message protoreflect.Message) (_ []byte, err error) {
 	if value, isPayload := message.Interface().(*reprisev1.Payload); isPayload {
 		text, err := payload.ToJSON(value.GetCbor())
@@ -30,8 +29,7 @@ func appendMessage(output []byte, message protoreflect.Message) (_ []byte, err e
 	start, fields := len(output), message.Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		isText := field.Kind() == protoreflect.StringKind || field.Kind() == protoreflect.BytesKind
-		if !message.Has(field) && !field.IsList() && (field.HasPresence() || isText) {
+		if isOmittedFromJSON(message, field) {
 			continue
 		}
 		if len(output) > start {
