@@ -24,6 +24,8 @@ type Result struct {
 	Replays []*Transaction
 	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
 	ScheduledStarts []uint64
+	// StartChecks lists the sequences of the starts that wait for a StartCheck before their parents can commit.
+	StartChecks []uint64
 	// Changes lists the committed writes to counters and maps.
 	Changes []Change
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
@@ -111,7 +113,7 @@ func (s *State) beginEntry() {
 	}
 	s.scratch.releaseElements()
 	r := &s.result
-	r.Cancellations, r.ScheduledStarts = r.Cancellations[:0], r.ScheduledStarts[:0]
+	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
 	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
