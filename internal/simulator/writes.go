@@ -103,7 +103,8 @@ func (c *Cluster) sendBatch(group int) {
 			}
 			switch code {
 			case reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED, reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-				reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION:
+				reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+				reprisev1.ErrorCode_ERROR_CODE_CONFLICT:
 				c.clients.pendingCount--
 				if write.Result = result; write.OnResult != nil {
 					write.OnResult(result)

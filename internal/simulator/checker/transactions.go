@@ -201,6 +201,8 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 		}
 		t.choices = append(t.choices, choice)
 		switch {
+		case choice.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && choice.Detail != "":
+			c.countEvent("deadlock")
 		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
 			c.countEvent("timeout of " + choice.Kind.String())
 			if operation.Timeout == 0 || !c.hasElapsed(operation.timerStart, operation.Timeout, now) {
