@@ -3,6 +3,7 @@ package reprise
 import (
 	"fmt"
 
+	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -43,10 +44,16 @@ func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error)
 
 // Add increases the value at key by amount at commit. It returns [ErrNegativeAmount] or [ErrOverflow].
 // If the stored value would overflow, the commit fails with the code overflow.
+//
+// The empty key usually comes from an unset field, so a credit to it aborts the transaction with the code
+// invalid_argument. A value that is already there can be read, reserved and withdrawn.
 func (c Counter) Add(tx *Tx, key string, amount int64) error {
 	address := c.buildAddress(tx, key)
 	if err := c.checkAmount(amount); err != nil {
 		return err
+	}
+	if key == "" && amount > 0 {
+		tx.execution.Require(Errorf(abortcode.InvalidArgument, "%s: cannot add %d to the empty key", c.name, amount))
 	}
 	return tx.execution.Credit(address, amount)
 }
@@ -85,7 +92,8 @@ type Reservation struct {
 func (r *Reservation) GetRemaining() int64 { return r.remaining }
 
 // Transfer moves amount to another key of the same counter at commit. It returns
-// [ErrReservationExceeded], [ErrNegativeAmount] or [ErrOverflow].
+// [ErrReservationExceeded], [ErrNegativeAmount] or [ErrOverflow]. As for [Counter.Add], destinationKey must not be
+// empty.
 func (r *Reservation) Transfer(destinationKey string, amount int64) error {
 	if err := r.checkAmount(amount); err != nil {
 		return err

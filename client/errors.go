@@ -41,6 +41,9 @@ func (c Code) Error() string { return string(c) }
 // ErrClosed is matched, in addition to a Code, by the errors of calls that Client.Close ended.
 var ErrClosed = errors.New("the client is closed")
 
+// ErrExpired is the error of decoding a result whose retention period has passed.
+var ErrExpired = errors.New("the result is past the retention period")
+
 var codes = map[reprisev1.ErrorCode]Code{
 	rpc.InvalidArgument:    ErrInvalidArgument,
 	rpc.NotFound:           ErrNotFound,

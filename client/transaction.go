@@ -19,14 +19,31 @@ const minWaitTimeout = 100 * time.Millisecond
 type Value []byte
 
 // Decode stores the value in the variable that target points to, ignoring unknown fields. An empty Value
-// stores the zero value.
-func (v Value) Decode(target any) error { return payload.Unmarshal(v, target) }
+// stores the zero value. The result of an expired transaction fails with ErrExpired.
+func (v Value) Decode(target any) error {
+	if v.isExpired() {
+		return ErrExpired
+	}
+	return payload.Unmarshal(v, target)
+}
 
-// MarshalJSON implements json.Marshaler. Integers stay exact.
-func (v Value) MarshalJSON() ([]byte, error) { return payload.ToJSON(v) }
+func (v Value) isExpired() bool { return string(v) == reprisev1.ExpiredResult }
 
-// String returns the value as JSON.
-func (v Value) String() string { return programtext.FormatPayload(v) }
+// MarshalJSON implements json.Marshaler. Integers stay exact. Like Decode, it can fail with ErrExpired.
+func (v Value) MarshalJSON() ([]byte, error) {
+	if v.isExpired() {
+		return nil, ErrExpired
+	}
+	return payload.ToJSON(v)
+}
+
+// String returns the value as JSON, or "(expired)".
+func (v Value) String() string {
+	if v.isExpired() {
+		return "(expired)"
+	}
+	return programtext.FormatPayload(v)
+}
 
 // Status is the state of a transaction.
 type Status string
@@ -55,7 +72,8 @@ type Transaction struct {
 	// Result and Timestamp are set for a commit.
 	Result    Value
 	Timestamp int64
-	// ErrorCode and ErrorMessage are set for an abort.
+	// ErrorCode and ErrorMessage are set for an abort. Only administrators get the part of a message that quotes a
+	// panic, a worker's output or a replay mismatch.
 	ErrorCode    string
 	ErrorMessage string
 	// ReleasePending means that an abort was reported before all its reservations were released.
@@ -66,16 +84,23 @@ type Transaction struct {
 	Diagnostic string
 	// Deployment is the deployment of an open transaction. It is set if Held is, and by LookupWithAudit.
 	Deployment string
+	// Expired means that the retention period has passed. Status, ErrorCode and Timestamp remain, and decoding the
+	// Result of a commit fails with ErrExpired.
+	Expired bool
 	// Audit is set on request, until the retention period has passed.
 	Audit *reprisev1.Audit
 }
 
 func convertTransaction(source *reprisev1.Transaction) Transaction {
+	// Every program has a result. A leader of an earlier release omits an expired one without setting Expired.
+	if source.Status == reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED && source.Result == nil {
+		source.MarkExpired()
+	}
 	return Transaction{
 		ID: source.Id, Status: statuses[source.Status], Group: int(source.Group),
 		Result: apipayload.GetBytes(source.Result), Timestamp: source.Timestamp,
 		ErrorCode: source.ErrorCode, ErrorMessage: source.ErrorMessage,
-		ReleasePending: source.ReleasePending, Audit: source.Audit,
+		ReleasePending: source.ReleasePending, Audit: source.Audit, Expired: source.Expired,
 		Held: source.GetHeld(), Diagnostic: source.Diagnostic, Deployment: source.Deployment,
 	}
 }

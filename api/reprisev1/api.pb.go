@@ -819,10 +819,11 @@ type Transaction struct {
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Status TransactionStatus      `protobuf:"varint,2,opt,name=status,proto3,enum=reprise.v1.TransactionStatus" json:"status,omitempty"`
 	// The home group.
-	Group        uint32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Result       *Payload `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	ErrorCode    string   `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage string   `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	Group     uint32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Result    *Payload `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	ErrorCode string   `protobuf:"bytes,5,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	// Only administrators get the part that quotes a panic, a worker's output or a replay mismatch.
+	ErrorMessage string `protobuf:"bytes,6,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// The commit timestamp.
 	Timestamp int64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The abort was reported before every participant had confirmed the release of its reservations.
@@ -834,7 +835,10 @@ type Transaction struct {
 	// The panic's value and stack, while the transaction is held. Only administrators get it.
 	Diagnostic string `protobuf:"bytes,11,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The deployment of an open transaction, if it is held or the request includes the audit.
-	Deployment    string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	Deployment string `protobuf:"bytes,12,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	// The retention period has passed: status, error_code and timestamp remain. The result of a commit is then absent
+	// in JSON, and in protobuf it is the byte 0xff, which no CBOR decoder accepts.
+	Expired       bool `protobuf:"varint,13,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,6 +955,13 @@ func (x *Transaction) GetDeployment() string {
 		return x.Deployment
 	}
 	return ""
+}
+
+func (x *Transaction) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 type Audit struct {
@@ -1288,7 +1299,8 @@ func (x *LookupResponse) GetTransactions() []*Transaction {
 type StreamOutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// The cursor of the last batch that was processed, or 0 for the whole history.
+	// The cursor of the last batch that was processed, or 0 for the whole history. A cursor that is not a position in
+	// this group's history, as after a restore, fails with FAILED_PRECONDITION.
 	Cursor uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Ignores cursor and starts after the group's current position.
 	FromLatest    bool `protobuf:"varint,3,opt,name=from_latest,json=fromLatest,proto3" json:"from_latest,omitempty"`
@@ -1629,6 +1641,103 @@ func (x *ReadResponse) GetTimestamp() int64 {
 	return 0
 }
 
+type FindNameRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of counter and map is set.
+	Counter       string `protobuf:"bytes,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	Map           string `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNameRequest) Reset() {
+	*x = FindNameRequest{}
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNameRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNameRequest) ProtoMessage() {}
+
+func (x *FindNameRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNameRequest.ProtoReflect.Descriptor instead.
+func (*FindNameRequest) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindNameRequest) GetCounter() string {
+	if x != nil {
+		return x.Counter
+	}
+	return ""
+}
+
+func (x *FindNameRequest) GetMap() string {
+	if x != nil {
+		return x.Map
+	}
+	return ""
+}
+
+type FindNameResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Exists        bool                   `protobuf:"varint,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindNameResponse) Reset() {
+	*x = FindNameResponse{}
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindNameResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindNameResponse) ProtoMessage() {}
+
+func (x *FindNameResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindNameResponse.ProtoReflect.Descriptor instead.
+func (*FindNameResponse) Descriptor() ([]byte, []int) {
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FindNameResponse) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
 type GetTopologyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1637,7 +1746,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1758,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[20]
+	mi := &file_reprise_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1771,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 type Topology struct {
@@ -1675,7 +1784,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1796,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[21]
+	mi := &file_reprise_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1809,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Topology) GetClusterId() string {
@@ -1730,7 +1839,7 @@ type GroupAddresses struct {
 
 func (x *GroupAddresses) Reset() {
 	*x = GroupAddresses{}
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1851,7 @@ func (x *GroupAddresses) String() string {
 func (*GroupAddresses) ProtoMessage() {}
 
 func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[22]
+	mi := &file_reprise_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1864,7 @@ func (x *GroupAddresses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAddresses.ProtoReflect.Descriptor instead.
 func (*GroupAddresses) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupAddresses) GetAddresses() []string {
@@ -1781,7 +1890,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1902,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[23]
+	mi := &file_reprise_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1915,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeployRequest) GetExecutable() []byte {
@@ -1826,7 +1935,7 @@ type StageDeploymentRequest struct {
 
 func (x *StageDeploymentRequest) Reset() {
 	*x = StageDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1947,7 @@ func (x *StageDeploymentRequest) String() string {
 func (*StageDeploymentRequest) ProtoMessage() {}
 
 func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[24]
+	mi := &file_reprise_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1960,7 @@ func (x *StageDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*StageDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageDeploymentRequest) GetGroup() uint32 {
@@ -1878,7 +1987,7 @@ type ActivateDeploymentRequest struct {
 
 func (x *ActivateDeploymentRequest) Reset() {
 	*x = ActivateDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1999,7 @@ func (x *ActivateDeploymentRequest) String() string {
 func (*ActivateDeploymentRequest) ProtoMessage() {}
 
 func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[25]
+	mi := &file_reprise_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2012,7 @@ func (x *ActivateDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ActivateDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ActivateDeploymentRequest) GetGroup() uint32 {
@@ -1931,7 +2040,7 @@ type Deployment struct {
 
 func (x *Deployment) Reset() {
 	*x = Deployment{}
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2052,7 @@ func (x *Deployment) String() string {
 func (*Deployment) ProtoMessage() {}
 
 func (x *Deployment) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[26]
+	mi := &file_reprise_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2065,7 @@ func (x *Deployment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deployment.ProtoReflect.Descriptor instead.
 func (*Deployment) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Deployment) GetId() string {
@@ -1983,7 +2092,7 @@ type ListDeploymentsRequest struct {
 
 func (x *ListDeploymentsRequest) Reset() {
 	*x = ListDeploymentsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2104,7 @@ func (x *ListDeploymentsRequest) String() string {
 func (*ListDeploymentsRequest) ProtoMessage() {}
 
 func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[27]
+	mi := &file_reprise_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2117,7 @@ func (x *ListDeploymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListDeploymentsRequest) GetGroup() uint32 {
@@ -2028,7 +2137,7 @@ type ListDeploymentsResponse struct {
 
 func (x *ListDeploymentsResponse) Reset() {
 	*x = ListDeploymentsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2149,7 @@ func (x *ListDeploymentsResponse) String() string {
 func (*ListDeploymentsResponse) ProtoMessage() {}
 
 func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[28]
+	mi := &file_reprise_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2162,7 @@ func (x *ListDeploymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeploymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListDeploymentsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListDeploymentsResponse) GetDeployments() []*DeploymentStatus {
@@ -2084,7 +2193,7 @@ type DeploymentStatus struct {
 
 func (x *DeploymentStatus) Reset() {
 	*x = DeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2205,7 @@ func (x *DeploymentStatus) String() string {
 func (*DeploymentStatus) ProtoMessage() {}
 
 func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[29]
+	mi := &file_reprise_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2218,7 @@ func (x *DeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeploymentStatus.ProtoReflect.Descriptor instead.
 func (*DeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeploymentStatus) GetId() string {
@@ -2180,7 +2289,7 @@ type GroupDeploymentStatus struct {
 
 func (x *GroupDeploymentStatus) Reset() {
 	*x = GroupDeploymentStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2301,7 @@ func (x *GroupDeploymentStatus) String() string {
 func (*GroupDeploymentStatus) ProtoMessage() {}
 
 func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[30]
+	mi := &file_reprise_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2314,7 @@ func (x *GroupDeploymentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDeploymentStatus.ProtoReflect.Descriptor instead.
 func (*GroupDeploymentStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GroupDeploymentStatus) GetGroup() uint32 {
@@ -2270,7 +2379,7 @@ type ChangeDeploymentRequest struct {
 
 func (x *ChangeDeploymentRequest) Reset() {
 	*x = ChangeDeploymentRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2391,7 @@ func (x *ChangeDeploymentRequest) String() string {
 func (*ChangeDeploymentRequest) ProtoMessage() {}
 
 func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[31]
+	mi := &file_reprise_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2404,7 @@ func (x *ChangeDeploymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeDeploymentRequest.ProtoReflect.Descriptor instead.
 func (*ChangeDeploymentRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeDeploymentRequest) GetId() string {
@@ -2333,7 +2442,7 @@ type MigrateTransactionsRequest struct {
 
 func (x *MigrateTransactionsRequest) Reset() {
 	*x = MigrateTransactionsRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2454,7 @@ func (x *MigrateTransactionsRequest) String() string {
 func (*MigrateTransactionsRequest) ProtoMessage() {}
 
 func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[32]
+	mi := &file_reprise_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2467,7 @@ func (x *MigrateTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MigrateTransactionsRequest) GetGroup() uint32 {
@@ -2407,7 +2516,7 @@ type MigrateTransactionsResponse struct {
 
 func (x *MigrateTransactionsResponse) Reset() {
 	*x = MigrateTransactionsResponse{}
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2528,7 @@ func (x *MigrateTransactionsResponse) String() string {
 func (*MigrateTransactionsResponse) ProtoMessage() {}
 
 func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[33]
+	mi := &file_reprise_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2541,7 @@ func (x *MigrateTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrateTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*MigrateTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MigrateTransactionsResponse) GetCursor() string {
@@ -2474,7 +2583,7 @@ type MigrationFailure struct {
 
 func (x *MigrationFailure) Reset() {
 	*x = MigrationFailure{}
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2595,7 @@ func (x *MigrationFailure) String() string {
 func (*MigrationFailure) ProtoMessage() {}
 
 func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[34]
+	mi := &file_reprise_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2608,7 @@ func (x *MigrationFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationFailure.ProtoReflect.Descriptor instead.
 func (*MigrationFailure) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MigrationFailure) GetTransactionId() string {
@@ -2531,7 +2640,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2652,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[35]
+	mi := &file_reprise_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2665,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 type NodeStatus struct {
@@ -2585,7 +2694,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2706,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_v1_api_proto_msgTypes[36]
+	mi := &file_reprise_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2719,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_reprise_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_reprise_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeStatus) GetGroup() uint32 {
@@ -2762,7 +2871,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06starts\x18\x01 \x03(\v2\x17.reprise.v1.WriteResultR\x06starts\x12-\n" +
 	"\x05sends\x18\x02 \x03(\v2\x17.reprise.v1.WriteResultR\x05sends\x12;\n" +
 	"\fpublications\x18\x03 \x03(\v2\x17.reprise.v1.WriteResultR\fpublications\x12=\n" +
-	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\xad\x03\n" +
+	"\rcancellations\x18\x04 \x03(\v2\x17.reprise.v1.WriteResultR\rcancellations\"\xc7\x03\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x125\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x1d.reprise.v1.TransactionStatusR\x06status\x12\x14\n" +
@@ -2781,7 +2890,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"diagnostic\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\f \x01(\tR\n" +
-	"deploymentB\a\n" +
+	"deployment\x12\x18\n" +
+	"\aexpired\x18\r \x01(\bR\aexpiredB\a\n" +
 	"\x05_held\"\xc6\x02\n" +
 	"\x05Audit\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x1e\n" +
@@ -2832,7 +2942,12 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\rR\x05group\"[\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06values\x18\x01 \x03(\v2\x15.reprise.v1.ReadValueR\x06values\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"\x14\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\"=\n" +
+	"\x0fFindNameRequest\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\tR\acounter\x12\x10\n" +
+	"\x03map\x18\x02 \x01(\tR\x03map\"*\n" +
+	"\x10FindNameResponse\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\bR\x06exists\"\x14\n" +
 	"\x12GetTopologyRequest\"]\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
@@ -2957,7 +3072,7 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x06Lookup\x12\x19.reprise.v1.LookupRequest\x1a\x1a.reprise.v1.LookupResponse\x12O\n" +
 	"\x0eStreamOutcomes\x12!.reprise.v1.StreamOutcomesRequest\x1a\x18.reprise.v1.OutcomeBatch0\x01\x129\n" +
 	"\x04Read\x12\x17.reprise.v1.ReadRequest\x1a\x18.reprise.v1.ReadResponse\x12C\n" +
-	"\vGetTopology\x12\x1e.reprise.v1.GetTopologyRequest\x1a\x14.reprise.v1.Topology2\xcf\x04\n" +
+	"\vGetTopology\x12\x1e.reprise.v1.GetTopologyRequest\x1a\x14.reprise.v1.Topology2\x96\x05\n" +
 	"\fAdminService\x12;\n" +
 	"\x06Deploy\x12\x19.reprise.v1.DeployRequest\x1a\x16.reprise.v1.Deployment\x12M\n" +
 	"\x0fStageDeployment\x12\".reprise.v1.StageDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12S\n" +
@@ -2965,7 +3080,8 @@ const file_reprise_v1_api_proto_rawDesc = "" +
 	"\x0fListDeployments\x12\".reprise.v1.ListDeploymentsRequest\x1a#.reprise.v1.ListDeploymentsResponse\x12O\n" +
 	"\x10ChangeDeployment\x12#.reprise.v1.ChangeDeploymentRequest\x1a\x16.reprise.v1.Deployment\x12f\n" +
 	"\x13MigrateTransactions\x12&.reprise.v1.MigrateTransactionsRequest\x1a'.reprise.v1.MigrateTransactionsResponse\x12I\n" +
-	"\rGetNodeStatus\x12 .reprise.v1.GetNodeStatusRequest\x1a\x16.reprise.v1.NodeStatusB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
+	"\rGetNodeStatus\x12 .reprise.v1.GetNodeStatusRequest\x1a\x16.reprise.v1.NodeStatus\x12E\n" +
+	"\bFindName\x12\x1b.reprise.v1.FindNameRequest\x1a\x1c.reprise.v1.FindNameResponseB1Z/github.com/gendry-freight/reprise/api/reprisev1b\x06proto3"
 
 var (
 	file_reprise_v1_api_proto_rawDescOnce sync.Once
@@ -2980,7 +3096,7 @@ func file_reprise_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_reprise_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_reprise_v1_api_proto_goTypes = []any{
 	(PayloadEncoding)(0),                // 0: reprise.v1.PayloadEncoding
 	(ErrorCode)(0),                      // 1: reprise.v1.ErrorCode
@@ -3006,31 +3122,33 @@ var file_reprise_v1_api_proto_goTypes = []any{
 	(*ReadRequest)(nil),                 // 21: reprise.v1.ReadRequest
 	(*ReadValue)(nil),                   // 22: reprise.v1.ReadValue
 	(*ReadResponse)(nil),                // 23: reprise.v1.ReadResponse
-	(*GetTopologyRequest)(nil),          // 24: reprise.v1.GetTopologyRequest
-	(*Topology)(nil),                    // 25: reprise.v1.Topology
-	(*GroupAddresses)(nil),              // 26: reprise.v1.GroupAddresses
-	(*DeployRequest)(nil),               // 27: reprise.v1.DeployRequest
-	(*StageDeploymentRequest)(nil),      // 28: reprise.v1.StageDeploymentRequest
-	(*ActivateDeploymentRequest)(nil),   // 29: reprise.v1.ActivateDeploymentRequest
-	(*Deployment)(nil),                  // 30: reprise.v1.Deployment
-	(*ListDeploymentsRequest)(nil),      // 31: reprise.v1.ListDeploymentsRequest
-	(*ListDeploymentsResponse)(nil),     // 32: reprise.v1.ListDeploymentsResponse
-	(*DeploymentStatus)(nil),            // 33: reprise.v1.DeploymentStatus
-	(*GroupDeploymentStatus)(nil),       // 34: reprise.v1.GroupDeploymentStatus
-	(*ChangeDeploymentRequest)(nil),     // 35: reprise.v1.ChangeDeploymentRequest
-	(*MigrateTransactionsRequest)(nil),  // 36: reprise.v1.MigrateTransactionsRequest
-	(*MigrateTransactionsResponse)(nil), // 37: reprise.v1.MigrateTransactionsResponse
-	(*MigrationFailure)(nil),            // 38: reprise.v1.MigrationFailure
-	(*GetNodeStatusRequest)(nil),        // 39: reprise.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                  // 40: reprise.v1.NodeStatus
-	nil,                                 // 41: reprise.v1.MessageRequest.AttributesEntry
+	(*FindNameRequest)(nil),             // 24: reprise.v1.FindNameRequest
+	(*FindNameResponse)(nil),            // 25: reprise.v1.FindNameResponse
+	(*GetTopologyRequest)(nil),          // 26: reprise.v1.GetTopologyRequest
+	(*Topology)(nil),                    // 27: reprise.v1.Topology
+	(*GroupAddresses)(nil),              // 28: reprise.v1.GroupAddresses
+	(*DeployRequest)(nil),               // 29: reprise.v1.DeployRequest
+	(*StageDeploymentRequest)(nil),      // 30: reprise.v1.StageDeploymentRequest
+	(*ActivateDeploymentRequest)(nil),   // 31: reprise.v1.ActivateDeploymentRequest
+	(*Deployment)(nil),                  // 32: reprise.v1.Deployment
+	(*ListDeploymentsRequest)(nil),      // 33: reprise.v1.ListDeploymentsRequest
+	(*ListDeploymentsResponse)(nil),     // 34: reprise.v1.ListDeploymentsResponse
+	(*DeploymentStatus)(nil),            // 35: reprise.v1.DeploymentStatus
+	(*GroupDeploymentStatus)(nil),       // 36: reprise.v1.GroupDeploymentStatus
+	(*ChangeDeploymentRequest)(nil),     // 37: reprise.v1.ChangeDeploymentRequest
+	(*MigrateTransactionsRequest)(nil),  // 38: reprise.v1.MigrateTransactionsRequest
+	(*MigrateTransactionsResponse)(nil), // 39: reprise.v1.MigrateTransactionsResponse
+	(*MigrationFailure)(nil),            // 40: reprise.v1.MigrationFailure
+	(*GetNodeStatusRequest)(nil),        // 41: reprise.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                  // 42: reprise.v1.NodeStatus
+	nil,                                 // 43: reprise.v1.MessageRequest.AttributesEntry
 }
 var file_reprise_v1_api_proto_depIdxs = []int32{
 	0,  // 0: reprise.v1.Payload.encoding:type_name -> reprise.v1.PayloadEncoding
 	1,  // 1: reprise.v1.Error.code:type_name -> reprise.v1.ErrorCode
 	4,  // 2: reprise.v1.StartRequest.input:type_name -> reprise.v1.Payload
 	4,  // 3: reprise.v1.MessageRequest.payload:type_name -> reprise.v1.Payload
-	41, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
+	43, // 4: reprise.v1.MessageRequest.attributes:type_name -> reprise.v1.MessageRequest.AttributesEntry
 	5,  // 5: reprise.v1.WriteResult.error:type_name -> reprise.v1.Error
 	6,  // 6: reprise.v1.SubmitRequest.starts:type_name -> reprise.v1.StartRequest
 	7,  // 7: reprise.v1.SubmitRequest.sends:type_name -> reprise.v1.MessageRequest
@@ -3050,11 +3168,11 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	20, // 21: reprise.v1.ReadRequest.keys:type_name -> reprise.v1.ReadKey
 	4,  // 22: reprise.v1.ReadValue.value:type_name -> reprise.v1.Payload
 	22, // 23: reprise.v1.ReadResponse.values:type_name -> reprise.v1.ReadValue
-	26, // 24: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
-	33, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
-	34, // 26: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
+	28, // 24: reprise.v1.Topology.groups:type_name -> reprise.v1.GroupAddresses
+	35, // 25: reprise.v1.ListDeploymentsResponse.deployments:type_name -> reprise.v1.DeploymentStatus
+	36, // 26: reprise.v1.DeploymentStatus.groups:type_name -> reprise.v1.GroupDeploymentStatus
 	3,  // 27: reprise.v1.ChangeDeploymentRequest.action:type_name -> reprise.v1.DeploymentAction
-	38, // 28: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
+	40, // 28: reprise.v1.MigrateTransactionsResponse.failures:type_name -> reprise.v1.MigrationFailure
 	6,  // 29: reprise.v1.RepriseService.Start:input_type -> reprise.v1.StartRequest
 	7,  // 30: reprise.v1.RepriseService.Send:input_type -> reprise.v1.MessageRequest
 	7,  // 31: reprise.v1.RepriseService.Publish:input_type -> reprise.v1.MessageRequest
@@ -3064,33 +3182,35 @@ var file_reprise_v1_api_proto_depIdxs = []int32{
 	16, // 35: reprise.v1.RepriseService.Lookup:input_type -> reprise.v1.LookupRequest
 	18, // 36: reprise.v1.RepriseService.StreamOutcomes:input_type -> reprise.v1.StreamOutcomesRequest
 	21, // 37: reprise.v1.RepriseService.Read:input_type -> reprise.v1.ReadRequest
-	24, // 38: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
-	27, // 39: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
-	28, // 40: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
-	29, // 41: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
-	31, // 42: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
-	35, // 43: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
-	36, // 44: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
-	39, // 45: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
-	9,  // 46: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
-	9,  // 47: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
-	9,  // 48: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
-	9,  // 49: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
-	11, // 50: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
-	12, // 51: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
-	17, // 52: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
-	19, // 53: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
-	23, // 54: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
-	25, // 55: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
-	30, // 56: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
-	30, // 57: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
-	30, // 58: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
-	32, // 59: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
-	30, // 60: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
-	37, // 61: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
-	40, // 62: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
-	46, // [46:63] is the sub-list for method output_type
-	29, // [29:46] is the sub-list for method input_type
+	26, // 38: reprise.v1.RepriseService.GetTopology:input_type -> reprise.v1.GetTopologyRequest
+	29, // 39: reprise.v1.AdminService.Deploy:input_type -> reprise.v1.DeployRequest
+	30, // 40: reprise.v1.AdminService.StageDeployment:input_type -> reprise.v1.StageDeploymentRequest
+	31, // 41: reprise.v1.AdminService.ActivateDeployment:input_type -> reprise.v1.ActivateDeploymentRequest
+	33, // 42: reprise.v1.AdminService.ListDeployments:input_type -> reprise.v1.ListDeploymentsRequest
+	37, // 43: reprise.v1.AdminService.ChangeDeployment:input_type -> reprise.v1.ChangeDeploymentRequest
+	38, // 44: reprise.v1.AdminService.MigrateTransactions:input_type -> reprise.v1.MigrateTransactionsRequest
+	41, // 45: reprise.v1.AdminService.GetNodeStatus:input_type -> reprise.v1.GetNodeStatusRequest
+	24, // 46: reprise.v1.AdminService.FindName:input_type -> reprise.v1.FindNameRequest
+	9,  // 47: reprise.v1.RepriseService.Start:output_type -> reprise.v1.WriteResult
+	9,  // 48: reprise.v1.RepriseService.Send:output_type -> reprise.v1.WriteResult
+	9,  // 49: reprise.v1.RepriseService.Publish:output_type -> reprise.v1.WriteResult
+	9,  // 50: reprise.v1.RepriseService.Cancel:output_type -> reprise.v1.WriteResult
+	11, // 51: reprise.v1.RepriseService.Submit:output_type -> reprise.v1.SubmitResponse
+	12, // 52: reprise.v1.RepriseService.Wait:output_type -> reprise.v1.Transaction
+	17, // 53: reprise.v1.RepriseService.Lookup:output_type -> reprise.v1.LookupResponse
+	19, // 54: reprise.v1.RepriseService.StreamOutcomes:output_type -> reprise.v1.OutcomeBatch
+	23, // 55: reprise.v1.RepriseService.Read:output_type -> reprise.v1.ReadResponse
+	27, // 56: reprise.v1.RepriseService.GetTopology:output_type -> reprise.v1.Topology
+	32, // 57: reprise.v1.AdminService.Deploy:output_type -> reprise.v1.Deployment
+	32, // 58: reprise.v1.AdminService.StageDeployment:output_type -> reprise.v1.Deployment
+	32, // 59: reprise.v1.AdminService.ActivateDeployment:output_type -> reprise.v1.Deployment
+	34, // 60: reprise.v1.AdminService.ListDeployments:output_type -> reprise.v1.ListDeploymentsResponse
+	32, // 61: reprise.v1.AdminService.ChangeDeployment:output_type -> reprise.v1.Deployment
+	39, // 62: reprise.v1.AdminService.MigrateTransactions:output_type -> reprise.v1.MigrateTransactionsResponse
+	42, // 63: reprise.v1.AdminService.GetNodeStatus:output_type -> reprise.v1.NodeStatus
+	25, // 64: reprise.v1.AdminService.FindName:output_type -> reprise.v1.FindNameResponse
+	47, // [47:65] is the sub-list for method output_type
+	29, // [29:47] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -3103,16 +3223,16 @@ func file_reprise_v1_api_proto_init() {
 	}
 	file_reprise_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_reprise_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[27].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
-	file_reprise_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
+	file_reprise_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_v1_api_proto_rawDesc), len(file_reprise_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -25,6 +25,16 @@ type transactionOutput struct {
 	ErrorMessage   string        `json:"error_message,omitempty"`
 	ReleasePending bool          `json:"release_pending,omitempty"`
 	Held           bool          `json:"held,omitempty"`
+	Expired        bool          `json:"expired,omitempty"`
+}
+
+func newTransactionOutput(t client.Transaction) transactionOutput {
+	if t.Expired {
+		t.Result = nil
+	}
+	return transactionOutput{
+		t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held, t.Expired,
+	}
 }
 
 // printTransactions prints one line per transaction, as a row or as a JSON object.
@@ -37,7 +47,7 @@ func printTransactions(command *cobra.Command, flags *clusterFlags, hasHeader bo
 	for _, t := range transactions {
 		switch {
 		case flags.printsJSON:
-			if err := encoder.Encode(transactionOutput{t.ID, t.Status, t.Group, t.Result, t.Timestamp, t.ErrorCode, t.ErrorMessage, t.ReleasePending, t.Held}); err != nil {
+			if err := encoder.Encode(newTransactionOutput(t)); err != nil {
 				return err
 			}
 		case t.Held:

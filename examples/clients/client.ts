@@ -39,8 +39,11 @@ export interface Message {
   payload?: object;
 }
 
+/** An expired outcome is past the cluster's retention period, and has no result. */
 export type Outcome<Result> =
-  { status: "committed"; result: Result; timestamp: bigint } | { status: "aborted"; error_code: string; error_message?: string };
+  | { status: "committed"; expired?: undefined; result: Result; timestamp: bigint }
+  | { status: "committed"; expired: true; timestamp: bigint }
+  | { status: "aborted"; expired?: true; error_code: string; error_message?: string };
 
 /** The response to a call had an HTTP status other than 200. */
 export class ResponseError extends Error {

@@ -11,6 +11,9 @@ async function waitForResult<Result>(client: Client, id: string): Promise<Result
   if (outcome.status === "aborted") {
     throw new Error(`transaction ${id} aborted with ${outcome.error_code}: ${outcome.error_message ?? ""}`);
   }
+  if (outcome.expired) {
+    throw new Error(`transaction ${id} committed, but its result is past the retention period`);
+  }
   return outcome.result;
 }
 

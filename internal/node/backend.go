@@ -65,6 +65,12 @@ func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*rep
 	})
 }
 
+func (b backend) FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error) {
+	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) {
+		r.FindName(request, done)
+	})
+}
+
 func (b backend) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
 	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
 		r.StageDeployment(executable, done)

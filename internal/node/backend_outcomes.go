@@ -61,7 +61,7 @@ func (w *outcomeWatch) getBlock(cursor uint64, includeAudit bool) []*historypb.B
 	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
 		return nil
 	}
-	if !includeAudit {
+	if !includeAudit && !replica.NeedsAudits(block) {
 		block.Audits = nil
 	}
 	return []*historypb.Block{block}
@@ -131,6 +131,9 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 			return nil, err
 		}
 		batch, err := replica.ConvertBlocks(b.config.Self.Group, cursor, blocks)
+		if !includeAudit {
+			replica.RemoveAudits(batch.GetTransactions())
+		}
 		if err != nil || len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
 			return batch, err
 		}

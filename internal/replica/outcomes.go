@@ -38,7 +38,14 @@ func newPayload(encoded []byte) *reprisev1.Payload {
 	return apipayload.New(encoded)
 }
 
-// fillTransaction copies a stored outcome into its API form. audit may be nil.
+// mayBeExpired reports whether outcome has none of the details that retention removes. A program can abort with an
+// empty message, so only the absence of the audit proves the expiry.
+func mayBeExpired(outcome *historypb.Outcome) bool {
+	return outcome != nil && len(outcome.Result) == 0 && outcome.ErrorMessage == ""
+}
+
+// fillTransaction copies a stored outcome into its API form. audit may be nil, but if mayBeExpired(outcome), only
+// because the history has none.
 func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outcome, audit *historypb.Audit) {
 	transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED
 	if outcome.ErrorCode != "" {
@@ -49,6 +56,15 @@ func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outc
 	transaction.ReleasePending = outcome.ReleasePending
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
+	} else if mayBeExpired(outcome) {
+		transaction.MarkExpired()
+	}
+}
+
+// RemoveAudits removes the audits that were read only to detect expiry.
+func RemoveAudits(transactions []*reprisev1.Transaction) {
+	for _, transaction := range transactions {
+		transaction.Audit = nil
 	}
 }
 

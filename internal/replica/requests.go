@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/history"
@@ -54,7 +55,7 @@ func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.
 				closedIDs, closed = append(closedIDs, id), append(closed, transactions[i])
 			}
 		}
-		r.history.FindOutcomes(closedIDs, request.IncludeAudit, func(entries []history.Entry, err error) {
+		r.findOutcomes(closedIDs, request.IncludeAudit, func(entries []history.Entry, err error) {
 			if err != nil {
 				done(nil, r.newUnavailableError(err))
 				return
@@ -64,8 +65,23 @@ func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.
 					fillTransaction(closed[i], entry.Outcome, entry.Audit)
 				}
 			}
+			if !request.IncludeAudit {
+				RemoveAudits(closed)
+			}
 			done(&reprisev1.LookupResponse{Transactions: transactions}, nil)
 		})
+	})
+}
+
+// findOutcomes also returns the audits if fillTransaction needs them.
+func (r *Replica) findOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error)) {
+	r.history.FindOutcomes(ids, includeAudit, func(entries []history.Entry, err error) {
+		needsAudit := func(entry history.Entry) bool { return mayBeExpired(entry.Outcome) }
+		if !includeAudit && slices.ContainsFunc(entries, needsAudit) {
+			r.history.FindOutcomes(ids, true, done)
+		} else {
+			done(entries, err)
+		}
 	})
 }
 
@@ -87,8 +103,17 @@ func (r *Replica) ReadOutcomes(cursor uint64, includeAudit bool, done func([]*hi
 			done(nil, r.newUnavailableError(err))
 			return
 		}
+		if !includeAudit && slices.ContainsFunc(blocks, NeedsAudits) {
+			r.ReadOutcomes(cursor, true, done)
+			return
+		}
 		done(blocks, nil)
 	})
+}
+
+// NeedsAudits reports whether ConvertBlocks needs the audits of block to detect expiry.
+func NeedsAudits(block *historypb.Block) bool {
+	return slices.ContainsFunc(block.Outcomes, mayBeExpired)
 }
 
 // GetStatus returns the state of this replica.

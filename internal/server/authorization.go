@@ -47,7 +47,7 @@ func (c *caller) checkWrite(write routing.Write) *reprisev1.Error {
 func submitAllowedWrites(ctx context.Context, router *routing.Router, writes []routing.Write) []*reprisev1.WriteResult {
 	origin := getCaller(ctx)
 	if !slices.ContainsFunc(writes, func(write routing.Write) bool { return origin.checkWrite(write) != nil }) {
-		return router.Submit(ctx, writes)
+		return origin.filterWriteResults(router.Submit(ctx, writes))
 	}
 	results := make([]*reprisev1.WriteResult, len(writes))
 	var allowed []routing.Write
@@ -59,7 +59,7 @@ func submitAllowedWrites(ctx context.Context, router *routing.Router, writes []r
 			allowed, allowedIndexes = append(allowed, write), append(allowedIndexes, index)
 		}
 	}
-	for allowedIndex, result := range router.Submit(ctx, allowed) {
+	for allowedIndex, result := range origin.filterWriteResults(router.Submit(ctx, allowed)) {
 		results[allowedIndexes[allowedIndex]] = result
 	}
 	return results
@@ -98,15 +98,6 @@ func (c *caller) checkRead(keys []*reprisev1.ReadKey) *reprisev1.Error {
 		}
 	}
 	return nil
-}
-
-// removeTentativeState removes the panic of a held transaction, whose value can hold uncommitted data.
-func (c *caller) removeTentativeState(transactions ...*reprisev1.Transaction) {
-	for _, transaction := range transactions {
-		if transaction.GetDiagnostic() != "" && transaction.Status == reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN && !c.scopes.AllowsAll(token.Administer) {
-			transaction.Diagnostic = ""
-		}
-	}
 }
 
 // filterStatus returns the fields that the caller may see. Alarms and reasons name transactions, and the

@@ -11,7 +11,7 @@ func TestOnlyAdministratorsSeeTentativeStateAndAlarms(t *testing.T) {
 	for _, action := range []token.Action{token.Read, token.Metrics, token.Administer} {
 		origin, isAdministrator := &caller{scopes: token.Scopes{{Action: action}}}, action == token.Administer
 		held := &reprisev1.Transaction{Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN, Diagnostic: "panic: balance is 5"}
-		origin.removeTentativeState(held, nil)
+		origin.filterTransactions(held, nil)
 		status := origin.filterStatus(&reprisev1.NodeStatus{Serving: true, Reason: "c-1", Alarms: []string{"c-1"}, OpenTransactionCount: 1})
 		if (held.Diagnostic != "") != isAdministrator || (status.Reason != "") != isAdministrator || (len(status.Alarms) > 0) != isAdministrator ||
 			(status.OpenTransactionCount == 0) != (action == token.Read) || !status.Serving {

@@ -23,6 +23,8 @@ type Backend interface {
 	// Read coordinates a snapshot read of keys in any groups. It works on any replica, and fails with
 	// UNAVAILABLE, naming the group, if a group does not answer within a few seconds.
 	Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
+	// FindName reports whether the group declares a counter or map, or has data under its name.
+	FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error)
 	// StageDeployment and ActivateDeployment are idempotent.
 	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
 	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)

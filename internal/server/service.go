@@ -23,6 +23,7 @@ type service struct {
 	// localRouter serves requests that disable forwarding. Every forwarded request does, so a request is
 	// forwarded at most once.
 	localRouter, forwardingRouter *routing.Router
+	names                         *routing.NameChecker
 }
 
 func (s *service) selectRouter(ctx context.Context) *routing.Router {
@@ -114,7 +115,7 @@ func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*re
 	}
 	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, limits.DefaultWaitTimeout)
 	transaction, err := s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit)
-	getCaller(ctx).removeTentativeState(transaction)
+	getCaller(ctx).filterTransactions(transaction)
 	return EncodeResult(transaction, preferTokenError(ctx, err))
 }
 
@@ -126,7 +127,7 @@ func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) 
 		return nil, rpc.EncodeError(err)
 	}
 	response, err := s.selectRouter(ctx).Lookup(ctx, request)
-	getCaller(ctx).removeTentativeState(response.GetTransactions()...)
+	getCaller(ctx).filterTransactions(response.GetTransactions()...)
 	return EncodeResult(response, err)
 }
 
@@ -134,7 +135,11 @@ func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamO
 	if err := cmp.Or(getCaller(ctx).checkStream(), validation.CheckGroup(request.Group, len(s.topology.Groups))); err != nil {
 		return rpc.EncodeError(err)
 	}
-	return EncodeError(preferTokenError(ctx, s.selectRouter(ctx).StreamOutcomes(ctx, request, stream.Send)))
+	err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
+		getCaller(ctx).filterTransactions(batch.Transactions...)
+		return stream.Send(batch)
+	})
+	return EncodeError(preferTokenError(ctx, err))
 }
 
 func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
@@ -149,7 +154,20 @@ func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*re
 	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
 		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
 	}
+	if err == nil {
+		err = s.names.CheckRead(ctx, request.Keys, response.Values)
+	}
 	return EncodeResult(response, err)
+}
+
+func (s *service) FindName(
+	ctx context.Context, request *reprisev1.FindNameRequest,
+) (*reprisev1.FindNameResponse, error) {
+	if (request.Counter == "") == (request.Map == "") {
+		return nil, rpc.EncodeError(validation.NewError("counter", "exactly one of counter and map must be set"))
+	}
+	exists, err := s.backend.FindName(ctx, request)
+	return EncodeResult(&reprisev1.FindNameResponse{Exists: exists}, err)
 }
 
 func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {

@@ -79,6 +79,8 @@ const (
 	// AdminServiceGetNodeStatusProcedure is the fully-qualified name of the AdminService's
 	// GetNodeStatus RPC.
 	AdminServiceGetNodeStatusProcedure = "/reprise.v1.AdminService/GetNodeStatus"
+	// AdminServiceFindNameProcedure is the fully-qualified name of the AdminService's FindName RPC.
+	AdminServiceFindNameProcedure = "/reprise.v1.AdminService/FindName"
 )
 
 // RepriseServiceClient is a client for the reprise.v1.RepriseService service.
@@ -99,7 +101,7 @@ type RepriseServiceClient interface {
 	Lookup(context.Context, *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
 	// Streams the outcomes of one group in the order of its log.
 	StreamOutcomes(context.Context, *reprisev1.StreamOutcomesRequest) (*connect.ServerStreamForClient[reprisev1.OutcomeBatch], error)
-	// Reads committed counters and map entries as one snapshot.
+	// Reads committed counters and map entries as one snapshot. A name without a declaration or data is refused.
 	Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
 	// Returns the addresses of all nodes, for routing.
 	GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error)
@@ -297,7 +299,7 @@ type RepriseServiceHandler interface {
 	Lookup(context.Context, *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
 	// Streams the outcomes of one group in the order of its log.
 	StreamOutcomes(context.Context, *reprisev1.StreamOutcomesRequest, *connect.ServerStream[reprisev1.OutcomeBatch]) error
-	// Reads committed counters and map entries as one snapshot.
+	// Reads committed counters and map entries as one snapshot. A name without a declaration or data is refused.
 	Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
 	// Returns the addresses of all nodes, for routing.
 	GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error)
@@ -457,6 +459,8 @@ type AdminServiceClient interface {
 	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	// Returns the state of the node that receives the request. Every token may call it; its scopes select the fields.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
+	// Reports whether the group that the receiving node leads declares a counter or map, or has data under its name.
+	FindName(context.Context, *reprisev1.FindNameRequest) (*reprisev1.FindNameResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the reprise.v1.AdminService service. By default, it
@@ -512,6 +516,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("GetNodeStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		findName: connect.NewClient[reprisev1.FindNameRequest, reprisev1.FindNameResponse](
+			httpClient,
+			baseURL+AdminServiceFindNameProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FindName")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -524,6 +534,7 @@ type adminServiceClient struct {
 	changeDeployment    *connect.Client[reprisev1.ChangeDeploymentRequest, reprisev1.Deployment]
 	migrateTransactions *connect.Client[reprisev1.MigrateTransactionsRequest, reprisev1.MigrateTransactionsResponse]
 	getNodeStatus       *connect.Client[reprisev1.GetNodeStatusRequest, reprisev1.NodeStatus]
+	findName            *connect.Client[reprisev1.FindNameRequest, reprisev1.FindNameResponse]
 }
 
 // Deploy calls reprise.v1.AdminService.Deploy.
@@ -589,6 +600,15 @@ func (c *adminServiceClient) GetNodeStatus(ctx context.Context, req *reprisev1.G
 	return nil, err
 }
 
+// FindName calls reprise.v1.AdminService.FindName.
+func (c *adminServiceClient) FindName(ctx context.Context, req *reprisev1.FindNameRequest) (*reprisev1.FindNameResponse, error) {
+	response, err := c.findName.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the reprise.v1.AdminService service.
 type AdminServiceHandler interface {
 	// Stores an executable in every group, then routes new transactions of its programs to it.
@@ -605,6 +625,8 @@ type AdminServiceHandler interface {
 	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
 	// Returns the state of the node that receives the request. Every token may call it; its scopes select the fields.
 	GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error)
+	// Reports whether the group that the receiving node leads declares a counter or map, or has data under its name.
+	FindName(context.Context, *reprisev1.FindNameRequest) (*reprisev1.FindNameResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -656,6 +678,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("GetNodeStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFindNameHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceFindNameProcedure,
+		svc.FindName,
+		connect.WithSchema(adminServiceMethods.ByName("FindName")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/reprise.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceDeployProcedure:
@@ -672,6 +700,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceMigrateTransactionsHandler.ServeHTTP(w, r)
 		case AdminServiceGetNodeStatusProcedure:
 			adminServiceGetNodeStatusHandler.ServeHTTP(w, r)
+		case AdminServiceFindNameProcedure:
+			adminServiceFindNameHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -707,4 +737,8 @@ func (UnimplementedAdminServiceHandler) MigrateTransactions(context.Context, *re
 
 func (UnimplementedAdminServiceHandler) GetNodeStatus(context.Context, *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.GetNodeStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FindName(context.Context, *reprisev1.FindNameRequest) (*reprisev1.FindNameResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("reprise.v1.AdminService.FindName is not implemented"))
 }

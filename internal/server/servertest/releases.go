@@ -24,3 +24,6 @@ func (n *Node) ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequ
 func (n *Node) MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
 	return nil, errNotModeled
 }
+
+// FindName implements server.Backend. Every name exists.
+func (n *Node) FindName(context.Context, *reprisev1.FindNameRequest) (bool, error) { return true, nil }
