@@ -15,7 +15,7 @@ overload charge nothing. A task counts as blocked only while no goroutine is run
 Two cases escape the watchdog:
 
 - A loop that cannot be preempted stops the heartbeats. The node kills the worker, and blames the task
-  only if it ran alone and the process used more CPU time than the limit.
+  only if it ran alone and the process used more user time than the limit after its last heartbeat.
 - One huge allocation could be filled before the next sample. On Linux, `RLIMIT_AS` refuses it.
 
 A failed heartbeat also ends a looping worker whose node has died. Linux adds a parent-death signal.
@@ -55,6 +55,29 @@ meanwhile had a median latency of 0.3 ms and a maximum of 12 ms.
 The column "Rest of its batch" needs `Execute` to deliver results in parts. Its first version returned all
 results together, so the rest of the batch waited for the verdict, and sixteen such batches stalled a deployment.
 
+## The task or the machine
+
+The node first read every "out of memory" of the Go runtime as `memory_limit`, because the worker's own `RLIMIT_AS` causes
+that. So does an inherited limit or strict overcommit, and a leader with one aborted steps that were within the limit.
+
+| Option | Assessment |
+|---|---|
+| Check the machine's free memory, cgroup and limits | It races with other processes, and each cause needs its own probe. |
+| Let the worker report | No code runs after a fatal error, and suspended transactions keep executables of earlier releases. |
+| `ru_maxrss` | A refused allocation never becomes resident. |
+| Read the sizes in the runtime's message | Chosen. A task fails only if the refused block exceeds the limit, or with the heap twice the limit. |
+
+Every other refusal of memory, threads or descriptors, and every signal from outside, is now a fault of the machine. If a Go
+release rewords the sizes, steps are delayed instead of aborted, and `allocate-once` in the tests fails.
+
+Reclassifying was not enough. A replica gave up leadership only if all batches of a deployment failed for 2 s, and the small
+steps beside a large one kept succeeding. That also hid the out-of-memory killer. Five such ends of one task now raise the alarm
+at once. A follower abstains from that replay, as it did with `memory_limit`, instead of retrying forever.
+
+Two rules charged the machine's trouble as CPU time. A worker that stopped sending heartbeats was blamed for the CPU time of its
+whole life, so one that was paused after 1 s of its permitted 4 s got `cpu_limit`. And system time counted, which includes the
+page reclaim of a machine without free memory. The watchdog now reads user time only.
+
 ## What remains imprecise
 
 Page faults and marking make small allocations so slow that they can reach the CPU limit before the memory
@@ -62,4 +85,5 @@ limit. A worker above an eighth of the memory limit therefore gets four times th
 8-byte nodes still ended as `cpu_limit` in two runs of three. It aborts alone either way.
 
 The node cannot tell the kernel's out-of-memory killer, or a program that signals itself, from an
-operator's `kill`. After five such ends of one task, its batch gets an error and no failure code.
+operator's `kill`. After five such ends of one task, its batch gets an error and no failure code. If no machine of a
+group can supply the limit, such a task passes leadership around until its transaction is cancelled or reaches its deadline.

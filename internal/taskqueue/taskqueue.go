@@ -30,8 +30,13 @@ const (
 	batchTasksField = 1
 )
 
-// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
-const CodeDeploymentRemoved = "deployment_removed"
+// The failure codes that the queue adds to those of workers.
+const (
+	// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
+	CodeDeploymentRemoved = "deployment_removed"
+	// CodeMachineFault is the failure code of a task that was dropped after EnableDropping.
+	CodeMachineFault = "machine_fault"
+)
 
 var errNotStored = errors.New("the executable is not yet stored on this node")
 
@@ -51,9 +56,14 @@ type Config struct {
 type Queue struct {
 	config Config
 	// queues has one element per deployment that has had a task.
-	queues               []*deploymentQueue
-	taskCount, byteCount int
-	closed               bool
+	queues                 []*deploymentQueue
+	taskCount, byteCount   int
+	closed                 bool
+	dropsAfterMachineFault bool
+	// machineFault is the last error that matched platform.ErrMachineFault, at machineFaultTime. The success of
+	// other batches does not clear it: they may merely need less memory.
+	machineFault     error
+	machineFaultTime time.Duration
 }
 
 type batch struct {
@@ -81,6 +91,10 @@ type deploymentQueue struct {
 
 // New returns an empty queue.
 func New(config Config) *Queue { return &Queue{config: config} }
+
+// EnableDropping ends the unanswered tasks of a batch with CodeMachineFault after platform.ErrMachineFault, instead
+// of retrying them. It is for tasks that other replicas execute too.
+func (q *Queue) EnableDropping() { q.dropsAfterMachineFault = true }
 
 // Add queues a copy of task. done runs on the loop, unless the queue is closed first.
 func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
@@ -159,8 +173,7 @@ func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
 		return
 	}
 	if q.config.IsRemoved(d.deployment) {
-		failure := &programpb.TaskResult{FailureCode: CodeDeploymentRemoved, FailureMessage: "the deployment was removed"}
-		q.config.Loop.After(0, func() { q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks))) })
+		q.config.Loop.After(0, func() { q.failTasks(d, b, CodeDeploymentRemoved, "the deployment was removed") })
 		return
 	}
 	path, isStored := q.config.FindExecutable(d.deployment)
@@ -169,12 +182,30 @@ func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
 		return
 	}
 	q.config.Executor.Execute(path, b.encoded, func(results []*programpb.TaskResult, err error) {
-		if err != nil {
+		switch {
+		case err == nil:
+			q.deliverResults(d, b, results)
+		case errors.Is(err, platform.ErrMachineFault):
+			q.handleMachineFault(d, b, err)
+		default:
 			q.retryBatch(d, b, err)
-			return
 		}
-		q.deliverResults(d, b, results)
 	})
+}
+
+func (q *Queue) handleMachineFault(d *deploymentQueue, b *batch, err error) {
+	q.machineFault, q.machineFaultTime = err, q.config.Loop.Now()
+	if q.dropsAfterMachineFault {
+		q.failTasks(d, b, CodeMachineFault, err.Error())
+	} else {
+		q.retryBatch(d, b, err)
+	}
+}
+
+// failTasks ends the unanswered tasks of b.
+func (q *Queue) failTasks(d *deploymentQueue, b *batch, code, message string) {
+	failure := &programpb.TaskResult{FailureCode: code, FailureMessage: message}
+	q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks)))
 }
 
 func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programpb.TaskResult) {
@@ -211,8 +242,12 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
 
 // GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance,
-// or for longer than downloadTolerance if its executable is absent.
+// or for longer than downloadTolerance if its executable is absent. It returns a machine fault at once, and for the
+// duration of tolerance, because the executor has already made several attempts.
 func (q *Queue) GetFailure(tolerance time.Duration) error {
+	if q.machineFault != nil && q.config.Loop.Now()-q.machineFaultTime < tolerance {
+		return q.machineFault
+	}
 	for _, d := range q.queues {
 		duration := q.config.Loop.Now() - d.failingSince
 		if d.failure != nil && duration > tolerance && (duration > downloadTolerance || !errors.Is(d.failure, errNotStored)) {

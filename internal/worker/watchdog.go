@@ -111,9 +111,10 @@ func (d *watchdog) checkLimits() *programpb.TaskResult {
 	return nil
 }
 
-// getCPUTime returns the user and system time of the process.
+// getCPUTime returns the user time of the process. System time depends on the machine: one that is short of memory
+// reclaims pages in the faulting thread. A task that stays in system calls reaches the limit of blocked time.
 func getCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano())
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -21,7 +22,8 @@ type exitReport struct {
 	// task can be the cause.
 	failure *programpb.TaskResult
 	// reportedByWorker means that the worker wrote all earlier results and then failure.
-	reportedByWorker  bool
+	reportedByWorker bool
+	// killedFromOutside means that a signal or a shortage of the machine ended the worker.
 	killedFromOutside bool
 }
 
@@ -35,29 +37,57 @@ func (c *process) waitForExit(failure *programpb.TaskResult, readErr error) exit
 	killCause := context.Cause(c.ctx)
 	c.kill(nil)
 
-	state, fatalLine := c.command.ProcessState, c.output.fatalLine
+	state, crash := c.command.ProcessState, &c.output.crash
+	description := strings.TrimSuffix(fmt.Sprintf("%v: %s", state, crash.fatalLine), ": ")
 	switch {
 	case failure != nil:
 		return exitReport{description: failure.FailureMessage, failure: failure, reportedByWorker: true}
 	case killCause != nil:
 		exit := exitReport{description: killCause.Error()}
-		if errors.Is(killCause, errHeartbeatTimeout) && state != nil && state.UserTime()+state.SystemTime() > c.settings.TimeLimit {
+		if errors.Is(killCause, errHeartbeatTimeout) && c.getSilentCPUTime() > c.settings.TimeLimit {
 			exit.failure = c.settings.NewCPUFailure()
 		}
 		return exit
-	case state == nil || !state.Exited() || strings.HasPrefix(fatalLine, quitMarker):
-		return exitReport{description: state.String(), killedFromOutside: true}
-	case strings.Contains(fatalLine, "stack overflow"):
+	case state == nil || !state.Exited() || crash.isExternal():
+		return exitReport{description: description, killedFromOutside: true}
+	case crash.isStackOverflow():
 		failure = c.settings.NewStackFailure()
-	case strings.Contains(fatalLine, "out of memory") || strings.Contains(fatalLine, "cannot allocate memory"):
+	case crash.isShortage() && crash.exceedsMemoryLimit(c.settings.MemoryLimitBytes):
 		failure = c.settings.NewMemoryFailure()
+	case crash.isShortage():
+		return exitReport{description: description, killedFromOutside: true}
 	default:
 		failure = &programpb.TaskResult{
-			FailureCode:    abortcode.WorkerCrash,
-			FailureMessage: strings.TrimSuffix(fmt.Sprintf("one step ended its worker with %v: %s", state, fatalLine), ": "),
+			FailureCode: abortcode.WorkerCrash, FailureMessage: "one step ended its worker with " + description,
 		}
 	}
 	return exitReport{description: state.String(), failure: failure}
+}
+
+// getSilentCPUTime returns a lower bound on the user time that an exited process used after its last frame. Before
+// that frame, its one thread of Go code cannot have used more than the elapsed time. System time is left out, because
+// a machine that is short of memory spends it on reclaiming pages.
+func (c *process) getSilentCPUTime() time.Duration {
+	if c.command.ProcessState == nil {
+		return 0
+	}
+	return c.command.ProcessState.UserTime() - c.responseTimes.lastReadOffset
+}
+
+// timedReader records when it last returned data.
+type timedReader struct {
+	reader    io.Reader
+	startTime time.Time
+	// lastReadOffset counts from startTime.
+	lastReadOffset time.Duration
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.reader.Read(buffer)
+	if byteCount > 0 {
+		r.lastReadOffset = time.Since(r.startTime)
+	}
+	return byteCount, err
 }
 
 func (c *process) explainMissingManifest(exit exitReport) error {

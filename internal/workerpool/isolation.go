@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
@@ -61,11 +62,20 @@ func (p *Pool) judgeSuspectLocked(j *job, exit exitReport) {
 		p.deliverResultsLocked(j.batch)
 		return
 	}
-	if j.attemptCount++; j.attemptCount == maxAloneAttempts {
-		p.finishBatchLocked(j.batch, fmt.Errorf("%d workers in a row ended for a reason outside their task, the last with: %s", j.attemptCount, exit.description))
+	j.attemptCount++
+	if j.attemptCount == maxAloneAttempts {
+		p.failIsolatedJobLocked(j, fmt.Errorf("%d workers in a row ended for a reason outside their task, the last with: %s",
+			j.attemptCount, exit.description))
 		return
 	}
 	p.isolationQueue = slices.Insert(p.isolationQueue, 0, j)
+}
+
+// failIsolatedJobLocked ends the batch of j with platform.ErrMachineFault. The shared workers may still be working.
+func (p *Pool) failIsolatedJobLocked(j *job, cause error) {
+	task := j.listUnansweredTasks()[0].header
+	p.finishBatchLocked(j.batch,
+		fmt.Errorf("%w of %q in transaction %q: %w", platform.ErrMachineFault, task.Name, task.TransactionId, cause))
 }
 
 func (j *job) listUnansweredTasks() []unansweredTask {

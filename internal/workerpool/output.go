@@ -13,21 +13,15 @@ const (
 	// At most maxLinesPerWindow lines of one worker are logged in each logWindow.
 	maxLinesPerWindow = 50
 	logWindow         = 10 * time.Second
-
-	// quitMarker starts the Go runtime's report of SIGQUIT, after which it exits instead of being killed.
-	quitMarker = "SIGQUIT: "
 )
-
-// fatalMarkers start the lines with which the Go runtime explains why it ends a process.
-var fatalMarkers = []string{"fatal error: ", "panic: ", quitMarker}
 
 // outputMonitor receives a worker's standard output and error. It logs a bounded part, and keeps what
 // explains an exit. Its fields may be read once the process has exited.
 type outputMonitor struct {
 	logger *slog.Logger
-	// firstBytes is the start of the output, and fatalLine is the last line with a fatal marker.
+	// firstBytes is the start of the output.
 	firstBytes []byte
-	fatalLine  string
+	crash      crashReport
 
 	line            []byte
 	windowStart     time.Time
@@ -54,13 +48,7 @@ func (m *outputMonitor) flushLine() {
 	if m.line = m.line[:0]; line == "" {
 		return
 	}
-	for _, marker := range fatalMarkers {
-		// The program may have printed something without a line break before it.
-		if index := strings.Index(line, marker); index >= 0 {
-			m.fatalLine = line[index:]
-			break
-		}
-	}
+	m.crash.addLine(line)
 	if now := time.Now(); now.Sub(m.windowStart) >= logWindow {
 		m.windowStart, m.windowLineCount = now, 0
 	}

@@ -39,10 +39,11 @@ type process struct {
 	settings protocol.Settings
 	command  *exec.Cmd
 
-	requests    *os.File
-	rawRequests syscall.RawConn
-	responses   *bufio.Reader
-	output      *outputMonitor
+	requests      *os.File
+	rawRequests   syscall.RawConn
+	responses     *bufio.Reader
+	responseTimes timedReader
+	output        *outputMonitor
 	// exited is closed once the process has been reaped and its output has been read.
 	exited chan struct{}
 }
@@ -90,7 +91,8 @@ func trySpawnProcess(ctx context.Context, path string, settings protocol.Setting
 	}
 	defer responseWriter.Close()
 	context.AfterFunc(child.ctx, func() { responseReader.Close() })
-	child.requests, child.responses = requestWriter, bufio.NewReaderSize(responseReader, protocol.PipeBytes)
+	child.responseTimes = timedReader{reader: responseReader, startTime: time.Now()}
+	child.requests, child.responses = requestWriter, bufio.NewReaderSize(&child.responseTimes, protocol.PipeBytes)
 	if child.rawRequests, err = requestWriter.SyscallConn(); err != nil {
 		return nil, err
 	}

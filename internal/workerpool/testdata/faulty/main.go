@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -49,9 +50,15 @@ var behaviors = map[string]func(input) string{
 		return in.Text
 	},
 	// compute uses the CPU time in Text.
-	"compute": func(in input) string {
-		duration, _ := time.ParseDuration(in.Text)
-		for start := getCPUTime(); getCPUTime()-start < duration; {
+	"compute": useCPUTime,
+	// compute-and-stop holds 100 MiB, which quadruples its CPU limit, and is then stopped like a paused machine.
+	"compute-and-stop": func(in input) string {
+		retained = [][]byte{make([]byte, 100<<20)}
+		useCPUTime(in)
+		if _, err := os.Stat(in.ReleasePath); err != nil {
+			_ = os.WriteFile(in.ReleasePath, nil, 0o600)
+			_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+			time.Sleep(100 * time.Millisecond)
 		}
 		return in.Text
 	},
@@ -82,6 +89,25 @@ var behaviors = map[string]func(input) string{
 			runtime.KeepAlive(head)
 		}
 	},
+	// allocate holds the number of MiB in Text in one slice.
+	"allocate": func(in input) string {
+		mebibytes, _ := strconv.Atoi(in.Text)
+		retained = [][]byte{make([]byte, mebibytes<<20)}
+		time.Sleep(20 * time.Millisecond)
+		return in.Text
+	},
+	// fault-pages uses the CPU time in Text, nearly all of it in the kernel's page fault handler.
+	"fault-pages": func(in input) string {
+		duration, _ := time.ParseDuration(in.Text)
+		for start := getCPUTime(); getCPUTime()-start < duration; {
+			pages, _ := syscall.Mmap(-1, 0, 1<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+			for offset := 0; offset < len(pages); offset += os.Getpagesize() {
+				pages[offset] = 1
+			}
+			_ = syscall.Munmap(pages)
+		}
+		return in.Text
+	},
 	"allocate-once": func(input) string { return strings.Repeat("x", 8<<30)[:1] },
 	"exit":          func(input) string { os.Exit(0); return "" },
 	"panic-in-goroutine": func(input) string {
@@ -89,6 +115,15 @@ var behaviors = map[string]func(input) string{
 		select {}
 	},
 	"goexit": func(input) string { runtime.Goexit(); return "" },
+}
+
+func useCPUTime(in input) string {
+	duration, _ := time.ParseDuration(in.Text)
+	for start := getCPUTime(); getCPUTime()-start < duration; {
+		for range 100_000 {
+		}
+	}
+	return in.Text
 }
 
 func getCPUTime() time.Duration {
