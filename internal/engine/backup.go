@@ -28,6 +28,11 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 func (s *State) MarkRestored(backupID string) {
 	s.root.BackupCut, s.root.Exclusion = nil, nil
 	s.root.Restoration = &enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
+	if s.GetFormatVersion() >= formatversion.CheckedCursors {
+		s.root.Restoration.HistorySequence = s.root.HistorySequence
+	}
+	// The new cluster must not fetch from the source's URLs or expire results by its retention.
+	s.root.Configuration = nil
 }
 
 // GetRestoration returns nil unless the group was restored from a backup. The caller must not modify it.

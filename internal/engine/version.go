@@ -16,7 +16,15 @@ func (s *State) raiseFormatVersion(version uint32) {
 	hadOrdering := s.hasOrdering()
 	s.root.FormatVersion = version
 	if !hadOrdering && s.hasOrdering() {
-		s.root.LastVersion2Sequence = s.root.Sequence
+		s.root.LastVersion2Sequence, s.root.LastVersion2HistorySequence = s.root.Sequence, s.root.HistorySequence
 		s.queueVersion2WakeUps()
 	}
+}
+
+// GetLastVersion2HistorySequence returns the last block of the history that precedes format version 3.
+func (s *State) GetLastVersion2HistorySequence() uint64 {
+	if s.GetFormatVersion() < formatversion.CheckedCursors {
+		return s.root.HistorySequence
+	}
+	return s.root.LastVersion2HistorySequence
 }

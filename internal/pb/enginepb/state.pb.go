@@ -116,9 +116,11 @@ type Root struct {
 	// The value of sequence when the format version reached 3. Holds up to this position may lack their timeout_time.
 	LastVersion2Sequence uint64 `protobuf:"varint,19,opt,name=last_version2_sequence,json=lastVersion2Sequence,proto3" json:"last_version2_sequence,omitempty"`
 	// A hash chain over the results of entries that the other fields and the attested containers do not retain.
-	OutputHash    uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OutputHash uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
+	// The value of history_sequence when the format version reached 3.
+	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -284,6 +286,13 @@ func (x *Root) GetOutputHash() uint64 {
 	return 0
 }
 
+func (x *Root) GetLastVersion2HistorySequence() uint64 {
+	if x != nil {
+		return x.LastVersion2HistorySequence
+	}
+	return 0
+}
+
 type Restoration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -295,9 +304,11 @@ type Restoration struct {
 	HoldsTimers     bool `protobuf:"varint,4,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
 	RepeatsRequests bool `protobuf:"varint,5,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
 	// Root.sequence when holds_timers was cleared. The source cluster may have run the transactions up to it.
-	LastSequence  uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastSequence uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// Root.history_sequence in the backup, from format version 3.
+	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -368,6 +379,13 @@ func (x *Restoration) GetRepeatsRequests() bool {
 func (x *Restoration) GetLastSequence() uint64 {
 	if x != nil {
 		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *Restoration) GetHistorySequence() uint64 {
+	if x != nil {
+		return x.HistorySequence
 	}
 	return 0
 }
@@ -1645,7 +1663,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\x8d\a\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xd2\a\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1667,7 +1685,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rconfiguration\x18\x12 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x124\n" +
 	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
-	"outputHash\"\xdb\x01\n" +
+	"outputHash\x12C\n" +
+	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\x86\x02\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1675,7 +1694,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12!\n" +
 	"\fholds_timers\x18\x04 \x01(\bR\vholdsTimers\x12)\n" +
 	"\x10repeats_requests\x18\x05 \x01(\bR\x0frepeatsRequests\x12#\n" +
-	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\"\xaa\x01\n" +
+	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\x12)\n" +
+	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +

@@ -67,6 +67,13 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.LastVersion2HistorySequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion2HistorySequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.OutputHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutputHash))
@@ -235,6 +242,11 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistorySequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySequence))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LastSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSequence))
@@ -1590,6 +1602,9 @@ func (m *Root) SizeVT() (n int) {
 	if m.OutputHash != 0 {
 		n += 10
 	}
+	if m.LastVersion2HistorySequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVersion2HistorySequence))
+	}
 	if m.MonotonicTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicTime))
 	}
@@ -1624,6 +1639,9 @@ func (m *Restoration) SizeVT() (n int) {
 	}
 	if m.LastSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSequence))
+	}
+	if m.HistorySequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistorySequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2553,6 +2571,25 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutputHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion2HistorySequence", wireType)
+			}
+			m.LastVersion2HistorySequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion2HistorySequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicTime", wireType)
@@ -2768,6 +2805,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySequence", wireType)
+			}
+			m.HistorySequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6272,6 +6328,25 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OutputHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion2HistorySequence", wireType)
+			}
+			m.LastVersion2HistorySequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion2HistorySequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MonotonicTime", wireType)
@@ -6491,6 +6566,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySequence", wireType)
+			}
+			m.HistorySequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
