@@ -10,7 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/routing"
 )
 
 // closeTimeout is short because a leader also ends an idle export by itself.
@@ -19,7 +19,8 @@ const closeTimeout = time.Second
 // ExportCounters implements InspectionService as a snapshot read: it opens a session in each group, and reads all
 // of them at the highest clock. Calls of send are sequential, and an error of send is returned unchanged.
 func (c Coordinator) ExportCounters(ctx context.Context, request *reprisev1.ExportCountersRequest, send func(*reprisev1.CounterBatch) error) error {
-	if err := validation.CheckCounterName(request.Counter); err != nil {
+	err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter)
+	if err != nil {
 		return err
 	}
 	id := rand.Uint64()

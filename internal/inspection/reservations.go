@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
@@ -20,6 +21,12 @@ const reservationsCursorVersion = "1:"
 func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
 	if err := validation.CheckReservationsRequest(request); err != nil {
 		return nil, err
+	}
+	if request.Cursor == "" {
+		err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if len(request.Keys) > 0 {
 		return c.readReservations(ctx, request)
