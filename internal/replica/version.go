@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
@@ -15,7 +17,7 @@ func (r *Replica) selectFormatVersion() uint32 {
 	if r.state.GetTime() != 0 {
 		return r.state.GetFormatVersion()
 	}
-	version := formatversion.GetMax()
+	version := cmp.Or(r.config.InitialFormatVersion, formatversion.GetMax())
 	for slot := range platform.GroupSize {
 		if status := r.monitor.getStatus(slot); status != nil {
 			version = min(version, getMaxFormatVersion(status))

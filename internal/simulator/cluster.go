@@ -37,6 +37,9 @@ type Options struct {
 	Settings   topology.Settings
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int64
+	// InitialFormatVersion and AddressHashBits are those of replica.Config.
+	InitialFormatVersion uint32
+	AddressHashBits      int
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
 }
@@ -116,7 +119,7 @@ func newCluster(options Options) *Cluster {
 	}
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
-		GetTrueTime: c.getTrueTime,
+		GetTrueTime: c.getTrueTime, AddressHashBits: options.AddressHashBits,
 	})
 	for group := range options.GroupCount {
 		nodes := make([]*Node, platform.GroupSize)

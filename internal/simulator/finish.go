@@ -171,7 +171,7 @@ func (c *Cluster) probeResources() {
 			if key.Counter == settlement.AccountsCounter {
 				branches = append(branches, []script.Instruction{{Kind: script.KindTransfer, Key: key.Key, Amount: response.Values[i].Amount}})
 			} else if key.Map != "" {
-				branches = append(branches, []script.Instruction{{Kind: script.KindUpdate, Key: key.Key, Duration: 2 * livenessTimeout}})
+				branches = append(branches, []script.Instruction{newUpdate(key.Key, 2*livenessTimeout)})
 			}
 		}
 		c.runProbe("probe-keys", branches)
@@ -184,7 +184,9 @@ func (c *Cluster) probeResources() {
 			var receives []script.Instruction
 			for _, remainingCount := range remainingCounts[source] {
 				if remainingCount > 0 && (round == 0 || !source.IsTopic) {
-					receives = append(receives, script.Instruction{Kind: script.KindSelect, Sources: []script.Source{source}})
+					receive := newSelect(0, source)
+					receive.IsUntyped = true
+					receives = append(receives, receive)
 				}
 			}
 			if len(receives) > 0 {
@@ -207,14 +209,14 @@ func (c *Cluster) probeAbsence() {
 	sources, _ := c.Checker.ListAvailableMessages()
 	for _, source := range sources {
 		if !source.IsTopic {
-			branches = append(branches, []script.Instruction{{Kind: script.KindSelect, Sources: []script.Source{source}, Duration: probeDeadline}})
+			branches = append(branches, []script.Instruction{newSelect(probeDeadline, source)})
 		}
 	}
 	c.runProbe("probe-absence", branches)
 
 	for group := range c.groups {
 		id := c.FindTransactionID("probe-deadline", group)
-		sleep := script.Script{Instructions: []script.Instruction{{Kind: script.KindSelect, Duration: time.Hour}}}
+		sleep := script.Script{Instructions: []script.Instruction{newSleep(time.Hour)}}
 		c.Start(id, script.ProgramName, sleep, probeDeadline).OnResult = func(*reprisev1.WriteResult) {
 			leader := c.FindLeader(group)
 			c.Schedule(probeDeadline+maxProbeDelay, func() {

@@ -69,6 +69,7 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 		Logger: slog.New(logHandler{n}), Observer: observer{n},
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
+		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)

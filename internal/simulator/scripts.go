@@ -76,6 +76,7 @@ func (w *workload) drawInstruction(depth int, hasDeadline bool) script.Instructi
 		if destination.Key != checker.OrderedTopic.Key && w.drawChance(0.2) {
 			instruction.Duration = w.drawDelay()
 		}
+		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawRejection(0.15)
 	case script.KindFetch:
 		instruction.Key = drawElement(w.random, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
 	case script.KindStart, script.KindParallel, script.KindRace:
@@ -98,14 +99,23 @@ func (w *workload) drawNestedScripts(instruction *script.Instruction, depth int,
 	if deadline == 0 {
 		deadline = time.Hour
 	}
-	// A deadline that no client can state tells the checker who has started a transaction.
 	instruction.Key, instruction.Child = w.newID("child"), &child
-	instruction.Duration = deadline.Truncate(time.Millisecond) + time.Microsecond
+	instruction.Duration = newChildDeadline(deadline)
 	if w.drawChance(0.3) {
 		w.withStartedID(func(id string) { instruction.Key = id })
 	} else {
 		w.startedIDs = append(w.startedIDs, instruction.Key)
 	}
+}
+
+// drawRejection decides whether to send a message that receivers reject, which needs format version 3.
+func (w *workload) drawRejection(probability float64) bool {
+	return w.options.InitialFormatVersion == 0 && w.drawChance(probability)
+}
+
+// newChildDeadline returns a deadline that no client can state, which tells the checker who has started a transaction.
+func newChildDeadline(deadline time.Duration) time.Duration {
+	return deadline.Truncate(time.Millisecond) + time.Microsecond
 }
 
 // drawDestination returns the key, sender and label of a new message.

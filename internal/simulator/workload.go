@@ -33,9 +33,9 @@ type workload struct {
 	// startedIDs lists transactions that any later action may look up, cancel or start again.
 	startedIDs []string
 	// kinds is this schedule's subset of the script instructions.
-	kinds                    []script.Kind
-	hasVoyage, hasDeployment bool
-	releaseChangeCount       int
+	kinds                                       []script.Kind
+	hasVoyage, hasDeployment, hasLargeBroadcast bool
+	releaseChangeCount                          int
 }
 
 var workloadActions = []weighted[func(*workload)]{
@@ -43,6 +43,8 @@ var workloadActions = []weighted[func(*workload)]{
 	{(*workload).sendJob, 4}, {(*workload).publishNews, 2}, {(*workload).readKeys, 6}, {(*workload).lookUpTransaction, 3},
 	{(*workload).cancelTransaction, 2}, {(*workload).repeatStart, 2}, {(*workload).submitInvalidWrite, 1}, {(*workload).deploySecondVersion, 1},
 	{(*workload).changeRelease, 1}, {(*workload).createBackup, 1},
+	{(*workload).raceMessagesWithTimeout, 3}, {(*workload).raceLockWithTimeout, 1}, {(*workload).broadcastMessages, 1},
+	{(*workload).startLockCycle, 1}, {(*workload).contendForTransactionID, 1}, {(*workload).contendForMessageID, 1},
 }
 
 // startWorkload schedules actionCount actions within duration, in bursts.
@@ -50,6 +52,9 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 	w := &workload{Cluster: c, kinds: drawSubset(c.random, 0.6, instructionKinds)}
 	for _, account := range accounts[2:] {
 		w.startDeposit(account, initialBalance)
+	}
+	if c.options.InitialFormatVersion != 0 {
+		w.scheduleUpgrade(duration)
 	}
 	actions := drawSubset(c.random, 0.75, workloadActions)
 	maxBurstSize := drawElement(c.random, 1, 4, 12)

@@ -67,7 +67,7 @@ func (c *Checker) BeginBackup() func(epoch uint64) {
 			if cut.index < startIndexes[group] {
 				Fail(CheckBackup, "the backup of epoch %d ends at index %d in group %d, but index %d was applied before it began", epoch, cut.index, group, startIndexes[group])
 			}
-			restored.addGroup(cut, len(c.groups))
+			restored.addGroup(cut, c.newState(group))
 			for _, t := range g.outcomes[:cut.outcomeCount] {
 				restored.addOutcome(t.outcome, t.audit)
 			}
@@ -76,6 +76,7 @@ func (c *Checker) BeginBackup() func(epoch uint64) {
 			c.countEvent("backup with messages in flight")
 		}
 		restored.checkCounters(c.ledger.keys)
+		c.checkOrderAfterRestore(&restored)
 	}
 }
 
@@ -87,8 +88,8 @@ type restoredCluster struct {
 	counters map[string]int64
 }
 
-func (r *restoredCluster) addGroup(cut *backupCut, groupCount int) {
-	state, data := engine.New(len(r.states), groupCount), &memoryData{maps.Clone(cut.data.values), cut.data.hash}
+func (r *restoredCluster) addGroup(cut *backupCut, state *engine.State) {
+	data := &memoryData{maps.Clone(cut.data.values), cut.data.hash}
 	state.AttachData(data)
 	if err := state.Load(bytes.NewReader(cut.dump)); err != nil {
 		Fail(CheckBackup, "the cut of group %d does not load: %v", len(r.states), err)
@@ -121,15 +122,18 @@ func (r *restoredCluster) deliverChunks() (hasDelivered bool) {
 			}
 			if received < sent.LastSent {
 				hasDelivered = true
-				r.applyChunk(receiver, &enginepb.Chunk{Group: uint32(from), Sequence: received + 1, Content: bytes.Clone(sender.GetChunk(to, received+1))})
+				content := bytes.Clone(sender.GetChunk(to, received+1))
+				chunk := &enginepb.Chunk{Group: uint32(from), Sequence: received + 1, Content: content}
+				r.applyEntry(receiver, &enginepb.Entry{Chunks: []*enginepb.Chunk{chunk}})
 			}
 		}
 	}
 	return hasDelivered
 }
 
-func (r *restoredCluster) applyChunk(receiver *engine.State, chunk *enginepb.Chunk) {
-	block := &receiver.Apply(&enginepb.Entry{FormatVersion: receiver.GetFormatVersion(), Chunks: []*enginepb.Chunk{chunk}}).Block
+func (r *restoredCluster) applyEntry(state *engine.State, entry *enginepb.Entry) {
+	entry.FormatVersion = state.GetFormatVersion()
+	block := &state.Apply(entry).Block
 	for i, outcome := range block.Outcomes {
 		var audit historypb.Audit
 		decodeMessage(block.Audits[i], &audit)

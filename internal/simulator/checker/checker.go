@@ -10,8 +10,10 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
@@ -37,6 +39,9 @@ const (
 	CheckLiveness     Check = "liveness"
 	CheckLeak         Check = "leak"
 	CheckBackup       Check = "backup"
+	CheckOrder        Check = "order"
+	CheckConflict     Check = "conflict"
+	CheckInvariant    Check = "invariant"
 	// CheckPanic means that production code has panicked.
 	CheckPanic Check = "panic"
 )
@@ -61,6 +66,8 @@ type Coverage map[string]int
 // Config holds the dependencies of a Checker.
 type Config struct {
 	GroupCount int
+	// AddressHashBits is that of the replicas.
+	AddressHashBits int
 	// GetTrueTime returns the time that a correct clock shows.
 	GetTrueTime func() time.Time
 	// Execute runs a task with the correct code of the executable that has the SHA-256 digest.
@@ -81,6 +88,10 @@ type Checker struct {
 	ledger          ledger
 	messages        messageModel
 	fetches         map[string]*fetch
+	// requests holds the lock and select operations by address.
+	requests map[string][]*issuedOperation
+	// entryCount counts the applied entries of all groups, and thus orders their events.
+	entryCount int
 	// proposalTime is the true time at which the entry that is being applied was proposed.
 	proposalTime int64
 }
@@ -90,12 +101,33 @@ func New(config Config) *Checker {
 	c := &Checker{
 		config: config, transactions: map[string]*transaction{}, writes: map[writeKey]*writeState{}, fetches: map[string]*fetch{},
 		ledger:   ledger{keys: map[string]*keyHistory{}},
-		messages: messageModel{byKey: map[writeKey]*message{}},
+		messages: messageModel{byKey: map[writeKey]*message{}, byAddress: map[string][]*message{}},
+		requests: map[string][]*issuedOperation{},
 	}
 	for group := range config.GroupCount {
-		c.groups = append(c.groups, newGroupLog(group, config.GroupCount))
+		c.groups = append(c.groups, newGroupLog(group, c.newState(group)))
 	}
 	return c
+}
+
+func (c *Checker) newState(group int) *engine.State {
+	state := engine.New(group, c.config.GroupCount)
+	if c.config.AddressHashBits != 0 {
+		state.SetAddressHashBits(c.config.AddressHashBits)
+	}
+	return state
+}
+
+// HasFormatVersion reports whether the log of every group has reached version.
+func (c *Checker) HasFormatVersion(version uint32) bool {
+	return !slices.ContainsFunc(c.groups, func(g *groupLog) bool { return g.state.GetFormatVersion() < version })
+}
+
+func (c *Checker) listGroupTimes() (times []logTime) {
+	for _, g := range c.groups {
+		times = append(times, g.time)
+	}
+	return times
 }
 
 func (c *Checker) countEvent(name string) { c.config.Coverage[name]++ }

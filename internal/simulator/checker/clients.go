@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/payload/apipayload"
@@ -72,8 +73,12 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 		addAttempt(writeKey{id: cancellation.Id, isCancellation: true})
 		wasStarted[cancellation.Id] = c.getTransaction(cancellation.Id).start != nil
 	}
+	detectsConflicts := c.HasFormatVersion(formatversion.StartReservations + 1)
 	return func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 		results := ListResults(response, err, len(writes))
+		if detectsConflicts {
+			c.checkRepeatedWrites(request, writes, results)
+		}
 		for i, w := range writes {
 			switch result := results[i]; {
 			case result.Error.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
@@ -120,13 +125,13 @@ func ListResults(response *reprisev1.SubmitResponse, err *reprisev1.Error, write
 }
 
 func (c *Checker) checkCancellationResult(t *transaction, result *reprisev1.WriteResult, wasStarted bool) {
-	isValid := true
+	isValid, isCommitted := true, t.getStatus() == reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED
 	switch code := result.Error.GetCode(); {
 	case code == reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND:
 		isValid = !wasStarted
 	case code == reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION:
 		c.countEvent("cancellation disabled")
-		isValid = t.start != nil && t.disablesCancellation()
+		isValid = t.start != nil && (t.disablesCancellation() || isCommitted)
 	case result.Error != nil:
 	case result.Duplicate:
 		isValid = t.start != nil

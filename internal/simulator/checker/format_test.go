@@ -52,7 +52,7 @@ func replayRecordedLogs(t *testing.T, path string) {
 		groups := map[int]*groupLog{}
 		for entryIndex, recorded := range schedule {
 			if groups[recorded.Group] == nil {
-				groups[recorded.Group] = newGroupLog(recorded.Group, recorded.GroupCount)
+				groups[recorded.Group] = newGroupLog(recorded.Group, engine.New(recorded.Group, recorded.GroupCount))
 			}
 			err := recorded.replayEntry(groups[recorded.Group])
 			if err != nil {

@@ -71,9 +71,9 @@ type TimeAllowance struct {
 	Lag, Lead time.Duration
 }
 
-func newGroupLog(group, groupCount int) *groupLog {
+func newGroupLog(group int, state *engine.State) *groupLog {
 	g := &groupLog{
-		group: group, state: engine.New(group, groupCount), blockEnds: []int{0},
+		group: group, state: state, blockEnds: []int{0},
 		entries: map[uint64]committedEntry{}, proposals: map[uint64]proposal{}, minimumLead: maxTimeLead,
 	}
 	g.data = &memoryData{values: map[string][]byte{}}
@@ -138,11 +138,19 @@ func (c *Checker) ObserveEntry(node platform.NodeID, index uint64, data []byte) 
 		g.checkElapsedTime(entry, g.proposals[dataHash])
 		c.proposalTime = g.proposals[dataHash].trueTime
 		c.applyEntry(g, entry)
+		g.checkInvariants()
 		g.stateHash = g.state.GetHash()
 		g.stateHashes[g.stateHash] = true
 	}
 	g.entries[index] = committedEntry{dataHash, g.stateHash, g.state.GetAttestedHash()}
 	return true
+}
+
+func (g *groupLog) checkInvariants() {
+	err := g.state.CheckInvariants()
+	if err != nil {
+		Fail(CheckInvariant, "after index %d: %v", g.lastIndex, err)
+	}
 }
 
 // ObserveStateHash checks the hash of a replica after the entry at index.
@@ -224,8 +232,11 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	if g.state.BeginsBackupEpoch(entry) {
 		g.recordCut(entry.BackupCut.Epoch)
 	}
+	c.entryCount++
 	now := max(entry.Time, g.state.GetTime())
 	g.time = logTime{now, g.time.monotonic + entry.ElapsedTime}
+	c.markLostLockWaits(g)
+	c.noteLockArrivals(g, entry.Chunks)
 	timerStart := c.newTimerStart(entry, g.time)
 	for _, start := range entry.Starts {
 		c.applyStart(g, start, timerStart)
@@ -235,7 +246,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	}
 	for _, step := range entry.Steps {
 		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
-			c.transactions[stored.Id].addOperations(step, timerStart)
+			c.addOperations(c.transactions[stored.Id], step, timerStart)
 		} else {
 			c.countEvent("voided step")
 		}
@@ -275,6 +286,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.extendRecord(c.transactions[stored.Id], stored.Record, now)
 	}
 	for _, stored := range result.Replays {
+		c.extendRecord(c.transactions[stored.Id], stored.Record, now) // The last step may have rejected a message.
 		c.transactions[stored.Id].isFinished = true
 	}
 	for _, t := range g.outcomes[outcomeCount:] {

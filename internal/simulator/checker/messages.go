@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -16,14 +17,22 @@ import (
 // messageModel is the model of channels and topics.
 type messageModel struct {
 	byKey map[writeKey]*message
-	// all is in order of acceptance.
-	all []*message
+	// all and the lists of byAddress are in order of acceptance.
+	all       []*message
+	byAddress map[string][]*message
 	// topicOrder is the longest sequence of publications that a transaction has received from OrderedTopic.
 	topicOrder []*message
 }
 
 type message struct {
 	content *enginepb.MessageContent
+	// index is that in messageModel.all. groupTimes holds the time of each group at the acceptance or, for a message
+	// of a program, at the earlier commit.
+	index      int
+	groupTimes []logTime
+	// isComparable is set if the owner's format version lets it compare a repetition with the message.
+	isComparable  bool
+	consumerCount int
 	// ttl is zero for a message of a program, whose TTL starts later, in the group of its key.
 	ttl        int64
 	timerStart timerStart
@@ -36,11 +45,24 @@ func newMessageKey(address []byte, sender, id string) writeKey {
 	return writeKey{address: string(address), sender: sender, id: id}
 }
 
-func (m *messageModel) addMessage(content *enginepb.MessageContent, ttl int64, consumerCount uint32) *message {
-	key := newMessageKey(content.Address, content.Sender, content.Id)
+func (m *message) isFromClient() bool { return m.ttl != 0 }
+
+func (m *message) matchesCase(selectCase *programpb.SelectCase) bool {
+	isMatch := bytes.Equal(selectCase.Address, m.content.Address) &&
+		(selectCase.Sender == "" || selectCase.Sender == m.content.Sender)
+	for _, required := range selectCase.Attributes {
+		isMatch = isMatch && getAttribute(m.content, required.Name) == required.Value
+	}
+	return isMatch
+}
+
+func (c *Checker) addMessage(content *enginepb.MessageContent, ttl int64, consumerCount uint32) *message {
+	m, key := &c.messages, newMessageKey(content.Address, content.Sender, content.Id)
 	added := m.byKey[key]
 	if added == nil {
-		added = &message{content: content}
+		added = &message{content: content, index: len(m.all), groupTimes: c.listGroupTimes()}
+		added.consumerCount = int(max(consumerCount, 1))
+		m.byAddress[key.address] = append(m.byAddress[key.address], added)
 		m.byKey[key], m.all = added, append(m.all, added)
 	}
 	added.hasTTL = ttl != 0
@@ -57,7 +79,8 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 			Fail(CheckExactlyOnce, "message %q is accepted again %d µs before its deduplication ends", content.Id, remaining)
 		}
 	}
-	added := c.messages.addMessage(content, accepted.Ttl, accepted.Consumers)
+	added := c.addMessage(content, accepted.Ttl, accepted.Consumers)
+	added.isComparable = c.HasFormatVersion(formatversion.StartReservations + 1)
 	added.timerStart, added.ttl = timerStart, cmp.Or(accepted.Ttl, limits.DefaultMessageTTL.Microseconds())
 }
 
@@ -65,7 +88,7 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 func (c *Checker) addEmittedMessages(completion *programpb.Completion) {
 	for _, effect := range completion.Effects {
 		if effect.Kind == programpb.EffectKind_EFFECT_KIND_MESSAGE {
-			c.messages.addMessage(&enginepb.MessageContent{
+			c.addMessage(&enginepb.MessageContent{
 				Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
 			}, effect.Duration, effect.Consumers)
 		}
@@ -87,12 +110,12 @@ func (c *Checker) checkMessageChoice(t *transaction, operation *programpb.Operat
 	if m == nil || !bytes.Equal(m.content.Payload, choice.Value) {
 		Fail(CheckMessage, "transaction %q receives message %q, which is not committed with that key, sender and payload", t.id, choice.MessageId)
 	}
-	isMatch := selectCase.Sender == "" || selectCase.Sender == choice.Sender
-	for _, required := range selectCase.Attributes {
-		isMatch = isMatch && getAttribute(m.content, required.Name) == required.Value
-	}
-	if !isMatch {
+	if !m.matchesCase(selectCase) {
 		Fail(CheckMessage, "transaction %q receives message %q from %q, which does not match {%v}", t.id, choice.MessageId, choice.Sender, selectCase)
+	}
+	_, keyParts := keyspace.SplitAddress(selectCase.Address)
+	if !m.hasTTL && slices.ContainsFunc(keyParts, func(part string) bool { return c.transactions[part] != nil }) {
+		return // An open transaction extends the default TTL of the keys that name it.
 	}
 	// A publication also expires by the clock of the waiter's group.
 	ownerTime := t.groupTimes[keyspace.GetOwner(selectCase.Address, len(c.groups))]

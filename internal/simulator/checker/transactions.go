@@ -11,6 +11,8 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -25,7 +27,8 @@ const maxOverdueEntries = 4
 
 // transaction is what the committed log and the executors have shown of one ID.
 type transaction struct {
-	id string
+	id   string
+	home int
 	// start is nil until it is committed.
 	start      *enginepb.Start
 	duration   int64
@@ -36,13 +39,22 @@ type transaction struct {
 	groupTimes  []logTime
 	commitCount int
 
-	operations map[operationKey]issuedOperation
+	// content is nil until the transaction starts, or a parent that has reserved its ID commits.
+	content           *startContent
+	attemptedContents []startContent
+	// reservesStarts is set if every group had formatversion.StartReservations at the start.
+	reservesStarts bool
+
+	operations map[operationKey]*issuedOperation
+	locks      []*issuedOperation
 	record     []byte
 	choices    []*programpb.Choice
 	// isFinished is set once the program has ended, and outcome once the history has the transaction.
 	isFinished bool
 	outcome    *historypb.Outcome
 	audit      *historypb.Audit
+	// outcomeEntry is a value of Checker.entryCount.
+	outcomeEntry int
 
 	executions []execution
 	// These three record injected faults. Only a leader's execution can issue operations.
@@ -50,16 +62,6 @@ type transaction struct {
 
 	isCancelled       bool
 	overdueEntryCount int
-}
-
-type operationKey struct {
-	id     uint32
-	digest uint64
-}
-
-type issuedOperation struct {
-	*programpb.Operation
-	timerStart timerStart
 }
 
 // execution is a step that ran with correct code on the machine in slot.
@@ -83,7 +85,8 @@ const (
 func (c *Checker) getTransaction(id string) *transaction {
 	t := c.transactions[id]
 	if t == nil {
-		t = &transaction{id: strings.Clone(id), operations: map[operationKey]issuedOperation{}}
+		t = &transaction{id: strings.Clone(id), operations: map[operationKey]*issuedOperation{}}
+		t.home = keyspace.GetHome(id, len(c.groups))
 		c.transactions[t.id] = t
 	}
 	return t
@@ -126,11 +129,10 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 	}
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
-	for _, other := range c.groups {
-		t.groupTimes = append(t.groupTimes, other.time)
-	}
-	t.timerStart = timerStart
-	t.addOperations(start.Step, timerStart)
+	t.groupTimes, t.timerStart = c.listGroupTimes(), timerStart
+	t.reservesStarts = c.HasFormatVersion(formatversion.StartReservations + 1)
+	t.bindContent(startContent{start.Program, start.Input})
+	c.addOperations(t, start.Step, timerStart)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
 }
 
@@ -165,19 +167,6 @@ func (g *groupLog) resolveMigrations(migrating []*transaction) {
 	}
 }
 
-// addOperations notes the operations of a step that may turn out to be void.
-func (t *transaction) addOperations(step *enginepb.Step, timerStart timerStart) {
-	var progress programpb.Step
-	decodeMessage(step.Progress, &progress)
-	for _, operation := range progress.Operations {
-		if key := (operationKey{operation.Id, operation.Digest}); t.operations[key].Operation == nil {
-			t.operations[key] = issuedOperation{operation, timerStart}
-		} else {
-			t.operations[key] = issuedOperation{t.operations[key].Operation, t.operations[key].timerStart.mergeWith(timerStart)}
-		}
-	}
-}
-
 func (c *Checker) applyCancellation(id string, status engine.CancelStatus) {
 	c.getWrite(writeKey{id: id, isCancellation: true}).countApplication()
 	if status == engine.CancelAccepted {
@@ -194,27 +183,7 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 	decodeMessage(bytes.Clone(record[len(t.record):]), &added)
 	t.record = append(t.record, record[len(t.record):]...)
 	for _, choice := range added.Choices {
-		operation := t.operations[operationKey{choice.Operation, choice.Digest}]
-		isAnswered := slices.ContainsFunc(t.choices, func(other *programpb.Choice) bool { return other.Operation == choice.Operation })
-		if operation.Operation == nil || isAnswered {
-			Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered", t.id, choice.Operation)
-		}
-		t.choices = append(t.choices, choice)
-		switch {
-		case choice.Kind == programpb.OperationKind_OPERATION_KIND_LOCK && choice.Detail != "":
-			c.countEvent("deadlock")
-		case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT:
-			c.countEvent("timeout of " + choice.Kind.String())
-			if operation.Timeout == 0 || !c.hasElapsed(operation.timerStart, operation.Timeout, now) {
-				Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs", choice.Operation, t.id, now-operation.timerStart.logTime, operation.Timeout)
-			}
-		case choice.Kind == programpb.OperationKind_OPERATION_KIND_NOW && choice.Number != now:
-			Fail(CheckTime, "transaction %q reads the time %d in an entry with the time %d", t.id, choice.Number, now)
-		case choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH:
-			c.checkFetchChoice(t, operation.Operation, choice)
-		case choice.Kind == programpb.OperationKind_OPERATION_KIND_SELECT:
-			c.checkMessageChoice(t, operation.Operation, choice)
-		}
+		c.checkChoice(t, choice, now)
 	}
 }
 
@@ -243,7 +212,7 @@ func (c *Checker) recordOutcomes(g *groupLog, encodedBlock []byte) {
 		if t.outcome != nil {
 			Fail(CheckExactlyOnce, "transaction %q has a second outcome", t.id)
 		}
-		t.outcome, t.audit = outcome, &historypb.Audit{}
+		t.outcome, t.audit, t.outcomeEntry = outcome, &historypb.Audit{}, c.entryCount
 		decodeMessage(block.Audits[i], t.audit)
 		g.outcomes = append(g.outcomes, t)
 		if outcome.ErrorCode == "" {
@@ -294,11 +263,7 @@ func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.consumeMessages(t, report.Receipts)
 	c.ledger.checkProgramReads(t, report)
 	c.ledger.applyCommit(t, completion.Effects)
-	for _, effect := range completion.Effects {
-		if effect.Kind == programpb.EffectKind_EFFECT_KIND_START {
-			c.requestedStarts = append(c.requestedStarts, effect)
-		}
-	}
+	c.commitStarts(t, completion)
 }
 
 // checkCompletion requires that correct code gives the logged completion, and that a majority has run it.
@@ -347,6 +312,12 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 		isJustified = t.hasExhaustedWorker
 	case abortcode.Overflow:
 		isJustified = t.hasLargeCredit()
+	case "start_conflict":
+		isJustified = slices.ContainsFunc(listStartEffects(t.decodeCompletion()), c.isConflictingStart)
+	case abortcode.InvalidArgument:
+		if !slices.ContainsFunc(listStartEffects(t.decodeCompletion()), isInvalidStart) {
+			c.checkCompletion(t)
+		}
 	default:
 		c.checkCompletion(t)
 	}
@@ -355,9 +326,14 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 	}
 }
 
-func (t *transaction) disablesCancellation() bool {
-	var input script.Script
-	return t.start.Program == script.ProgramName && payload.Unmarshal(t.start.Input, &input) == nil && input.DisablesCancellation
+func (t *transaction) disablesCancellation() bool { return t.decodeScript().DisablesCancellation }
+
+// decodeScript returns an empty script for another program or an invalid input.
+func (t *transaction) decodeScript() (input script.Script) {
+	if t.start.Program == script.ProgramName {
+		_ = payload.Unmarshal(t.start.Input, &input)
+	}
+	return input
 }
 
 // LargeCredit is the least amount that workloads use to provoke an overflow.

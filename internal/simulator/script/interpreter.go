@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,15 +10,25 @@ import (
 )
 
 var (
-	tally     = reprise.NewCounter(TallyCounter)
-	writers   = reprise.NewMap[string, string](WritersMap)
-	jobs      = reprise.NewChannel[string](JobsChannel)
-	news      = reprise.NewTopic[string](NewsTopic)
-	endpoints = map[string]reprise.Endpoint[FetchRequest, settlement.Quote]{
+	tally          = reprise.NewCounter(TallyCounter)
+	writers        = reprise.NewMap[string, string](WritersMap)
+	typedSources   = declareSources[string]()
+	untypedSources = declareSources[any]()
+	endpoints      = map[string]reprise.Endpoint[FetchRequest, settlement.Quote]{
 		IdempotentEndpoint: reprise.NewEndpoint[FetchRequest, settlement.Quote](IdempotentEndpoint),
 		OneShotEndpoint:    reprise.NewEndpoint[FetchRequest, settlement.Quote](OneShotEndpoint),
 	}
 )
+
+// messageSources holds the channel and the topic under one of their two types.
+type messageSources[T any] struct {
+	jobs reprise.Channel[T]
+	news reprise.Topic[T]
+}
+
+func declareSources[T any]() messageSources[T] {
+	return messageSources[T]{reprise.NewChannel[T](JobsChannel), reprise.NewTopic[T](NewsTopic)}
+}
 
 type interpreter struct {
 	tx          *reprise.Tx
@@ -59,11 +70,20 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		i.report.UnlockedReads = append(i.report.UnlockedReads, EntryRead{key, writer})
 		return err
 	case KindSelect:
-		i.selectMessage(instruction)
+		if instruction.IsUntyped {
+			untypedSources.selectMessage(i, instruction)
+		} else {
+			typedSources.selectMessage(i, instruction)
+		}
 	case KindSend:
-		i.emitMessage(instruction)
+		if instruction.IsUntyped {
+			untypedSources.emitMessage(tx, instruction, 1)
+		} else {
+			typedSources.emitMessage(tx, instruction, tx.ID())
+		}
 	case KindStart:
-		tx.Start(reprise.StartRequest{ID: key, Program: ProgramName, Input: instruction.Child, Timeout: instruction.Duration})
+		program := cmp.Or(instruction.Destination, ProgramName)
+		tx.Start(reprise.StartRequest{ID: key, Program: program, Input: instruction.Child, Timeout: instruction.Duration})
 	case KindFetch:
 		i.fetchCount++
 		quote, err := endpoints[key].Fetch(tx, FetchRequest{tx.ID(), i.fetchCount})
@@ -121,13 +141,13 @@ func (i *interpreter) accessLockedEntry(instruction Instruction) error {
 	return err
 }
 
-func (i *interpreter) selectMessage(instruction Instruction) {
-	var message reprise.Message[string]
+func (s messageSources[T]) selectMessage(i *interpreter, instruction Instruction) {
+	var message reprise.Message[T]
 	var cases []reprise.Case
 	for _, source := range instruction.Sources {
-		receiver := jobs.Key(source.Key).Receiver
+		receiver := s.jobs.Key(source.Key).Receiver
 		if source.IsTopic {
-			receiver = news.Key(source.Key).Receiver
+			receiver = s.news.Key(source.Key).Receiver
 		}
 		if source.Sender != "" {
 			receiver = receiver.From(source.Sender)
@@ -149,16 +169,16 @@ func (i *interpreter) selectMessage(instruction Instruction) {
 	}
 }
 
-func (i *interpreter) emitMessage(instruction Instruction) {
+func (s messageSources[T]) emitMessage(tx *reprise.Tx, instruction Instruction, value T) {
 	source := instruction.Sources[0]
 	options := []reprise.MessageOption{reprise.WithSender(source.Sender), reprise.WithAttribute(LabelAttribute, source.Label)}
 	if instruction.Duration > 0 {
 		options = append(options, reprise.WithTTL(instruction.Duration))
 	}
 	if source.IsTopic {
-		news.Key(source.Key).Publish(i.tx, i.tx.ID(), options...)
+		s.news.Key(source.Key).Publish(tx, value, options...)
 	} else {
-		jobs.Key(source.Key).Send(i.tx, i.tx.ID(), append(options, reprise.WithConsumers(int(instruction.Amount)))...)
+		s.jobs.Key(source.Key).Send(tx, value, append(options, reprise.WithConsumers(int(instruction.Amount)))...)
 	}
 }
 

@@ -40,7 +40,7 @@ const (
 	KindReadUnlocked             // Reads the map entry Key without a lock.
 	KindSelect                   // Waits for one of Sources, or for Duration unless that is zero.
 	KindSend                     // Emits a message with the properties of Sources[0] for Amount consumers. Duration is its TTL.
-	KindStart                    // Starts Child under the ID Key, with Duration until its deadline.
+	KindStart                    // Starts Child under the ID Key, with Duration until its deadline. Destination overrides the program.
 	KindFetch                    // Calls the endpoint Key.
 	KindNow                      // Reads the time.
 	KindRandom                   // Draws a number.
@@ -67,6 +67,8 @@ type Instruction struct {
 	Sources     []Source        `json:"s,omitempty"`
 	Branches    [][]Instruction `json:"b,omitempty"`
 	Child       *Script         `json:"c,omitempty"`
+	// IsUntyped makes KindSend emit a number instead of a string. KindSelect rejects a number unless it is untyped too.
+	IsUntyped bool `json:"u,omitempty"`
 }
 
 // LabelAttribute is the attribute that Source.Label matches.
