@@ -64,13 +64,34 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 	return m.decodeValue(key, choice.Value)
 }
 
-// Set takes an exclusive lock and stores value at key at commit. It returns [ErrLockTimeout].
+// Set takes an exclusive lock and stores value at key at commit. Fields of the stored value that Value does not
+// declare are kept, because another deployment may have written them; call [Map.Delete] first to remove them.
+//
+// It returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if value changes an element of a
+// slice that has such fields, because they might belong to no element of value.
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
-	return m.writeEntry(tx, key, tx.execution.EncodePayload("map value", value))
+	data := execution.EncodeDecodablePayload(tx.execution, "map value", value)
+	stored, err := m.lockEntry(tx, key, true)
+	if err != nil {
+		return err
+	}
+	data, err = payload.KeepUnknownFields[Value](stored, data)
+	if err != nil {
+		return m.newUndecodableError(key, err)
+	}
+	tx.execution.Require(execution.CheckPayloadSize("map value", data))
+	tx.execution.Write(m.buildAddress(tx, key), data)
+	return nil
 }
 
 // Delete takes an exclusive lock and removes key at commit. It returns [ErrLockTimeout].
-func (m Map[Key, Value]) Delete(tx *Tx, key Key) error { return m.writeEntry(tx, key, nil) }
+func (m Map[Key, Value]) Delete(tx *Tx, key Key) error {
+	_, err := m.lockEntry(tx, key, true)
+	if err == nil {
+		tx.execution.Write(m.buildAddress(tx, key), nil)
+	}
+	return err
+}
 
 func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value, found bool, err error) {
 	data, err := m.lockEntry(tx, key, exclusive)
@@ -78,14 +99,6 @@ func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value
 		return value, false, err
 	}
 	return m.decodeValue(key, data)
-}
-
-func (m Map[Key, Value]) writeEntry(tx *Tx, key Key, data []byte) error {
-	if _, err := m.lockEntry(tx, key, true); err != nil {
-		return err
-	}
-	tx.execution.Write(m.buildAddress(tx, key), data)
-	return nil
 }
 
 func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
@@ -102,9 +115,13 @@ func (m Map[Key, Value]) decodeValue(key Key, data []byte) (value Value, found b
 	}
 	var decoded Value
 	if err := payload.Unmarshal(data, &decoded); err != nil {
-		return value, false, fmt.Errorf("%s: key %q: %w: %w", m.name, formatMapKey(key), ErrUndecodableValue, err)
+		return value, false, m.newUndecodableError(key, err)
 	}
 	return decoded, true, nil
+}
+
+func (m Map[Key, Value]) newUndecodableError(key Key, cause error) error {
+	return fmt.Errorf("%s: key %q: %w: %w", m.name, formatMapKey(key), ErrUndecodableValue, cause)
 }
 
 func (m Map[Key, Value]) buildAddress(tx *Tx, key Key) []byte {

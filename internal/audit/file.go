@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
@@ -75,7 +76,7 @@ func NewFile(clusterID string, transaction client.Transaction) (*File, error) {
 	file := &File{
 		Format: formatName, Version: formatVersion, ClusterID: clusterID, TransactionID: transaction.ID,
 		Program: source.Program, Deployment: source.Deployment, Hash: source.Hash,
-		Input: source.Input.GetCbor(), Record: source.Record, Completion: source.Completion,
+		Input: apipayload.GetBytes(source.Input), Record: source.Record, Completion: source.Completion,
 		Outcome: Outcome{
 			Status: transaction.Status, ErrorCode: transaction.ErrorCode, ErrorMessage: transaction.ErrorMessage,
 			StartTimeMicros: source.StartTimeMicros, Timestamp: transaction.Timestamp, Group: transaction.Group, Attesters: source.Attesters,

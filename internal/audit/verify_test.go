@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/execution"
 	"github.com/gendry-freight/reprise/internal/execution/executiontest"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/signing"
 	"github.com/gendry-freight/reprise/internal/testkit"
@@ -35,7 +36,7 @@ func newSettledFile(t testing.TB) *File {
 	x.Answer(2, &programpb.Choice{Number: 200, Value: reply, Signature: ed25519.Sign(privateKey, message)})
 	task := x.Tasks[len(x.Tasks)-1]
 	file, err := NewFile("cluster", client.Transaction{ID: "c-1", Status: client.StatusCommitted, Audit: &reprisev1.Audit{
-		Program: task.Name, Deployment: "00", Input: &reprisev1.Payload{Cbor: task.Input}, Record: task.Record, Completion: x.LastStep.Completion,
+		Program: task.Name, Deployment: "00", Input: apipayload.New(task.Input), Record: task.Record, Completion: x.LastStep.Completion,
 	}})
 	testkit.RequireNoError(t, err)
 	file.Hash = file.computeHash()

@@ -41,10 +41,11 @@ func CheckRequiredText(field, text string) error {
 
 // CheckPayloadSize checks the size of an encoded value.
 func CheckPayloadSize(field string, data []byte) error {
-	if len(data) <= limits.MaxPayloadBytes {
+	size := payload.GetSize(data)
+	if size <= limits.MaxPayloadBytes {
 		return nil
 	}
-	return CheckLimit("size of the "+field+" in bytes", len(data), "MaxPayloadBytes", limits.MaxPayloadBytes)
+	return CheckLimit("size of the "+field+" in bytes", size, "MaxPayloadBytes", limits.MaxPayloadBytes)
 }
 
 // BuildAddress checks keyParts and returns their address.
@@ -69,13 +70,23 @@ func ConvertDuration(field string, duration time.Duration) (int64, error) {
 	return max(1, (duration + time.Microsecond - 1).Microseconds()), nil
 }
 
-// EncodePayload returns the canonical CBOR of value, or aborts the execution.
+// EncodePayload returns the payload for value, or aborts the execution.
 func (e *Execution) EncodePayload(field string, value any) []byte {
 	data, err := payload.Marshal(value)
 	if err != nil {
 		e.Require(Errorf(abortcode.InvalidArgument, "cannot encode the %s: %w", field, err))
 	}
 	e.Require(CheckPayloadSize(field, data))
+	return data
+}
+
+// EncodeDecodablePayload is like EncodePayload, for a value that programs will decode as T. It also aborts the
+// execution if they could not.
+func EncodeDecodablePayload[T any](e *Execution, field string, value T) []byte {
+	data := e.EncodePayload(field, value)
+	if err := payload.Unmarshal(data, new(T)); err != nil {
+		e.Require(Errorf(abortcode.InvalidArgument, "the %s does not decode from its own encoding: %w", field, err))
+	}
 	return data
 }
 

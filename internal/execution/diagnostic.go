@@ -67,7 +67,7 @@ func formatPanicStack() string {
 	for hasMore := true; hasMore; {
 		var frame runtime.Frame
 		frame, hasMore = frames.Next()
-		if frame.Function == ownPrefix+"(*Execution).run" || frame.Function == ownPrefix+"(*Execution).runBranch" {
+		if frame.Function == ownPrefix+"(*Execution).runProgram" || frame.Function == ownPrefix+"(*Execution).runBranch" {
 			break
 		}
 		if !strings.HasPrefix(frame.Function, "runtime.") && !strings.HasPrefix(frame.Function, ownPrefix) {

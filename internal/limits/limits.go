@@ -12,6 +12,8 @@ const (
 	MaxNameBytes = 128
 	// MaxPayloadBytes limits inputs, results, message payloads, map values, and fetch bodies.
 	MaxPayloadBytes = 64 << 10
+	// MaxPayloadJSONBytes limits the JSON text that a payload has in addition if its CBOR would change the value.
+	MaxPayloadJSONBytes = 4 * MaxPayloadBytes
 	// MaxPayloadDepth limits the nesting of arrays and objects in a payload.
 	MaxPayloadDepth = 32
 	// MaxErrorMessageBytes is the length to which error messages and diagnostics are truncated.

@@ -1,9 +1,7 @@
 package payload
 
 import (
-	"encoding"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -20,7 +18,7 @@ const maxExactFloat = 1 << 53
 
 var errUnknownField = errors.New("unknown field")
 
-// coercer is the slow path of decoding. It walks an item together with the Go type that failed to decode
+// coercer is the slow path of unmarshalCBOR. It walks an item together with the Go type that failed to decode
 // from it, rewrites what JSON cannot express (base64 text to bytes, text keys to integers, integral
 // floats to integers), and otherwise reports the path and the cause of the first mismatch.
 type coercer struct {
@@ -34,10 +32,8 @@ func (c coercer) appendItem(output []byte, value item, target reflect.Type) ([]b
 	}
 	if hasCustomDecoding(target) {
 		err := c.mode.Unmarshal(value.encoded, reflect.New(target).Interface())
-		if err != nil && target == reflect.TypeFor[time.Time]() {
-			return nil, newMismatchError(value, "an RFC 3339 time")
-		} else if err != nil {
-			return nil, fmt.Errorf("%s is not a valid %s: %w", describeItem(value), target, trimLibraryPrefix(err))
+		if err != nil {
+			return nil, newInvalidValueError(value, target, err)
 		}
 		return append(output, value.encoded...), nil
 	}
@@ -52,13 +48,6 @@ func (c coercer) appendItem(output []byte, value item, target reflect.Type) ([]b
 		return append(output, value.encoded...), nil
 	}
 	return appendScalar(output, value, target)
-}
-
-func hasCustomDecoding(target reflect.Type) bool {
-	pointer := reflect.PointerTo(target)
-	return pointer.Implements(reflect.TypeFor[cbor.Unmarshaler]()) ||
-		pointer.Implements(reflect.TypeFor[json.Unmarshaler]()) ||
-		pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
 }
 
 func (c coercer) appendArray(output []byte, array item, elementType reflect.Type) (_ []byte, err error) {
@@ -98,8 +87,8 @@ func (c coercer) resolveKey(key item, target reflect.Type) (encodedKey []byte, v
 	case reflect.Interface:
 		return appendString(nil, majorText, name), target, nil
 	case reflect.Struct:
-		if fieldName, fieldType := findField(target, name); fieldType != nil && key.major == majorText {
-			return appendString(nil, majorText, fieldName), fieldType, nil
+		if fieldName, field := findField(target, name, "cbor"); field.Type != nil && key.major == majorText {
+			return appendString(nil, majorText, fieldName), field.Type, nil
 		}
 		if c.strict {
 			return nil, nil, errUnknownField
@@ -117,12 +106,13 @@ func (c coercer) resolveKey(key item, target reflect.Type) (encodedKey []byte, v
 	return encodedKey, target.Elem(), err
 }
 
-// findField returns the encoded name and the type of the field that decodes name, or a nil type.
+// findField returns the encoded name and the field that decodes name, or a field with a nil type. The tag
+// with the key tagKey takes precedence over a json tag.
 // An exact match takes precedence over a case-insensitive one, and an outer field over an embedded one.
-func findField(structure reflect.Type, name string) (fieldName string, fieldType reflect.Type) {
+func findField(structure reflect.Type, name, tagKey string) (fieldName string, found reflect.StructField) {
 	bestRank := math.MaxInt
 	for _, field := range reflect.VisibleFields(structure) {
-		tag := field.Tag.Get("cbor")
+		tag := field.Tag.Get(tagKey)
 		if tag == "" {
 			tag = field.Tag.Get("json")
 		}
@@ -138,10 +128,10 @@ func findField(structure reflect.Type, name string) (fieldName string, fieldType
 			rank += math.MaxInt16
 		}
 		if strings.EqualFold(candidate, name) && rank < bestRank {
-			bestRank, fieldName, fieldType = rank, candidate, field.Type
+			bestRank, fieldName, found = rank, candidate, field
 		}
 	}
-	return fieldName, fieldType
+	return fieldName, found
 }
 
 func isEmbeddedStruct(field reflect.StructField) bool {
@@ -168,16 +158,29 @@ func appendScalar(output []byte, value item, target reflect.Type) ([]byte, error
 			return nil, fmt.Errorf("expected %d bytes, got %d", target.Len(), len(content))
 		}
 		return appendString(output, majorBytes, content), nil
-	case kind == reflect.Slice || kind == reflect.Array:
-		return nil, newMismatchError(value, "an array")
-	case kind == reflect.Struct || kind == reflect.Map:
-		return nil, newMismatchError(value, "an object")
-	case kind == reflect.String:
-		return nil, newMismatchError(value, "a string")
-	case kind == reflect.Bool:
-		return nil, newMismatchError(value, "true or false")
 	}
-	return nil, newMismatchError(value, "a value of type "+target.String())
+	return nil, newKindError(value, target)
+}
+
+func newKindError(value item, target reflect.Type) error {
+	switch target.Kind() {
+	case reflect.Slice, reflect.Array:
+		return newMismatchError(value, "an array")
+	case reflect.Struct, reflect.Map:
+		return newMismatchError(value, "an object")
+	case reflect.String:
+		return newMismatchError(value, "a string")
+	case reflect.Bool:
+		return newMismatchError(value, "true or false")
+	}
+	return newMismatchError(value, "a value of type "+target.String())
+}
+
+func newInvalidValueError(value item, target reflect.Type, cause error) error {
+	if target == reflect.TypeFor[time.Time]() {
+		return newMismatchError(value, "an RFC 3339 time")
+	}
+	return fmt.Errorf("%s is not a valid %s: %w", describeItem(value), target, trimLibraryPrefix(cause))
 }
 
 func appendNumber(output []byte, value item, target reflect.Type) ([]byte, error) {

@@ -18,6 +18,8 @@ const (
 	majorMap
 	majorTag
 	majorSimple
+	// majorLiteral is not a type of CBOR. It marks an item whose content is the text of a JSON number.
+	majorLiteral
 )
 
 // The values of a head's additional information.
@@ -97,7 +99,7 @@ func appendFloat(output []byte, value float64) []byte {
 	return binary.BigEndian.AppendUint64(append(output, majorSimple<<5|infoFloat64), math.Float64bits(value))
 }
 
-// item is a parsed CBOR item. Only conversions and error paths build items.
+// item is a parsed CBOR item. Decoding into a plain type builds none.
 type item struct {
 	head
 	encoded []byte

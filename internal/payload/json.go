@@ -47,24 +47,78 @@ func DecodeJSON(text []byte, read func(*jsontext.Decoder) error) error {
 	return described
 }
 
-// FromJSON converts one JSON value to a payload. Integers stay exact.
-func FromJSON(text []byte) (data []byte, err error) {
-	err = DecodeJSON(text, func(decoder *jsontext.Decoder) error {
-		data, err = ReadJSON(decoder)
-		return err
-	})
+// FromJSON converts one JSON value to a payload. Numbers keep their text.
+func FromJSON(text []byte) ([]byte, error) {
+	parts, err := splitJSON(text)
 	if err != nil {
 		return nil, err
 	}
-	return data, nil
+	return parts.Join(), nil
 }
 
-// ReadJSON converts the next value of decoder to a payload.
-func ReadJSON(decoder *jsontext.Decoder) ([]byte, error) {
-	return appendFromJSON(nil, decoder, limits.MaxPayloadDepth)
+func splitJSON(text []byte) (parts Parts, err error) {
+	err = DecodeJSON(text, func(decoder *jsontext.Decoder) error {
+		parts, err = ReadJSON(decoder)
+		return err
+	})
+	return parts, err
 }
 
-func appendFromJSON(output []byte, decoder *jsontext.Decoder, remainingDepth int) ([]byte, error) {
+func convertToCBOR(text []byte) ([]byte, error) { return new(jsonConverter).convertText(text) }
+
+// ReadJSON converts the next value of a decoder from DecodeJSON.
+func ReadJSON(decoder *jsontext.Decoder) (Parts, error) {
+	decoder.PeekKind() // From its first read on, the decoder's buffer is the whole text.
+	unread, startOffset := decoder.UnreadBuffer(), decoder.InputOffset()
+	var converter jsonConverter
+	data, err := converter.appendValue(nil, decoder, limits.MaxPayloadDepth)
+	if err != nil || !converter.hasChangedNumber {
+		return Parts{Encoding: EncodingJSON, CBOR: data}, err
+	}
+	root, err := parseJSON(bytes.TrimLeft(unread[:decoder.InputOffset()-startOffset], " \t\r\n:,"))
+	if err != nil {
+		return Parts{}, err
+	}
+	return Parts{Encoding: EncodingJSON, CBOR: data, JSON: appendJSON(nil, root)}, nil
+}
+
+// parseJSON returns the item for text, with majorLiteral for each number.
+func parseJSON(text []byte) (item, error) {
+	data, err := (&jsonConverter{keepsLiterals: true}).convertText(text)
+	if err != nil {
+		return item{}, err
+	}
+	root, _ := parseItem(data)
+	markLiterals(&root)
+	return root, nil
+}
+
+func markLiterals(value *item) {
+	if value.major == majorBytes {
+		value.major = majorLiteral
+	}
+	for index := range value.children {
+		markLiterals(&value.children[index])
+	}
+}
+
+// jsonConverter converts JSON to deterministic CBOR.
+type jsonConverter struct {
+	// keepsLiterals converts each number to a byte string of its text, a type that JSON has no other use for.
+	keepsLiterals bool
+	// hasChangedNumber reports that a converted number, such as 19.90, does not convert back to its text.
+	hasChangedNumber bool
+}
+
+func (c *jsonConverter) convertText(text []byte) (data []byte, err error) {
+	err = DecodeJSON(text, func(decoder *jsontext.Decoder) error {
+		data, err = c.appendValue(nil, decoder, limits.MaxPayloadDepth)
+		return err
+	})
+	return data, err
+}
+
+func (c *jsonConverter) appendValue(output []byte, decoder *jsontext.Decoder, remainingDepth int) ([]byte, error) {
 	token, err := decoder.ReadToken()
 	if err != nil {
 		return nil, err
@@ -79,23 +133,27 @@ func appendFromJSON(output []byte, decoder *jsontext.Decoder, remainingDepth int
 	case '"':
 		return appendString(output, majorText, token.String()), nil
 	case '0':
-		return appendFromJSONNumber(output, token.String())
+		return c.appendNumber(output, token.String())
 	}
 	if remainingDepth == 0 {
 		return nil, errTooDeep
 	}
 	if token.Kind() == '[' {
-		return appendFromJSONArray(output, decoder, remainingDepth-1)
+		return c.appendArray(output, decoder, remainingDepth-1)
 	}
-	return appendFromJSONObject(output, decoder, remainingDepth-1)
+	return c.appendObject(output, decoder, remainingDepth-1)
 }
 
-func appendFromJSONNumber(output []byte, literal string) ([]byte, error) {
+func (c *jsonConverter) appendNumber(output []byte, literal string) ([]byte, error) {
+	if c.keepsLiterals {
+		return appendString(output, majorBytes, literal), nil
+	}
 	if strings.ContainsAny(literal, ".eE") {
 		value, err := strconv.ParseFloat(literal, 64)
 		if err != nil {
 			return nil, fmt.Errorf("%s does not fit in float64", Abbreviate(literal))
 		}
+		c.hasChangedNumber = c.hasChangedNumber || string(appendJSONFloat(nil, value, false)) != literal
 		return appendFloat(output, value), nil
 	}
 	if value, err := strconv.ParseUint(literal, 10, 64); err == nil {
@@ -104,14 +162,15 @@ func appendFromJSONNumber(output []byte, literal string) ([]byte, error) {
 	if digitCount := len(strings.TrimPrefix(literal, "-")); digitCount > maxIntegerDigits {
 		return nil, fmt.Errorf("the integer has %d digits; the limit is %d", digitCount, maxIntegerDigits)
 	}
+	c.hasChangedNumber = c.hasChangedNumber || literal == "-0"
 	value, _ := new(big.Int).SetString(literal, 10)
 	return appendInteger(output, value), nil
 }
 
-func appendFromJSONArray(output []byte, decoder *jsontext.Decoder, remainingDepth int) (_ []byte, err error) {
+func (c *jsonConverter) appendArray(output []byte, decoder *jsontext.Decoder, remainingDepth int) (_ []byte, err error) {
 	start, count := len(output), 0
 	for ; decoder.PeekKind() != ']'; count++ {
-		if output, err = appendFromJSON(output, decoder, remainingDepth); err != nil {
+		if output, err = c.appendValue(output, decoder, remainingDepth); err != nil {
 			return nil, WithIndex(err, count)
 		}
 	}
@@ -120,7 +179,7 @@ func appendFromJSONArray(output []byte, decoder *jsontext.Decoder, remainingDept
 	return slices.Insert(output, start, appendHead(buffer[:0], majorArray, uint64(count))...), err
 }
 
-func appendFromJSONObject(output []byte, decoder *jsontext.Decoder, remainingDepth int) ([]byte, error) {
+func (c *jsonConverter) appendObject(output []byte, decoder *jsontext.Decoder, remainingDepth int) ([]byte, error) {
 	var members [][]byte
 	for decoder.PeekKind() != '}' {
 		token, err := decoder.ReadToken()
@@ -129,7 +188,7 @@ func appendFromJSONObject(output []byte, decoder *jsontext.Decoder, remainingDep
 		}
 		name := token.String()
 		member := appendString(make([]byte, 0, len(name)+24), majorText, name)
-		if member, err = appendFromJSON(member, decoder, remainingDepth); err != nil {
+		if member, err = c.appendValue(member, decoder, remainingDepth); err != nil {
 			return nil, WithField(err, name)
 		}
 		members = append(members, member)
@@ -144,17 +203,18 @@ func appendFromJSONObject(output []byte, decoder *jsontext.Decoder, remainingDep
 	return output, err
 }
 
-// ToJSON converts any payload that passes Validate to JSON. Empty data becomes null. Byte strings
-// become base64 text; non-finite floats and map keys of other types become strings; tags are dropped.
-func ToJSON(data []byte) ([]byte, error) {
-	if len(data) == 0 {
-		return []byte("null"), nil
-	}
-	if err := Validate(data); err != nil {
+// ToJSON converts any payload that passes Validate to JSON. Empty data becomes null. In a payload without a JSON part,
+// byte strings become base64 text; non-finite floats and map keys of other types become strings; tags are dropped.
+func ToJSON(data []byte) ([]byte, error) { return Split(data).formatJSON() }
+
+func convertToJSON(data []byte) ([]byte, error) { return Parts{CBOR: data}.formatJSON() }
+
+func (p Parts) formatJSON() ([]byte, error) {
+	root, err := p.parseValue()
+	if err != nil {
 		return nil, err
 	}
-	root, _ := parseItem(data)
-	return appendJSON(make([]byte, 0, 2*len(data)), root), nil
+	return appendJSON(make([]byte, 0, 2*len(p.CBOR)), root), nil
 }
 
 func appendJSON(output []byte, value item) []byte {
@@ -165,6 +225,8 @@ func appendJSON(output []byte, value item) []byte {
 		return appendJSONFloat(output, number, value.info == infoFloat32)
 	}
 	switch value.major {
+	case majorLiteral:
+		return append(output, value.content...)
 	case majorBytes, majorText:
 		return appendJSONString(output, formatKey(value))
 	case majorTag:

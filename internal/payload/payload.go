@@ -1,94 +1,76 @@
-// Package payload encodes the values of programs (inputs, results, messages and map entries) as
-// deterministic CBOR, and converts them to and from JSON.
+// Package payload encodes the values of programs: inputs, results, messages and map entries.
 //
-// Go values are mapped as by encoding/json: json struct tags, encoding.TextMarshaler and json.Marshaler
-// apply. The tag option "string" does not. A time.Time keeps its nanoseconds and is converted to UTC,
-// so that the encoding does not depend on a machine's time zone.
+// A value means what encoding/json says. It is stored as a header and deterministic CBOR, which workers and clients
+// of protocol 1 can read, and also as JSON text if that CBOR would change it. Neither keeps the order of an object's
+// members, white space or the escapes in a string. journal/payload-encoding.md has the reasons.
 package payload
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
-	"strings"
-	"unicode/utf8"
-
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/gendry-freight/reprise/internal/limits"
 )
 
-var (
-	encodeMode       cbor.EncMode
-	decodeMode       cbor.DecMode
-	strictDecodeMode cbor.DecMode
-)
+// typicalCBORBytes is the initial capacity for the encoding of a plain type.
+const typicalCBORBytes = 128 - headerBytes
 
-// The modes are assigned in init because their transcoders refer back to them.
-func init() {
-	encodeMode = requireMode(cbor.EncOptions{
-		Sort:                    cbor.SortCoreDeterministic,
-		NaNConvert:              cbor.NaNConvert7e00,
-		Time:                    cbor.TimeRFC3339NanoUTC,
-		OmitEmpty:               cbor.OmitEmptyGoValue,
-		BinaryMarshaler:         cbor.BinaryMarshalerNone,
-		TextMarshaler:           cbor.TextMarshalerTextString,
-		JSONMarshalerTranscoder: transcoder(FromJSON),
-	}.EncMode())
-	options := cbor.DecOptions{
-		DupMapKey:                 cbor.DupMapKeyEnforcedAPF,
-		MaxNestedLevels:           limits.MaxPayloadDepth,
-		IntDec:                    cbor.IntDecConvertSignedOrBigInt,
-		BigIntDec:                 cbor.BigIntDecodePointer,
-		DefaultMapType:            reflect.TypeFor[map[string]any](),
-		BinaryUnmarshaler:         cbor.BinaryUnmarshalerNone,
-		TextUnmarshaler:           cbor.TextUnmarshalerTextString,
-		JSONUnmarshalerTranscoder: transcoder(ToJSON),
-	}
-	decodeMode = requireMode(options.DecMode())
-	options.ExtraReturnErrors = cbor.ExtraDecErrorUnknownField
-	strictDecodeMode = requireMode(options.DecMode())
-}
-
-func requireMode[Mode any](mode Mode, err error) Mode {
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}
-
-// transcoder adapts FromJSON and ToJSON to cbor.Transcoder.
-type transcoder func([]byte) ([]byte, error)
-
-func (convert transcoder) Transcode(destination io.Writer, source io.Reader) error {
-	data, err := io.ReadAll(source)
-	if err != nil {
-		return err
-	}
-	if data, err = convert(data); err != nil {
-		return err
-	}
-	_, err = destination.Write(data)
-	return err
-}
-
-// Marshal encodes value, which must not be cyclic. Equal values have equal encodings, and the result
-// passes Validate. The caller checks the size of the result.
+// Marshal encodes value as json.Marshal encodes a pointer to it, but refuses invalid UTF-8. Equal values have equal
+// encodings, and the result passes Validate. The caller checks GetSize of the result.
 func Marshal(value any) ([]byte, error) {
-	if source, flat := findFlatStruct(value); flat != nil {
-		if data, ok := flat.encodeCBOR(source); ok {
-			return data, nil
-		}
+	if value == nil || getTraits(reflect.TypeOf(value)).isPlain {
+		return appendCBOR(newHeader(EncodingJSON, typicalCBORBytes), value)
 	}
-	data, err := encodeMode.Marshal(value)
+	parts, err := marshalParts(value)
+	if err == nil {
+		err = parts.checkJSONSize()
+	}
 	if err != nil {
-		return nil, trimLibraryPrefix(err)
-	}
-	if err := Validate(data); err != nil {
 		return nil, err
 	}
-	return data, nil
+	return parts.Join(), nil
+}
+
+func marshalParts(value any) (Parts, error) {
+	if text, isText := value.(json.RawMessage); isText && text != nil {
+		return splitJSON(text)
+	}
+	// Without a pointer, encoding/json would skip methods with pointer receivers, and encode a big.Int as {}.
+	valueType := reflect.TypeOf(value)
+	pointer := reflect.New(valueType)
+	pointer.Elem().Set(reflect.ValueOf(value))
+	text, err := json.Marshal(pointer.Interface())
+	if err != nil {
+		return Parts{}, trimLibraryPrefix(err)
+	}
+	converted, err := splitJSON(text)
+	if errors.Is(err, errTooDeep) {
+		err = errTooDeep // The path would have 32 elements.
+	}
+	if err != nil {
+		return Parts{}, err
+	}
+	// Readers of protocol 1 get that protocol's encoding, unless they cannot decode it.
+	compatible, err := appendCBOR(nil, value)
+	switch {
+	case errors.Is(err, errInvalidText):
+		return Parts{}, err
+	case err != nil || bytes.Equal(compatible, converted.CBOR):
+		return converted, nil
+	case unmarshalCBOR(compatible, reflect.New(valueType).Interface(), false) != nil:
+		return converted, nil
+	}
+	text, err = converted.formatJSON()
+	return newParts(text, compatible), err
+}
+
+// newParts omits text if data converts to it.
+func newParts(text, data []byte) Parts {
+	if converted, err := convertToJSON(data); err == nil && bytes.Equal(converted, text) {
+		text = nil
+	}
+	return Parts{Encoding: EncodingJSON, CBOR: data, JSON: text}
 }
 
 // Unmarshal decodes data into target, which must be a non-nil pointer. It ignores unknown fields.
@@ -107,77 +89,30 @@ func unmarshalValue(data []byte, target any, strict bool) error {
 		pointer.Elem().SetZero()
 		return nil
 	}
-	if value, flat := findFlatStruct(target); flat != nil && flat.decodeCBOR(data, value) {
-		return nil
+	parts, traits := Split(data), getTraits(pointer.Type())
+	if parts.Encoding == EncodingProtocol1 || parts.Encoding == EncodingCBOR && traits.customizesCBOR {
+		return unmarshalCBOR(parts.CBOR, target, strict)
 	}
-	mode := decodeMode
-	if strict {
-		mode = strictDecodeMode
+	if traits.isPlain && len(parts.JSON) == 0 && pointer.Elem().IsZero() {
+		if plainDecodeMode.Unmarshal(parts.CBOR, target) == nil {
+			return nil
+		}
+		pointer.Elem().SetZero()
 	}
-	if mode.Unmarshal(data, target) == nil {
-		return nil
-	}
-	// Either data is wrong, or it came from JSON, which lacks some of CBOR's types.
-	if err := Validate(data); err != nil {
-		return err
-	}
-	root, _ := parseItem(data)
-	converted, err := coercer{mode: mode, strict: strict}.appendItem(nil, root, pointer.Type().Elem())
+	root, err := parts.parseValue()
 	if err != nil {
 		return err
 	}
-	return trimLibraryPrefix(mode.Unmarshal(converted, target))
+	err = unmarshalItem(root, target, strict)
+	if err != nil && parts.Encoding == EncodingCBOR && isProtocol1Form(root, pointer.Type().Elem(), strict) {
+		pointer.Elem().SetZero()
+		return unmarshalCBOR(parts.CBOR, target, strict)
+	}
+	return err
 }
 
-// Validate checks that data is empty or one well-formed CBOR item, with text in valid UTF-8 and at most
-// limits.MaxPayloadDepth levels of nesting.
-func Validate(data []byte) error {
-	if len(data) == 0 {
-		return nil
-	}
-	if err := decodeMode.Wellformed(data); err != nil {
-		if _, tooDeep := errors.AsType[*cbor.MaxNestedLevelError](err); tooDeep {
-			return errTooDeep
-		}
-		return fmt.Errorf("malformed CBOR: %w", trimLibraryPrefix(err))
-	}
-	for rest := data; len(rest) > 0; {
-		var next head
-		next, rest = readHead(rest)
-		if next.major != majorText && next.major != majorBytes {
-			continue
-		}
-		if next.major == majorText && !utf8.Valid(rest[:next.argument]) {
-			root, _ := parseItem(data)
-			return locateInvalidText(root)
-		}
-		rest = rest[next.argument:]
-	}
-	return nil
-}
+// Validate checks the parts of data.
+func Validate(data []byte) error { return Split(data).Validate() }
 
-// locateInvalidText returns errInvalidText with the path of the first invalid text in parent, if any.
-func locateInvalidText(parent item) error {
-	if parent.major == majorText && len(parent.children) == 0 && !utf8.Valid(parent.content) {
-		return errInvalidText
-	}
-	for index, child := range parent.children {
-		switch err := locateInvalidText(child); {
-		case err == nil:
-		case parent.major == majorArray:
-			return WithIndex(err, index)
-		case parent.major == majorMap && index%2 == 1:
-			return WithField(err, formatKey(parent.children[index-1]))
-		default:
-			return err
-		}
-	}
-	return nil
-}
-
-func trimLibraryPrefix(err error) error {
-	if err == nil {
-		return nil
-	}
-	return errors.New(strings.TrimPrefix(err.Error(), "cbor: "))
-}
+// GetSize returns the size to which limits.MaxPayloadBytes applies.
+func GetSize(data []byte) int { return len(Split(data).CBOR) }

@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"math"
@@ -66,13 +67,13 @@ func requireBytes(t testing.TB) func([]byte, error) []byte {
 	}
 }
 
-func TestGoAndJSONDecodeToTheSameValue(t *testing.T) {
+func TestProtocol1ValuesFromGoAndJSONDecodeToTheSameValue(t *testing.T) {
 	require, expected := requireBytes(t), newShipment()
-	fromGo := require(Marshal(expected))
+	fromGo := require(appendCBOR(nil, expected))
 	for name, data := range map[string][]byte{
 		"Marshal":       fromGo,
-		"encoding/json": require(FromJSON(require(json.Marshal(expected)))),
-		"ToJSON":        require(FromJSON(require(ToJSON(fromGo)))),
+		"encoding/json": require(convertToCBOR(require(json.Marshal(expected)))),
+		"ToJSON":        require(convertToCBOR(require(ToJSON(fromGo)))),
 	} {
 		var actual shipment
 		if err := UnmarshalStrict(data, &actual); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -85,23 +86,29 @@ func TestEncodingIsDeterministic(t *testing.T) {
 	require := requireBytes(t)
 	instant := time.Unix(1900000000, 5)
 	expected := require(FromJSON([]byte("\ufeff" + `{"when":"2030-03-17T17:46:40.000000005Z","b":-2,"aa":1.5,"a":[]}` + "\r\n")))
-	for offset := range 20 {
-		value := map[string]any{"a": []int{}, "aa": 1.5, "b": -2, "when": instant.In(time.FixedZone("", offset*1800))}
+	for range 20 {
+		value := map[string]any{"a": []int{}, "aa": 1.5, "b": -2, "when": instant.UTC()}
 		if actual := require(Marshal(value)); !bytes.Equal(actual, expected) {
 			t.Fatalf("got %x, expected %x", actual, expected)
 		}
 	}
 }
 
-func TestNumbersConvertWhenExact(t *testing.T) {
+func TestProtocol1NumbersConvertWhenExact(t *testing.T) {
 	var actual shipment
-	data := requireBytes(t)(FromJSON([]byte(`{"escrow":-1.6e5,"serial":7.0,"rate":100000000000000000000}`)))
+	data := requireBytes(t)(convertToCBOR([]byte(`{"escrow":-1.6e5,"serial":7.0,"rate":100000000000000000000}`)))
 	if err := Unmarshal(data, &actual); err != nil || actual.Escrow != -160000 || actual.Serial != 7 || actual.Rate != 1e20 {
 		t.Fatalf("got %+v, %v", actual, err)
 	}
 }
 
 func TestErrorsNameTheField(t *testing.T) {
+	// These errors of EncodingJSON differ from those of EncodingProtocol1, which are below.
+	jsonErrors := map[string]string{
+		`{"escrow":1e30}`:               `field "escrow": expected an integer, got 1e30; write it without a fraction`,
+		`{"escrow":9007199254740993.0}`: `field "escrow": expected an integer, got 9007199254740993.0`,
+		`{"digest":"AA=="}`:             `field "digest": expected an array, got "AA=="`,
+	}
 	for text, expected := range map[string]string{
 		`{"escrow":1e30}`:                 `field "escrow": 1e30 does not fit in int64`,
 		`{"escrow":9223372036854775808}`:  `field "escrow": 9223372036854775808 does not fit in int64`,
@@ -124,7 +131,12 @@ func TestErrorsNameTheField(t *testing.T) {
 		`{"Ignored":"x"}`:                 `field "Ignored": unknown field`,
 		`"text"`:                          `expected an object, got "text"`,
 	} {
-		err := UnmarshalStrict(requireBytes(t)(FromJSON([]byte(text))), new(shipment))
+		err := UnmarshalStrict(requireBytes(t)(convertToCBOR([]byte(text))), new(shipment))
+		if err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%s in protocol 1: got %v, expected %s", text, err, expected)
+		}
+		expected = cmp.Or(jsonErrors[text], expected)
+		err = UnmarshalStrict(requireBytes(t)(FromJSON([]byte(text))), new(shipment))
 		if err == nil || !strings.HasPrefix(err.Error(), expected) {
 			t.Errorf("%s: got %v, expected %s", text, err, expected)
 		}
@@ -132,9 +144,11 @@ func TestErrorsNameTheField(t *testing.T) {
 }
 
 func TestUnmarshalIgnoresUnknownFields(t *testing.T) {
-	for _, text := range []string{`{"other":{"a":1},"weight":2}`, `{"other":{"a":1},"weight":2.0}`} {
+	for text, convert := range map[string]func([]byte) ([]byte, error){
+		`{"other":{"a":1},"weight":2}`: FromJSON, `{"other":{"a":1},"weight":2.0}`: convertToCBOR,
+	} {
 		var actual leg
-		if err := Unmarshal(requireBytes(t)(FromJSON([]byte(text))), &actual); err != nil || actual.Weight != 2 {
+		if err := Unmarshal(requireBytes(t)(convert([]byte(text))), &actual); err != nil || actual.Weight != 2 {
 			t.Errorf("%s: got %+v, %v", text, actual, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
@@ -20,7 +21,8 @@ import (
 // and treats null as an absent field.
 func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err error) {
 	if value, isPayload := message.Interface().(*reprisev1.Payload); isPayload {
-		value.Cbor, err = payload.ReadJSON(decoder)
+		parts, err := payload.ReadJSON(decoder)
+		apipayload.SetParts(value, parts)
 		return err
 	}
 	fields := message.Descriptor().Fields()

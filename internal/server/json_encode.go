@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
 
@@ -22,7 +23,7 @@ func EncodeJSON(response protoreflect.ProtoMessage) (json.RawMessage, error) {
 // appendMessage encodes a response or a part of one.
 func appendMessage(output []byte, message protoreflect.Message) (_ []byte, err error) {
 	if value, isPayload := message.Interface().(*reprisev1.Payload); isPayload {
-		text, err := payload.ToJSON(value.GetCbor())
+		text, err := payload.ToJSON(apipayload.GetBytes(value))
 		return append(output, text...), err
 	}
 	output = append(output, '{')

@@ -27,7 +27,9 @@ type worker struct {
 
 	// process is nil until the manifest has arrived.
 	process *process
-	job     *job
+	// protocolVersion is that of the manifest.
+	protocolVersion uint32
+	job             *job
 	// silentTime is the time since the last frame in either direction.
 	silentTime time.Duration
 	// removed means that the pool ignores all further events of the worker.
@@ -38,7 +40,11 @@ func (w *worker) isReady() bool { return w.process != nil }
 
 func (w *worker) sendJob() {
 	w.silentTime = 0
-	w.process.writeFrame(w.job.frame)
+	frame := w.job.frame
+	if w.protocolVersion == 1 {
+		frame = protocol.ConvertFrameToVersion1(frame)
+	}
+	w.process.writeFrame(frame)
 }
 
 // startWorkerLocked starts an isolated worker for isolatedJob, or a shared worker if it is nil.
@@ -160,7 +166,7 @@ func (p *Pool) handleManifest(w *worker, child *process, manifest *programpb.Man
 	if w.removed {
 		return
 	}
-	w.process, w.silentTime = child, 0
+	w.process, w.protocolVersion, w.silentTime = child, manifest.ProtocolVersion, 0
 	if w.isolated {
 		w.sendJob()
 		return

@@ -1,0 +1,53 @@
+package protocol
+
+import (
+	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
+
+// ConvertFrameToVersion1 returns a copy of a frame of tasks for a worker of version 1. It returns a malformed frame
+// unchanged, for the worker to refuse.
+func ConvertFrameToVersion1(frame []byte) []byte {
+	converted := append(make([]byte, 0, len(frame)), frame[:HeaderBytes]...)
+	var task programpb.Task
+	for list := frame[HeaderBytes:]; len(list) > 0; {
+		task = programpb.Task{}
+		encoded, rest, err := CutElement(list)
+		if err != nil || task.UnmarshalVTUnsafe(encoded) != nil {
+			return frame
+		}
+		ConvertTaskToVersion1(&task)
+		converted, list = AppendElement(converted, &task), rest
+	}
+	return FinishFrame(converted)
+}
+
+// ConvertTaskToVersion1 reduces each payload of task to its CBOR part, because version 1 has no other.
+func ConvertTaskToVersion1(task *programpb.Task) {
+	task.Input = payload.Split(task.Input).CBOR
+	task.Record = ReplaceValues(task.Record, func(value []byte, isReply bool) []byte {
+		if isReply {
+			return value
+		}
+		return payload.Split(value).CBOR
+	})
+}
+
+// ReplaceValues returns a copy of record with the result of replace for each message payload, map value and reply.
+// It returns a malformed record unchanged.
+func ReplaceValues(record []byte, replace func(value []byte, isReply bool) []byte) []byte {
+	replaced := make([]byte, 0, len(record))
+	var choice programpb.Choice
+	for list := record; len(list) > 0; {
+		choice = programpb.Choice{}
+		encoded, rest, err := CutElement(list)
+		if err != nil || choice.UnmarshalVTUnsafe(encoded) != nil {
+			return record
+		}
+		if len(choice.Value) > 0 && choice.Kind != programpb.OperationKind_OPERATION_KIND_RANDOM {
+			choice.Value = replace(choice.Value, choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH)
+		}
+		replaced, list = AppendElement(replaced, &choice), rest
+	}
+	return replaced
+}
