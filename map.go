@@ -61,7 +61,7 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 	choice := tx.execution.Await(&programpb.Operation{
 		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: m.buildAddress(tx, key),
 	})
-	return m.decodeValue(key, choice.Value)
+	return m.decodeValue(tx, key, choice.Value)
 }
 
 // Set takes an exclusive lock and stores value at key at commit. Fields of the stored value that Value does not
@@ -98,7 +98,7 @@ func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value
 	if err != nil {
 		return value, false, err
 	}
-	return m.decodeValue(key, data)
+	return m.decodeValue(tx, key, data)
 }
 
 func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
@@ -109,12 +109,14 @@ func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, err
 	return data, nil
 }
 
-func (m Map[Key, Value]) decodeValue(key Key, data []byte) (value Value, found bool, err error) {
+func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, data []byte) (value Value, found bool, err error) {
 	if len(data) == 0 {
 		return value, false, nil
 	}
 	var decoded Value
-	if err := payload.Unmarshal(data, &decoded); err != nil {
+	err = payload.Unmarshal(data, &decoded)
+	execution.RecordReading(tx.execution, execution.MapValue, m.name, data, decoded, err)
+	if err != nil {
 		return value, false, m.newUndecodableError(key, err)
 	}
 	return decoded, true, nil

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/readingcheck"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of
@@ -41,8 +44,22 @@ func (x *Transaction) TryMigrate() error {
 		}
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
 	}
+	readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(x.deployment), c.adaptDeployment(target), t.IsHeld(),
+		func(difference string) { reason = difference })
+	if reason != "" {
+		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
+	}
 	x.deployment = target
 	x.home.nextEntry.Migrations = append(x.home.nextEntry.Migrations, migration)
 	c.runUntilIdle()
 	return nil
+}
+
+func (c *Cluster) adaptDeployment(number uint32) readingcheck.Deployment {
+	return readingcheck.Deployment{
+		ProtocolVersion: protocol.Version,
+		Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
+			done(c.runtimes[number-1].Execute(task))
+		},
+	}
 }

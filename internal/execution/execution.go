@@ -56,8 +56,9 @@ type Execution struct {
 	pendingCount        int
 	knownOperationCount int
 	cancelledIDs        []uint32
-	// requestLog is nil except in the replay of a migration.
+	// requestLog and readingLog are nil except in the replay of a migration.
 	requestLog *requestLog
+	readingLog *readingLog
 
 	// main runs on the stack of the scheduler, so a program without branches needs no coroutine.
 	main    branch

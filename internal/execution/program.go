@@ -22,6 +22,7 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 			e.rejectInput(err.Error())
 			return
 		}
+		RecordReading(e, inputValue, "", encodedInput, input, nil)
 		e.state = stateRunning
 		result, err := function(e, input)
 		e.Require(cmp.Or(err, e.main.childError))

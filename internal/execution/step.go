@@ -40,7 +40,7 @@ func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.rejections.readMarkers(record)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
-		e.requestLog = &requestLog{requests: map[uint32][]byte{}}
+		e.requestLog, e.readingLog = &requestLog{requests: map[uint32][]byte{}}, newReadingLog(task)
 	}
 }
 
@@ -93,6 +93,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	}
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		w.step, step.Operations, step.CancelledOperations = w.step[:0], e.listUnansweredOperations(), e.cancelledIDs
+		step.Readings = e.readingLog.readings
 	}
 	w.step = wire.Append(w.step, step)
 	result.Step = w.step

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/readingcheck"
 	"github.com/gendry-freight/reprise/internal/validation"
 )
 
@@ -104,20 +105,52 @@ func (c *migrationChunk) replayTransaction(number uint64, attemptCount int) {
 	case attemptCount == maxMigrationAttempts:
 		c.reportFailure(t, fmt.Sprintf("the transaction advanced during each of %d replays; migrate again, or pause its deployment first", attemptCount))
 	default:
-		recordHash := t.HashRecord(t.Record)
-		c.Tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
-			if t := c.State.FindTransaction(number); t != nil && t.CanMigrate() && t.HashRecord(t.Record) == recordHash {
-				c.proposeMigration(t, result, attemptCount+1)
-			} else {
-				c.replayTransaction(number, attemptCount+1)
-			}
-		})
+		c.checkTransaction(t, attemptCount+1)
 	}
 }
 
-func (c *migrationChunk) proposeMigration(t *engine.Transaction, result *programpb.TaskResult, attemptCount int) {
-	switch migration, reason := t.CheckReplay(c.target.Number, result); {
-	case migration == nil:
+// checkTransaction replays t on the target, and then compares the values that the two deployments read. Whenever t
+// has changed in the meantime, it begins the next attempt instead.
+func (c *migrationChunk) checkTransaction(t *engine.Transaction, attemptCount int) {
+	number, source, recordHash := t.Number, t.Deployment, t.HashRecord(t.Record)
+	continueIfUnchanged := func(next func(*engine.Transaction)) {
+		t := c.State.FindTransaction(number)
+		if t != nil && t.CanMigrate() && t.Deployment == source && t.HashRecord(t.Record) == recordHash {
+			next(t)
+		} else {
+			c.replayTransaction(number, attemptCount)
+		}
+	}
+	c.Tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
+		continueIfUnchanged(func(t *engine.Transaction) {
+			migration, reason := t.CheckReplay(c.target.Number, result)
+			if migration == nil {
+				c.reportFailure(t, reason)
+				return
+			}
+			finish := func(reason string) {
+				continueIfUnchanged(func(t *engine.Transaction) { c.proposeMigration(t, migration, reason, attemptCount) })
+			}
+			readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(c.State.GetDeployment(source)),
+				c.adaptDeployment(c.target), t.IsHeld(), finish)
+		})
+	})
+}
+
+func (c *migrationChunk) adaptDeployment(deployment *enginepb.Deployment) readingcheck.Deployment {
+	return readingcheck.Deployment{
+		ProtocolVersion: deployment.Manifest.GetProtocolVersion(),
+		Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
+			c.Tasks.Add(deployment.Number, task, done)
+		},
+	}
+}
+
+// proposeMigration proposes migration unless there is a reason to refuse it.
+func (c *migrationChunk) proposeMigration(t *engine.Transaction, migration *enginepb.Migration, reason string,
+	attemptCount int) {
+	switch {
+	case reason != "":
 		c.reportFailure(t, reason)
 	case c.isDryRun:
 		c.response.MigratedCount++

@@ -156,21 +156,5 @@ func isProtocol1Form(root item, valueType reflect.Type, strict bool) bool {
 		return false
 	}
 	written, _ := parseItem(data)
-	return haveEqualCommonMembers(root, written)
-}
-
-func haveEqualCommonMembers(a, b item) bool {
-	switch {
-	case a.major == majorArray && b.major == majorArray:
-		return slices.EqualFunc(a.children, b.children, haveEqualCommonMembers)
-	case a.major != majorMap || b.major != majorMap:
-		return bytes.Equal(a.encoded, b.encoded)
-	}
-	counterparts := matchMembers(a, b)
-	for name, value := range a.visitMembers {
-		if counterpart, exists := counterparts[name]; exists && !haveEqualCommonMembers(value, counterpart) {
-			return false
-		}
-	}
-	return true
+	return compareItems(root, written, false) == nil
 }

@@ -174,3 +174,5 @@ func (i item) getFloat() (value float64, isFloat bool) {
 	}
 	return 0, false
 }
+
+func (i item) isNull() bool { return i.major == majorSimple && i.info == infoNull }

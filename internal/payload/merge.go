@@ -153,46 +153,33 @@ func (m merger) mergeArrays(path string, stored, known, updated item) (item, err
 		isOneOfSeveral := index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, func(other int) bool {
 			return !bytes.Equal(stored.children[other].encoded, stored.children[index].encoded)
 		})
-		if isOneOfSeveral || hasNewElement && hasUnknownFields(stored.children[index], element) {
+		if isOneOfSeveral || hasNewElement && appendUnknownPaths(nil, "", stored.children[index], element) != nil {
 			return item{}, WithIndex(errAmbiguousElement, index)
 		}
 	}
 	return newContainer(majorArray, len(elements), elements), nil
 }
 
-// hasUnknownFields reports whether stored has a field that known lacks. A null is not counted, because it decodes
-// like a missing field.
-func hasUnknownFields(stored, known item) bool {
-	hasFields := false
-	replaceUnknownFields("", stored, known, func(_ string, value item) item {
-		hasFields = true
-		return value
-	})
-	return hasFields
-}
-
-// replaceUnknownFields returns stored with the result of replace for each value other than null that known lacks.
-func replaceUnknownFields(path string, stored, known item, replace func(path string, value item) item) item {
-	if stored.major != known.major || stored.major != majorMap && stored.major != majorArray {
-		return stored
-	}
-	children := slices.Clone(stored.children)
-	if stored.major == majorArray {
-		for index := range min(len(children), len(known.children)) {
-			children[index] = replaceUnknownFields(path+"[]", children[index], known.children[index], replace)
+// appendUnknownPaths appends the path of each field of stored that known lacks. A null is not counted, because it
+// decodes like a missing field.
+func appendUnknownPaths(paths []string, path string, stored, known item) []string {
+	switch {
+	case stored.major != known.major:
+	case stored.major == majorArray:
+		for index := range min(len(stored.children), len(known.children)) {
+			paths = appendUnknownPaths(paths, path+"[]", stored.children[index], known.children[index])
 		}
-		return newContainer(majorArray, len(children), children)
-	}
-	knownValues := matchMembers(stored, known)
-	for member := range slices.Chunk(children, 2) {
-		name := formatKey(member[0])
-		if knownValue, exists := knownValues[name]; exists {
-			member[1] = replaceUnknownFields(path+"."+name, member[1], knownValue, replace)
-		} else if member[1].major != majorSimple || member[1].info != infoNull {
-			member[1] = replace(path+"."+name, member[1])
+	case stored.major == majorMap:
+		knownValues := matchMembers(stored, known)
+		for name, value := range stored.visitMembers {
+			if knownValue, exists := knownValues[name]; exists {
+				paths = appendUnknownPaths(paths, path+"."+name, value, knownValue)
+			} else if !value.isNull() {
+				paths = append(paths, path+"."+name)
+			}
 		}
 	}
-	return newContainer(majorMap, len(children)/2, children)
+	return paths
 }
 
 func newContainer(major byte, length int, children []item) item {

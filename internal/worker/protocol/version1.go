@@ -25,29 +25,10 @@ func ConvertFrameToVersion1(frame []byte) []byte {
 // ConvertTaskToVersion1 reduces each payload of task to its CBOR part, because version 1 has no other.
 func ConvertTaskToVersion1(task *programpb.Task) {
 	task.Input = payload.Split(task.Input).CBOR
-	task.Record = ReplaceValues(task.Record, func(value []byte, isReply bool) []byte {
-		if isReply {
-			return value
+	task.Record = ReplaceValues(task.Record, func(value payload.Recorded) []byte {
+		if value.IsReply {
+			return value.Data
 		}
-		return payload.Split(value).CBOR
+		return payload.Split(value.Data).CBOR
 	})
-}
-
-// ReplaceValues returns a copy of record with the result of replace for each message payload, map value and reply.
-// It returns a malformed record unchanged.
-func ReplaceValues(record []byte, replace func(value []byte, isReply bool) []byte) []byte {
-	replaced := make([]byte, 0, len(record))
-	var choice programpb.Choice
-	for list := record; len(list) > 0; {
-		choice = programpb.Choice{}
-		encoded, rest, err := CutElement(list)
-		if err != nil || choice.UnmarshalVTUnsafe(encoded) != nil {
-			return record
-		}
-		if len(choice.Value) > 0 && choice.Kind != programpb.OperationKind_OPERATION_KIND_RANDOM {
-			choice.Value = replace(choice.Value, choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH)
-		}
-		replaced, list = AppendElement(replaced, &choice), rest
-	}
-	return replaced
 }
