@@ -150,7 +150,7 @@ func (p *Pool) handleStartFailure(w *worker, err error) {
 	p.removeWorkerLocked(w)
 	e.lastStartFailure = time.Now()
 	if w.isolated {
-		p.finishBatchLocked(w.job.batch, err)
+		p.failIsolatedJobLocked(w.job, err)
 		p.dispatchIsolatedLocked()
 	} else if len(e.sharedWorkers) == 0 {
 		p.failWaitingCallsLocked(e, err)
