@@ -13,22 +13,29 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/previousrelease"
 	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
-var previousExecutable = flag.String("previous-release", "", "a reprise executable with format version 1 for TestRollingUpgradeUnderLoad (default: built from this tree)")
+var previousExecutable = flag.String("previous-release", "",
+	"a reprise executable with format version 1 for TestRollingUpgradeUnderLoad (default: built from the history)")
 
-func buildPreviousRelease(t *testing.T) string {
-	if *previousExecutable != "" {
+// buildRelease returns a reprise executable whose highest format version is version. That of version 2 is the previous
+// release, and that of version 1 is the same source with a limit.
+func buildRelease(t *testing.T, version uint32) string {
+	if version == 1 && *previousExecutable != "" {
 		return *previousExecutable
 	}
 	const packagePrefix = "github.com/gendry-freight/reprise/internal/"
-	path := filepath.Join(t.TempDir(), "reprise")
-	linkerFlags := fmt.Sprintf("-ldflags=-s -X %sformatversion.limit=1 -X %[1]sbuildinfo.releaseVersion=previous", packagePrefix)
-	if output, err := exec.CommandContext(t.Context(), "go", "build", linkerFlags, "-o", path, "../../cmd/reprise").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
+	return buildPreviousPackage(t, "cmd/reprise", fmt.Sprintf(
+		"-ldflags=-s -X %sformatversion.limit=%d -X %[1]sbuildinfo.releaseVersion=previous", packagePrefix, version))
+}
+
+func buildPreviousPackage(t *testing.T, packagePath string, flags ...string) string {
+	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
+	testkit.RequireNoError(t, previousrelease.Build(t.Context(), path, packagePath, flags...))
 	return path
 }
 
@@ -60,7 +67,7 @@ func (h upgradeHarness) raiseGroupVersion(group int) error {
 	leader, err := h.cluster.FindLeader(h.ctx, group)
 	h.requireNoError(err)
 	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), "http://"+h.cluster.GetTopology().GetNode(leader).Client)
-	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: 2})
+	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest})
 	return err
 }
 
@@ -70,27 +77,44 @@ func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, ex
 	output, err := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(), fmt.Sprint("--group=", id.Group), fmt.Sprint("--slot=", id.Slot),
 		"--data-dir", h.cluster.GetPaths(id).DataDirectory, "--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
 	lastLine := string(output[bytes.LastIndexByte(bytes.TrimSpace(output), '\n')+1:])
-	if err == nil || h.ctx.Err() != nil || !strings.Contains(lastLine, "has format version 2") || !strings.Contains(lastLine, expectedText) {
+	namesVersion := strings.Contains(lastLine, fmt.Sprint("has format version ", formatversion.Latest))
+	if err == nil || h.ctx.Err() != nil || !namesVersion || !strings.Contains(lastLine, expectedText) {
 		h.Fatalf("the previous release ends with %v, expected a refusal that names %q:\n%s", err, expectedText, output)
 	}
 	h.Log(lastLine)
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	previous, current := buildPreviousRelease(t), filepath.Join(binaryDirectory, "reprise")
+	for _, version := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) {
+			t.Parallel()
+			testRollingUpgrade(t, version)
+		})
+	}
+}
+
+func testRollingUpgrade(t *testing.T, version uint32) {
+	const latest = formatversion.Latest
+	toLatest := fmt.Sprint("--to=", latest)
+	previous, current := buildRelease(t, version), filepath.Join(binaryDirectory, "reprise")
 	config := startCountedFeed(t).newConfig(2)
 	config.Binary, config.Directory, config.Settings.SnapshotLogBytes = filepath.Join(t.TempDir(), "reprise"), t.TempDir(), 256<<10
 	testkit.RequireNoError(t, os.Symlink(previous, config.Binary))
 	base, c := startConfiguredCluster(t, config)
 	h := upgradeHarness{base, config.Binary}
 	initialJoinCount := h.countLogText(joinMessage)
-	program, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
+	program, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, program)
 	h.requireNoError(err)
 	load := startContractLoad(h.harness)
-	h.requireCommand(true, "Format version 1 is active. It is the highest", "cluster", "upgrade")
-	h.requireCommand(false, "backups require 2", "backup", "create", t.TempDir())
+	requireBackupRefusal := func(expectedText string) {
+		if version < formatversion.Backups {
+			h.requireCommand(false, expectedText, "backup", "create", t.TempDir())
+		}
+	}
+	h.requireCommand(true, fmt.Sprintf("Format version %d is active. It is the highest", version), "cluster", "upgrade")
+	requireBackupRefusal("backups require 2")
 
 	// Every node is restarted, so both groups have leaders and followers of both releases at some time.
 	last := platform.NodeID{Group: 1, Slot: platform.GroupSize - 1}
@@ -98,8 +122,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		h.restartWith(current, platform.NodeID{Group: 0, Slot: slot}, platform.NodeID{Group: 1, Slot: slot})
 		load.waitForCommits(100)
 	}
-	h.requireCommand(true, "Format version 1 is active. Every node supports 2", "cluster", "upgrade")
-	h.requireCommand(false, "backups require 2", "backup", "create", t.TempDir())
+	h.requireCommand(true, fmt.Sprintf("Format version %d is active. Every node supports %d", version, latest),
+		"cluster", "upgrade")
+	requireBackupRefusal("backups require 2")
 
 	// The previous release reads the log and a snapshot that the current one has written. Group 0 could raise its
 	// version now, but must wait for the other group's node.
@@ -107,15 +132,15 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.waitUntil("the node has written a snapshot", func() bool { return h.getStatus(last).SnapshotIndex > firstIndex })
 	h.restartWith(previous, last)
 	load.waitForCommits(100)
-	h.requireCommand(false, "node 1/4 supports at most 1", "cluster", "upgrade", "--to=2")
+	h.requireCommand(false, fmt.Sprint("node 1/4 supports at most ", version), "cluster", "upgrade", toLatest)
 	if err := h.raiseGroupVersion(1); err == nil {
 		t.Fatal("a group with a node of the previous release has raised its version")
 	}
 	h.requireNoError(h.cluster.Kill(last))
-	h.requireCommand(false, "node 1/4 has not reported", "cluster", "upgrade", "--to=2")
+	h.requireCommand(false, "node 1/4 has not reported", "cluster", "upgrade", toLatest)
 	h.restartWith(current, last)
 	for _, node := range h.client.ListNodeVersions(h.ctx) {
-		if node.ActiveFormatVersion > 1 {
+		if node.ActiveFormatVersion > version {
 			t.Fatalf("a refused upgrade has changed %+v", node)
 		}
 	}
@@ -123,11 +148,11 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// An interrupted command leaves the groups at different versions.
 	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0) == nil })
 	load.waitForCommits(100)
-	h.requireCommand(false, "group 1 has format version 1", "backup", "create", t.TempDir())
-	h.requireCommand(false, "supports at most 2", "cluster", "upgrade", "--to=3")
-	h.requireCommand(true, "Format version 2 is active", "cluster", "upgrade", "--to=2")
-	h.requireCommand(true, `"available_format_version": 2`, "cluster", "upgrade", "--to=2", "--json")
-	h.requireCommand(false, "cannot be lowered", "cluster", "upgrade", "--to=1")
+	requireBackupRefusal("group 1 has format version 1")
+	h.requireCommand(false, fmt.Sprint("supports at most ", latest), "cluster", "upgrade", fmt.Sprint("--to=", latest+1))
+	h.requireCommand(true, fmt.Sprintf("Format version %d is active", latest), "cluster", "upgrade", toLatest)
+	h.requireCommand(true, fmt.Sprint(`"available_format_version": `, latest), "cluster", "upgrade", toLatest, "--json")
+	h.requireCommand(false, "cannot be lowered", "cluster", "upgrade", fmt.Sprint("--to=", version))
 	h.requireCommand(true, "Created backup", "backup", "create", t.TempDir())
 
 	// Now the previous release refuses the data, and leaves it to the current one.
@@ -142,17 +167,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.requireNoRebuild(initialJoinCount)
 
 	// With an empty disk it refuses the leader's snapshot. The first release keeps downloading it instead.
-	if *previousExecutable == "" {
+	if version > 1 || *previousExecutable == "" {
 		h.requireNoError(h.cluster.Erase(last))
 		h.requireRefusal(previous, last, "memory dump")
 	}
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
-	previous := buildPreviousRelease(t)
+	previous := buildRelease(t, 2)
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
 	initialJoinCount := h.countLogText(joinMessage)
-	h.requireCommand(true, "Format version 2 is active", "cluster", "upgrade")
+	h.requireCommand(true, fmt.Sprintf("Format version %d is active", formatversion.Latest), "cluster", "upgrade")
 	h.depositFunds("account", 7)
 	id := platform.NodeID{Slot: 2}
 	h.requireNoError(h.cluster.Kill(id))

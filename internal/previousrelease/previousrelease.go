@@ -1,0 +1,73 @@
+// Package previousrelease builds executables from the source of the previous release, for tests of upgrades. It
+// requires git and a clone that contains Commit.
+package previousrelease
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+// Commit is the release with format version 2 and worker protocol 1.
+const Commit = "12928a92a8deb8c8d25965e0b4ad583d2e638a58"
+
+// Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such
+// as "cmd/reprise". A package that the release lacks is taken from the working tree, and linked with the release's
+// packages. flags are passed to go build.
+func Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
+	outputPath, err := filepath.Abs(outputPath)
+	if err != nil {
+		return err
+	}
+	sourceDirectory, err := os.MkdirTemp("", "reprise-previous-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(sourceDirectory)
+	if err := extractSource(ctx, sourceDirectory, packagePath); err != nil {
+		return err
+	}
+	// With -trimpath, the build cache does not depend on sourceDirectory.
+	arguments := append([]string{"build", "-trimpath", "-buildvcs=false", "-o", outputPath}, flags...)
+	_, err = runCommand(ctx, sourceDirectory, "go", append(arguments, "./"+packagePath)...)
+	return err
+}
+
+func extractSource(ctx context.Context, sourceDirectory, packagePath string) error {
+	output, err := runCommand(ctx, "", "git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return err
+	}
+	rootDirectory := string(bytes.TrimSpace(output))
+	output, err = runCommand(ctx, rootDirectory, "git", "archive", "--format=zip", "-0", Commit)
+	if err != nil {
+		return fmt.Errorf("%w; a shallow clone needs git fetch --unshallow", err)
+	}
+	archive, err := zip.NewReader(bytes.NewReader(output), int64(len(output)))
+	if err != nil {
+		return err
+	}
+	if err := os.CopyFS(sourceDirectory, archive); err != nil {
+		return err
+	}
+	packageDirectory := filepath.Join(sourceDirectory, packagePath)
+	if _, err := os.Stat(packageDirectory); err == nil {
+		return nil
+	}
+	return os.CopyFS(packageDirectory, os.DirFS(filepath.Join(rootDirectory, packagePath)))
+}
+
+func runCommand(ctx context.Context, directory, name string, arguments ...string) ([]byte, error) {
+	var errorOutput bytes.Buffer
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.Dir, command.Stderr = directory, &errorOutput
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s %q: %w: %s", name, arguments, err, bytes.TrimSpace(errorOutput.Bytes()))
+	}
+	return output, nil
+}
