@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/historyhash"
+	"github.com/gendry-freight/reprise/internal/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
@@ -16,8 +18,9 @@ const streamHeartbeatInterval = time.Second
 type outcomeWatch struct {
 	instance *instance
 	notified chan struct{}
-	// encodedBlock may be read once notified is closed.
-	encodedBlock []byte
+	// encodedBlock and issuesCheckedCursors may be read once notified is closed.
+	encodedBlock         []byte
+	issuesCheckedCursors bool
 	// cancel is confined to the loop.
 	cancel func()
 }
@@ -27,7 +30,7 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 	if watch.instance != nil {
 		watch.instance.loop.Post(func() {
 			watch.cancel = watch.instance.replica.WatchOutcome(id, func(encodedBlock []byte) {
-				watch.encodedBlock = encodedBlock
+				watch.encodedBlock, watch.issuesCheckedCursors = encodedBlock, watch.instance.replica.IssuesCheckedCursors()
 				close(watch.notified)
 			})
 		})
@@ -50,15 +53,15 @@ func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// getBlock returns the block of the notification if it follows cursor. That spares two trips through a busy loop.
-func (w *outcomeWatch) getBlock(cursor uint64, includeAudit bool) []*historypb.Block {
+// getBlock returns the block of the notification if it follows sequence. That spares two trips through a busy loop.
+func (w *outcomeWatch) getBlock(sequence uint64, includeAudit bool) []*historypb.Block {
 	select {
 	case <-w.notified:
 	default:
 		return nil
 	}
 	block := &historypb.Block{}
-	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != cursor+1 {
+	if w.encodedBlock == nil || block.UnmarshalVTUnsafe(w.encodedBlock) != nil || block.Sequence != sequence+1 {
 		return nil
 	}
 	if !includeAudit && !replica.NeedsAudits(block) {
@@ -99,11 +102,7 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 
 func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
 	cursor, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
-		if err := r.CheckServing(); err != nil || !request.FromLatest {
-			done(request.Cursor, err)
-		} else {
-			done(r.GetOutcomeCursor(), nil)
-		}
+		r.OpenOutcomeStream(request, done)
 	})
 	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
 	for err == nil {
@@ -118,25 +117,52 @@ func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
-		watch := b.watchOutcome(replica.AnyTransaction)
-		blocks, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func([]*historypb.Block, *reprisev1.Error)) {
-			r.ReadOutcomes(cursor, includeAudit, done)
-		})
-		if err == nil && len(blocks) == 0 {
-			watch.waitForChange(ctx, deadline)
-			blocks = watch.getBlock(cursor, includeAudit)
-		}
-		watch.close()
+		page, err := b.waitForHistoryPage(ctx, outcomecursor.GetSequence(cursor), includeAudit, deadline)
 		if err != nil {
 			return nil, err
 		}
-		batch, err := replica.ConvertBlocks(b.config.Self.Group, cursor, blocks)
-		if !includeAudit {
-			replica.RemoveAudits(batch.GetTransactions())
+		batch, err := replica.ConvertBlocks(b.config.Self.Group, cursor, page.blocks)
+		if err != nil {
+			return nil, err
 		}
-		if err != nil || len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
-			return batch, err
+		if len(page.blocks) > 0 && page.issuesCheckedCursors {
+			lastBlock := page.blocks[len(page.blocks)-1]
+			batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
+		}
+		if !includeAudit {
+			replica.RemoveAudits(batch.Transactions)
+		}
+		if len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
+			return batch, nil
 		}
 		cursor = batch.Cursor
 	}
+}
+
+type historyPage struct {
+	blocks []*historypb.Block
+	// issuesCheckedCursors is sampled after the blocks were applied, so no block of format version 3 gets a plain cursor.
+	issuesCheckedCursors bool
+}
+
+// waitForHistoryPage returns the blocks that follow sequence. It may return none, at the latest at deadline.
+func (b backend) waitForHistoryPage(
+	ctx context.Context, sequence uint64, includeAudit bool, deadline time.Time,
+) (historyPage, error) {
+	// The watch precedes the read, so no block falls between them.
+	watch := b.watchOutcome(replica.AnyTransaction)
+	defer watch.close()
+	page, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(historyPage, *reprisev1.Error)) {
+		r.ReadOutcomes(sequence, includeAudit, func(blocks []*historypb.Block, err *reprisev1.Error) {
+			done(historyPage{blocks, r.IssuesCheckedCursors()}, err)
+		})
+	})
+	if err != nil || len(page.blocks) > 0 {
+		return page, err
+	}
+	watch.waitForChange(ctx, deadline)
+	if blocks := watch.getBlock(sequence, includeAudit); blocks != nil {
+		return historyPage{blocks, watch.issuesCheckedCursors}, nil
+	}
+	return historyPage{}, nil
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// ConvertBlocks returns the batch of the outcome stream for the blocks of a group that follow cursor.
+// ConvertBlocks returns the batch of the outcome stream for the blocks of a group that follow cursor. If there
+// are any, the batch has the plain cursor of the last one.
 func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*reprisev1.OutcomeBatch, error) {
 	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
 	for _, block := range blocks {

@@ -7,12 +7,8 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/leader"
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
-
-// outcomeBatchBytes is the amount of history behind one batch of the outcome stream.
-const outcomeBatchBytes = 2 << 20
 
 // Submit performs validated writes whose home or owner is this group.
 func (r *Replica) Submit(request *leader.Request, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
@@ -83,37 +79,6 @@ func (r *Replica) findOutcomes(ids []string, includeAudit bool, done func([]hist
 			done(entries, err)
 		}
 	})
-}
-
-// GetOutcomeCursor returns the cursor behind the latest outcome. CheckServing must have succeeded.
-func (r *Replica) GetOutcomeCursor() uint64 {
-	sequence, _ := r.state.GetHistoryPosition()
-	return sequence
-}
-
-// ReadOutcomes returns the next blocks of the history behind cursor, or none. ConvertBlocks turns them into
-// a batch, on any goroutine.
-func (r *Replica) ReadOutcomes(cursor uint64, includeAudit bool, done func([]*historypb.Block, *reprisev1.Error)) {
-	if err := r.CheckServing(); err != nil {
-		done(nil, err)
-		return
-	}
-	r.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
-		if err != nil {
-			done(nil, r.newUnavailableError(err))
-			return
-		}
-		if !includeAudit && slices.ContainsFunc(blocks, NeedsAudits) {
-			r.ReadOutcomes(cursor, true, done)
-			return
-		}
-		done(blocks, nil)
-	})
-}
-
-// NeedsAudits reports whether ConvertBlocks needs the audits of block to detect expiry.
-func NeedsAudits(block *historypb.Block) bool {
-	return slices.ContainsFunc(block.Outcomes, mayBeExpired)
 }
 
 // GetStatus returns the state of this replica.
