@@ -4,7 +4,7 @@ VERSION :=
 SOAK_FLAGS :=
 TOOL := $(GO) tool -modfile=tools/go.mod
 
-.PHONY: build demo dist test promise-check soak lint lint-go lint-shell lint-typescript generate clean
+.PHONY: build demo dist test test-race promise-check soak lint lint-go lint-shell lint-typescript generate clean
 
 build:
 	$(GO) build -o bin/ ./cmd/...
@@ -21,6 +21,20 @@ test:
 	$(GO) test $$($(GO) list ./... | grep -v -e /tests/ -e /cmd/freight)
 	$(GO) test -p 1 -timeout 30m ./cmd/freight ./tests/...
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
+
+# The packages whose code or tests run several goroutines.
+RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/,backup disk eventloop execution fetch inspection \
+	kv/pebblekv localcluster memory monitoring node registry restore routing server transfer transport wal workerpool)
+# These cover load, fetches, failover, a rebuild, metrics, a backup and a restore. A test that deploys a directory
+# cannot be listed, because that builds without cgo.
+RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuild|TestMetricsCountEachEventOnce
+
+# Needs a C compiler. GOFLAGS also reaches the builds of the nodes, and a report of any process fails the run.
+test-race:
+	$(GO) test -race -short $(RACE_PACKAGES)
+	reports=$$(mktemp -d) && trap 'find "$$reports" -type f -exec cat {} +; rm -rf "$$reports"' EXIT && \
+	GOFLAGS="$$GOFLAGS -race" GORACE="log_path=$$reports/race atexit_sleep_ms=0" \
+	$(GO) test -count 1 -run '$(RACE_CLUSTER_TESTS)' ./tests/endtoend && test -z "$$(ls "$$reports")"
 
 # Takes 10 to 15 minutes. See docs/promise-check.md.
 promise-check:
