@@ -77,8 +77,10 @@ func (t *transaction) findAnswered(id uint32) *issuedOperation {
 func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int64) {
 	if choice.Rejection != nil {
 		c.checkRejection(t, choice.Rejection)
+		t.markerBytes += (&programpb.Record{Choices: []*programpb.Choice{choice}}).SizeVT()
 		return
 	}
+	t.markerBytes = 0
 	operation := t.operations[operationKey{choice.Operation, choice.Digest}]
 	if operation == nil || t.findAnswered(choice.Operation) != nil {
 		Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered",

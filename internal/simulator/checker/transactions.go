@@ -49,6 +49,8 @@ type transaction struct {
 	locks      []*issuedOperation
 	record     []byte
 	choices    []*programpb.Choice
+	// markerBytes is the size of the rejection markers that end record. The step that made them ran without them.
+	markerBytes int
 	// isFinished is set once the program has ended, and outcome once the history has the transaction.
 	isFinished bool
 	outcome    *historypb.Outcome
@@ -68,6 +70,10 @@ type transaction struct {
 type execution struct {
 	slot, recordLength int
 	recordHash         uint64
+}
+
+func (e execution) ranOnPrefix(record []byte) bool {
+	return e.recordLength <= len(record) && xxh3.Hash(record[:e.recordLength]) == e.recordHash
 }
 
 // ExecutionFault is a fault that was injected into one task.
@@ -250,7 +256,7 @@ func (c *Checker) checkCommit(t *transaction, now logTime) {
 		Fail(CheckOutcome, "the result of transaction %q is not that of its completion", t.id)
 	}
 	for _, e := range t.executions {
-		if e.recordLength > len(t.record) || xxh3.Hash(t.record[:e.recordLength]) != e.recordHash {
+		if !e.ranOnPrefix(t.record) {
 			c.countEvent("mispredicted step")
 		}
 	}
@@ -277,9 +283,8 @@ func (c *Checker) checkCompletion(t *transaction) *programpb.Completion {
 		Fail(CheckAttestation, "transaction %q ends with the code %q and a completion that its record does not give", t.id, t.outcome.ErrorCode)
 	}
 	var executors uint32
-	recordHash := xxh3.Hash(t.record)
 	for _, e := range t.executions {
-		if e.recordHash == recordHash {
+		if e.recordLength >= len(t.record)-t.markerBytes && e.ranOnPrefix(t.record) {
 			executors |= 1 << e.slot
 		}
 	}
