@@ -2,11 +2,16 @@ package reprise
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"reflect"
+	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
@@ -14,6 +19,8 @@ import (
 // signature keys and idempotency under its name; a program sees none of them.
 type Endpoint[Request, Reply any] struct {
 	name string
+	// timeout is zero without a limit.
+	timeout time.Duration
 }
 
 // NewEndpoint declares an endpoint. Call it in the initializer of a package-level variable.
@@ -25,40 +32,78 @@ func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 // GetName returns the name under which the operator configures the endpoint.
 func (p Endpoint[Request, Reply]) GetName() string { return p.name }
 
+// WithTimeout returns a handle to the same endpoint whose Fetch waits for at most timeout, for all attempts together.
+// It then returns [ErrFetchFailed] if it is certain that the service has processed no attempt, [ErrInvalidSignature]
+// if the only reply has no valid signature, and otherwise [ErrOutcomeUnknown].
+func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Request, Reply] {
+	p.timeout = max(timeout, time.Nanosecond)
+	return p
+}
+
 // Fetch sends request and waits for the reply, which is recorded: replays do not send it again.
-// An abort does not undo the request. Unknown fields of the reply are ignored. While the operator has
-// not configured the endpoint, Fetch sends nothing and waits, at most until the transaction's deadline.
+// An abort does not undo the request. Unknown fields of the reply are ignored. The reply type struct{}
+// accepts every body, and any other type needs a JSON value.
+//
+// While the endpoint is not configured or not reachable, answers 401 or 429, or signs with an unknown key,
+// Fetch waits, at most until the transaction's deadline; see [Endpoint.WithTimeout].
 //
 // Fetch returns [ErrOutcomeUnknown], [ErrInvalidSignature], [ErrFetchFailed] or [ErrUndecodableReply].
+// Only [ErrFetchFailed] means that the request had no effect.
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
 	e := tx.execution
-	body, err := payload.MarshalJSON(request)
+	body, err := json.Marshal(request)
 	if err != nil {
 		e.Require(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
 	e.Require(execution.CheckPayloadSize("request", body))
-	choice := e.Await(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: p.name, Body: body})
+	operation := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: p.name, Body: body}
+	if p.timeout != 0 {
+		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
+		e.Require(err)
+	}
+	choice := e.Await(&operation)
 
 	var zero Reply
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		return zero, fmt.Errorf("%s: %w", p.name, convertFetchFailure(choice))
 	}
-	reply, err := execution.Decode[Reply](choice.Value, payload.UnmarshalJSON)
+	reply, err := decodeReply[Reply](choice)
+	execution.RecordReading(e, execution.ReplyValue, p.name, choice.Value, reply, err)
 	if err != nil {
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
 	}
 	return reply, nil
 }
 
+// decodeReply keeps the rules of worker protocol 1 for a reply that was recorded under it.
+func decodeReply[Reply any](choice *programpb.Choice) (zero Reply, err error) {
+	body := choice.Value
+	switch replyType := reflect.TypeFor[Reply](); {
+	case !choice.StrictBody:
+	case replyType.Kind() == reflect.Struct && replyType.NumField() == 0:
+		body = nil
+	case len(body) == 0:
+		return zero, errors.New("the body is empty; only the reply type struct{} accepts that")
+	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
+		return zero, fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
+	}
+	return execution.Decode[Reply](body, json.Unmarshal)
+}
+
+var nullableKinds = []reflect.Kind{reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice}
+
 func convertFetchFailure(choice *programpb.Choice) error {
-	err := ErrFetchFailed
-	switch {
-	case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
-		err = ErrOutcomeUnknown
-	case choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
+	err := ErrOutcomeUnknown
+	switch choice.Status {
+	case programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED:
+		err = ErrFetchFailed
+	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
 		err = ErrInvalidSignature
-	case choice.Number != 0 && choice.Number/100 != 2:
-		err = fmt.Errorf("%w: %w", err, &StatusError{StatusCode: int(choice.Number), Body: bytes.Clone(choice.Value)})
+	}
+	// Earlier releases recorded every status other than 2xx as a failure.
+	status := int(choice.Number)
+	if httpstatus.IsFinalRefusal(status) || (err == ErrFetchFailed && status != 0 && !httpstatus.IsSuccess(status)) {
+		err = fmt.Errorf("%w: %w", err, &StatusError{StatusCode: status, Body: bytes.Clone(choice.Value)})
 	}
 	if choice.Detail != "" {
 		return fmt.Errorf("%w: %s", err, choice.Detail)

@@ -23,9 +23,11 @@ var (
 	// ErrUndecodableValue means that a stored map value does not decode as the map's type.
 	ErrUndecodableValue = Errorf("undecodable_value", "the stored value does not decode")
 
-	// ErrOutcomeUnknown means that a request may have reached its endpoint, and the reply is lost.
+	// ErrOutcomeUnknown means that the service may have processed a request, and no reply says whether it did.
+	// If a later attempt got a final 4xx status, the error also contains a [*StatusError].
 	ErrOutcomeUnknown = Errorf("outcome_unknown", "the request may have been sent, and its reply is lost")
-	// ErrInvalidSignature means that the signature of a reply is missing or wrong.
+	// ErrInvalidSignature means that the service has processed a request, but no configured key verified
+	// its reply before the timeout of the fetch.
 	ErrInvalidSignature = Errorf("invalid_signature", "the reply has no valid signature")
 	// ErrFetchFailed means that a request failed for certain. If the endpoint replied, the error
 	// also contains a [*StatusError].
@@ -46,7 +48,8 @@ func Errorf(code, format string, arguments ...any) error {
 // chain, or "program_error" if it has none. It returns "" for nil.
 func GetErrorCode(err error) string { return execution.GetErrorCode(err) }
 
-// StatusError is a final reply of an endpoint with a status other than 2xx.
+// StatusError is a final reply of an endpoint with a 4xx status. It describes the last attempt: only together with
+// [ErrFetchFailed] does it mean that the request had no effect.
 type StatusError struct {
 	StatusCode int
 	Body       []byte

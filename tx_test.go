@@ -152,7 +152,7 @@ func TestSDKLinksNoneOfTheServer(t *testing.T) {
 	allowedPackages := []string{
 		"", "/internal/abortcode", "/internal/execution", "/internal/keyspace", "/internal/limits",
 		"/internal/payload", "/internal/pb/programpb", "/internal/programtext", "/internal/wire",
-		"/internal/worker", "/internal/worker/protocol",
+		"/internal/worker", "/internal/worker/protocol", "/internal/httpstatus",
 	}
 	forbiddenPrefixes := []string{"net/http", "go.etcd.io/", "github.com/cockroachdb/", "connectrpc.com/", "github.com/valyala/"}
 	output, err := exec.Command("go", "list", "-deps", module).Output()

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -26,6 +27,8 @@ type Mock[Request any] struct {
 // httpStatusOK spares a test the import of net/http.
 const httpStatusOK = 200
 
+const statusOutcomeUnknown = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+
 type mockHandler func(body []byte) (choice *programpb.Choice, latency time.Duration)
 
 type delayedReply struct {
@@ -38,7 +41,9 @@ type delayedReply struct {
 // not use the cluster. Requests and replies pass through JSON. A fetch without a mock fails the test.
 //
 // If handler returns [reprise.ErrOutcomeUnknown] or [reprise.ErrInvalidSignature], so does the fetch.
-// Any other error becomes [reprise.ErrFetchFailed], with the status and body of a [*reprise.StatusError].
+// A [*reprise.StatusError] has the result that it has from an endpoint that is not idempotent: a final 4xx
+// status is [reprise.ErrFetchFailed], and 3xx, 408 and 5xx are [reprise.ErrOutcomeUnknown]. 401 and 429 fail the
+// test, because they only delay a fetch. Any other error becomes [reprise.ErrFetchFailed].
 func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Request, Reply], handler func(Request) (Reply, error)) *Mock[Request] {
 	mock := &Mock[Request]{}
 	c.endpoints[endpoint.GetName()] = func(body []byte) (*programpb.Choice, time.Duration) {
@@ -50,14 +55,19 @@ func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Requ
 		mock.Requests = append(mock.Requests, request)
 		reply, err := handler(request)
 		if err != nil {
-			return convertFailure(err), mock.Latency
+			choice := convertFailure(err)
+			if httpstatus.IsTemporaryRefusal(int(choice.Number)) {
+				c.t.Fatalf("reprisetest: the mock of endpoint %q returns the status %d, which no program sees; "+
+					"set Mock.Latency for the delay that it causes", endpoint.GetName(), choice.Number)
+			}
+			return choice, mock.Latency
 		}
 		encoded, err := json.Marshal(reply)
 		if err != nil {
 			c.t.Fatalf("reprisetest: the reply of endpoint %q does not encode: %v", endpoint.GetName(), err)
 		}
 		if err := execution.CheckPayloadSize("reply", encoded); err != nil {
-			return convertFailure(err), mock.Latency
+			return &programpb.Choice{Status: statusOutcomeUnknown, Number: httpStatusOK, Detail: err.Error()}, mock.Latency
 		}
 		return &programpb.Choice{Number: httpStatusOK, Value: encoded}, mock.Latency
 	}
@@ -69,11 +79,14 @@ func convertFailure(err error) *programpb.Choice {
 	statusError, hasStatus := errors.AsType[*reprise.StatusError](err)
 	switch {
 	case errors.Is(err, reprise.ErrOutcomeUnknown):
-		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+		choice.Status = statusOutcomeUnknown
 	case errors.Is(err, reprise.ErrInvalidSignature):
 		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
 	case hasStatus:
 		choice.Number, choice.Value = int64(statusError.StatusCode), statusError.Body
+		if !httpstatus.IsFinalRefusal(statusError.StatusCode) {
+			choice.Status, choice.Detail = statusOutcomeUnknown, statusError.Error()
+		}
 	default:
 		choice.Detail = fmt.Sprint(err)
 	}

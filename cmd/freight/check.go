@@ -50,6 +50,7 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	flags.DurationVar(&options.QuoteTimeout, "quote-timeout", 0, "the contracts' limit: 5s if the feed forged quotes")
 	flags.BoolVar(&options.IsFeedNonIdempotent, feedFlagPrefix+noDeduplicationFlag, false, "the feed ran without deduplication")
 	flags.DurationVar(&tolerance, "clock-tolerance", defaultClockTolerance, "largest difference between the clocks of two processes")
 	flags.StringVar(&summaryPath, "summary", "", "write the combined summary to this `file`")

@@ -57,7 +57,18 @@ func (s *State) internEndpoint(name []byte) string {
 }
 
 func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
+	if t := s.FindTransaction(reply.Transaction); t != nil {
+		s.SetBodyRule(t, reply.Choice)
+	}
 	s.handleAnswer(noGroup, reply.Transaction, reply.Choice)
+}
+
+// SetBodyRule records in the choice of a fetch how the deployment of t decodes the body, so that a later deployment
+// replays it in the same way.
+func (s *State) SetBodyRule(t *Transaction, choice *programpb.Choice) {
+	choice.StrictBody = choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK &&
+		s.GetFormatVersion() >= formatversion.FetchStates &&
+		s.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
 }
 
 // modifyFetch returns a nil operation if the fetch has ended.
@@ -86,9 +97,9 @@ func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 // have sent it after the backup.
 func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 	if s.mustNotRepeatFetches(claim.Transaction) {
-		t, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+		_, pending := s.modifyFetch(claim.Transaction, claim.Operation)
 		if pending != nil && !s.isIdempotent(pending.Endpoint) {
-			s.recordChoice(t, pending, &programpb.Choice{
+			s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
 				Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 				Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
 			})
@@ -98,15 +109,28 @@ func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 	s.claimFetch(claim)
 }
 
-// MayHaveRunInSourceCluster reports whether the source cluster of a restore may have sent the requests of the
+// mayHaveRunInSourceCluster reports whether the source cluster of a restore may have sent the requests of the
 // transaction with the given number after the backup.
-func (s *State) MayHaveRunInSourceCluster(number uint64) bool {
+func (s *State) mayHaveRunInSourceCluster(number uint64) bool {
 	restoration := s.root.Restoration
 	return restoration != nil && (restoration.HoldsTimers || number <= restoration.LastSequence)
 }
 
 func (s *State) mustNotRepeatFetches(number uint64) bool {
-	return s.MayHaveRunInSourceCluster(number) && !s.root.Restoration.RepeatsRequests
+	return s.mayHaveRunInSourceCluster(number) && !s.root.Restoration.RepeatsRequests
+}
+
+// GetSourceSendTime is FetchState.FirstSendTime for the attempts that the source cluster of a restore may have made
+// for the transaction with the given number. If the operator permits repetitions, it is the present time, so that no
+// key retention has passed since.
+func (s *State) GetSourceSendTime(number uint64) int64 {
+	switch {
+	case s.mustNotRepeatFetches(number):
+		return s.root.Restoration.BackupTime
+	case s.mayHaveRunInSourceCluster(number):
+		return s.getSendTime()
+	}
+	return 0
 }
 
 func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
@@ -114,17 +138,21 @@ func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
 		return
 	}
 	_, pending := s.modifyFetch(update.Transaction, update.Operation)
-	switch {
-	case pending == nil:
-	case update.UnverifiedReply != nil:
-		pending.Fetch = &enginepb.FetchState{
-			FirstSendTime:   cmp.Or(pending.Fetch.GetFirstSendTime(), s.getSendTime()),
-			UnverifiedReply: update.UnverifiedReply,
-		}
-	case pending.Fetch.GetUnverifiedReply() != nil:
-		panic(fmt.Sprintf("engine: fetch %d of transaction %d is released although it has a reply with status %d",
-			update.Operation, update.Transaction, pending.Fetch.UnverifiedReply.HttpStatus))
-	default:
-		pending.Claimed, pending.Fetch = false, &enginepb.FetchState{}
+	if pending == nil {
+		return
 	}
+	if pending.Fetch == nil {
+		pending.Fetch = &enginepb.FetchState{FirstSendTime: s.getSendTime()}
+	}
+	state := pending.Fetch
+	state.UnverifiedReply = cmp.Or(update.UnverifiedReply, state.UnverifiedReply)
+	state.RetryTime = cmp.Or(update.RetryTime, state.RetryTime)
+	if !update.ReleasesClaim {
+		return
+	}
+	if state.UnverifiedReply != nil {
+		panic(fmt.Sprintf("engine: fetch %d of transaction %d is released although it has a reply with status %d",
+			update.Operation, update.Transaction, state.UnverifiedReply.HttpStatus))
+	}
+	pending.Claimed, state.FirstSendTime = false, 0
 }

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/httpstatus"
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -38,6 +40,9 @@ type Client struct {
 	config Config
 	// endpoints points to an immutable map.
 	endpoints atomic.Pointer[map[string]*endpoint]
+	// localSettings and replicated are what endpoints is derived from. They are confined to the loop.
+	localSettings map[string]resolvedSettings
+	replicated    *enginepb.Configuration
 
 	// ctx ends at Close, which closes every connection.
 	ctx        context.Context
@@ -56,7 +61,7 @@ type call struct {
 
 // isSuccessful reports whether the call has a 2xx reply, the only kind that is signed.
 func (c *call) isSuccessful() bool {
-	return c.result.Status == platform.FetchReplied && c.result.HTTPStatus/100 == 2
+	return c.result.Status == platform.FetchReplied && httpstatus.IsSuccess(c.result.HTTPStatus)
 }
 
 // postResults completes calls with one callback.
@@ -83,36 +88,6 @@ func New(config Config) (*Client, error) {
 	}
 	activate()
 	return client, nil
-}
-
-// PrepareEndpoints validates settings and reads their secrets. activate replaces all endpoints and does not block.
-// Call it on the loop, so that a request is sent under the configuration that GetEndpoint has just returned.
-// Requests in flight finish under their earlier configuration. Neither may be called concurrently with Close.
-func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activate func(), err error) {
-	if err := topology.ValidateEndpoints(settings); err != nil {
-		return nil, err
-	}
-	prepared := map[string]*endpoint{}
-	for name := range settings {
-		if prepared[name], err = newEndpoint(c, name, settings[name]); err != nil {
-			return nil, fmt.Errorf("endpoints.%s: %w", name, err)
-		}
-	}
-	return func() {
-		for name, previous := range c.getEndpoints() {
-			if next := prepared[name]; next != nil && next.hasSameConfiguration(previous) {
-				prepared[name] = previous // It keeps its connections.
-			} else {
-				previous.close()
-			}
-		}
-		for name, next := range prepared {
-			if next != c.getEndpoints()[name] {
-				c.goroutines.Go(next.expireIdleWorkers)
-			}
-		}
-		c.endpoints.Store(&prepared)
-	}, nil
 }
 
 func (c *Client) getEndpoints() map[string]*endpoint { return *c.endpoints.Load() }
@@ -143,6 +118,15 @@ func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}
 		c.postResults(call)
 	}
+}
+
+// VerifyReply implements platform.Fetcher. The endpoint must be configured and have no Problem. One without keys
+// accepts every reply.
+func (c *Client) VerifyReply(
+	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
+) {
+	reply.Status, reply.Detail = platform.FetchReplied, ""
+	c.getEndpoints()[request.Endpoint].deliverResults([]*call{{request: request, result: reply, done: done}})
 }
 
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.

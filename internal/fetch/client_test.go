@@ -263,9 +263,7 @@ func TestInvalidSignaturesFailOnlyTheirOwnRequests(t *testing.T) {
 		case "error":
 			expectStatus(t, results, platform.FetchReplied)
 		default:
-			if result := expectStatus(t, results, platform.FetchInvalidSignature); result.Body != nil {
-				t.Errorf("key %q: an unverified body was returned", key)
-			}
+			expectStatus(t, results, platform.FetchInvalidSignature)
 		}
 	}
 }

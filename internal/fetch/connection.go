@@ -19,6 +19,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/signing"
@@ -114,10 +115,15 @@ func (c *connection) close() {
 }
 
 // writeRequests writes the requests of calls once. If that fails, it returns the result of them all.
+// It omits a call that may no longer be sent, and gives it its result. Nothing blocks between that check and the write.
 func (c *connection) writeRequests(calls []*call) (failure platform.FetchResult, ok bool) {
 	c.requestBuffer = c.requestBuffer[:0]
 	for _, call := range calls {
-		c.requestBuffer = c.target.appendRequest(c.requestBuffer, call.request)
+		if call.request.MaySend == nil || call.request.MaySend() {
+			c.requestBuffer = c.target.appendRequest(c.requestBuffer, call.request)
+		} else {
+			call.result = platform.FetchResult{Status: platform.FetchRevoked}
+		}
 	}
 	writtenBytes, err := c.stream.Write(c.requestBuffer)
 	if err == nil {
@@ -151,18 +157,22 @@ func (c *connection) readReply() platform.FetchResult {
 			Detail: fmt.Sprintf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes),
 		}
 		// The status of an error decides whether the request is repeated, whatever the size of its page.
-		if result.HTTPStatus/100 != 2 {
-			result.Status = platform.FetchReplied
+		if !httpstatus.IsSuccess(result.HTTPStatus) {
+			result.Status, result.RetryAfter = platform.FetchReplied, parseRetryAfter(&response.Header)
 		}
 		return result
 	}
 	if err != nil {
 		return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
 	}
-	return c.target.secrets.filterReply(platform.FetchResult{
+	result := platform.FetchResult{
 		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
 		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
-	})
+	}
+	if !httpstatus.IsSuccess(result.HTTPStatus) {
+		result.RetryAfter = parseRetryAfter(&response.Header)
+	}
+	return c.target.secrets.filterReply(result)
 }
 
 var statusCodeField, _ = reflect.TypeFor[fasthttp.ResponseHeader]().FieldByName("statusCode")

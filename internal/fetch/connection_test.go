@@ -96,7 +96,8 @@ func TestStatusZeroIsNotASuccess(t *testing.T) {
 func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 	const secret = "0123456789abcdef"
 	for _, value := range []string{secret + " ", "\t" + secret, "Bearer " + secret + " ", "Bearer\t" + secret} {
-		endpoint, err := newTarget(endpointName, topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{"X-Api-Key": value}}, nil)
+		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{"X-Api-Key": value}}
+		endpoint, err := newTarget(resolvedSettings{Endpoint: settings, headers: settings.Headers}, nil)
 		testkit.RequireNoError(t, err)
 		for _, status := range []int{200, 401} {
 			if result := endpoint.secrets.filterReply(platform.FetchResult{HTTPStatus: status, Body: []byte(`"` + secret + `"`)}); bytes.Contains(result.Body, []byte(secret)) {

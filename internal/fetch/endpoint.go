@@ -11,7 +11,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/signing"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -30,8 +29,7 @@ type endpoint struct {
 	platform.Endpoint
 	client        *Client
 	name          string
-	settings      topology.Endpoint
-	timeout       time.Duration
+	settings      resolvedSettings
 	target        *target
 	pipelineDepth int
 	// verification is nil if the endpoint has no keys.
@@ -50,38 +48,44 @@ type endpoint struct {
 	isClosed          bool
 }
 
-func newEndpoint(client *Client, name string, settings topology.Endpoint) (*endpoint, error) {
-	target, err := newTarget(name, settings, client.config.TLS)
-	if err != nil {
-		return nil, err
-	}
+// newEndpoint returns an endpoint with a Problem if settings are unusable. Those of a validated file never are.
+func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoint {
 	e := &endpoint{
-		Endpoint:      platform.Endpoint{Idempotent: settings.Idempotent, MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency)},
+		Endpoint: platform.Endpoint{
+			Idempotent:     settings.Idempotent,
+			MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency),
+			Timeout:        cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
+			KeyRetention:   time.Duration(settings.KeyRetention),
+			PublicKeys:     fmt.Sprint(settings.PublicKeys),
+			Problem:        settings.problem,
+		},
 		client:        client,
 		name:          name,
 		settings:      settings,
-		timeout:       cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
-		target:        target,
 		pipelineDepth: settings.PipelineDepth,
 	}
-	if len(settings.PublicKeys) > 0 {
-		verifier, err := signing.NewVerifier(settings.PublicKeys)
-		if err != nil {
-			return nil, err
-		}
-		e.verification = &verificationQueue{client: client, verifier: verifier}
+	var err error
+	e.target, err = newTarget(settings, client.config.TLS)
+	if err == nil && len(settings.PublicKeys) > 0 {
+		e.verification = &verificationQueue{client: client}
+		e.verification.verifier, err = signing.NewVerifier(settings.PublicKeys)
 	}
-	return e, nil
+	if err != nil {
+		e.Problem = fmt.Sprintf("the declaration of endpoint %q is invalid: %v", name, err)
+	}
+	return e
 }
 
-// hasSameConfiguration also compares the headers from files and variables, which are in the request's prefix.
-func (e *endpoint) hasSameConfiguration(other *endpoint) bool {
-	return reflect.DeepEqual(e.settings, other.settings) && string(e.target.requestPrefix) == string(other.target.requestPrefix)
+func (e *endpoint) hasSettings(settings resolvedSettings) bool {
+	return reflect.DeepEqual(e.settings, settings)
 }
 
 // dispatchCall adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
 // the loop's current one, so a burst of requests shares few writes and a single request waits for no timer.
 func (e *endpoint) dispatchCall(dispatched *call) error {
+	if e.Problem != "" {
+		return errors.New(e.Problem)
+	}
 	e.mutex.Lock()
 	if e.isClosed {
 		e.mutex.Unlock()
@@ -138,8 +142,12 @@ func (e *endpoint) runWorker(pipelines chan []*call) {
 		failure, isSent := e.sendRequests(connection, calls)
 		deliveredCount := 0
 		for index, call := range calls {
-			if call.result = failure; isSent {
+			switch {
+			case call.result.Status == platform.FetchRevoked:
+			case isSent:
 				call.result = connection.readReply()
+			default:
+				call.result = failure
 			}
 			// Replies that have arrived are not withheld while the worker waits for further ones.
 			isLast := index == len(calls)-1
@@ -155,7 +163,7 @@ func (e *endpoint) runWorker(pipelines chan []*call) {
 
 // sendRequests returns the result of all calls if they were not sent completely.
 func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure platform.FetchResult, ok bool) {
-	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.timeout)); err != nil {
+	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.Timeout)); err != nil {
 		e.logConnectFailure(err)
 		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}, false
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/signing"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // target is what all requests to one endpoint have in common. It is immutable.
@@ -25,35 +24,36 @@ type target struct {
 	secrets       secrets
 }
 
-// newTarget requires settings to be valid.
-func newTarget(endpointName string, settings topology.Endpoint, baseTLSConfig *tls.Config) (*target, error) {
+func newTarget(settings resolvedSettings, baseTLSConfig *tls.Config) (*target, error) {
 	location, err := url.Parse(settings.URL)
 	if err != nil {
 		return nil, err
 	}
-	configuredHeaders, err := settings.ResolveHeaders(endpointName)
-	if err != nil {
-		return nil, err
-	}
-	t := &target{secrets: newSecrets(settings, configuredHeaders, location.RawQuery)}
-	defaultPort := "80"
+	t := &target{address: getAddress(location)}
+	t.secrets = newSecrets(settings.Endpoint, settings.headers, location.RawQuery)
 	if location.Scheme == "https" {
-		defaultPort = "443"
 		t.tlsConfig = cmp.Or(baseTLSConfig.Clone(), &tls.Config{})
 		t.tlsConfig.ServerName = location.Hostname()
 		t.tlsConfig.NextProtos = []string{"http/1.1"}
 		t.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
-	t.address = net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
 
 	headers := http.Header{"Content-Type": {"application/json"}, "User-Agent": {"reprise"}, "Accept-Encoding": {"identity"}}
-	for name, value := range configuredHeaders {
+	for name, value := range settings.headers {
 		headers.Set(name, value)
 	}
 	prefix := bytes.NewBuffer(fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\n", location.RequestURI(), location.Host))
 	err = headers.Write(prefix)
 	t.requestPrefix = prefix.Bytes()
 	return t, err
+}
+
+func getAddress(location *url.URL) string {
+	defaultPort := "80"
+	if location.Scheme == "https" {
+		defaultPort = "443"
+	}
+	return net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
 }
 
 // appendRequest appends the HTTP/1.1 encoding of request, whose idempotency key must be valid.

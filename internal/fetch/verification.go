@@ -76,11 +76,10 @@ func (q *verificationQueue) verifyBatch(batch []*call) {
 	}
 	for index, isValid := range q.verifier.VerifyBatch(items) {
 		if result := &signed[index].result; !isValid {
-			detail := "the reply's signature matches no configured key"
+			result.Status, result.Detail = platform.FetchInvalidSignature, "the reply's signature matches no configured key"
 			if result.Signature == nil {
-				detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
+				result.Detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
 			}
-			*result = platform.FetchResult{Status: platform.FetchInvalidSignature, HTTPStatus: result.HTTPStatus, Detail: detail}
 		}
 	}
 	q.client.postResults(batch...)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -23,11 +24,11 @@ type EndpointFault int
 
 // The values of EndpointFault.
 const (
-	// EndpointMissing means that fetches wait because the topology lacks the endpoint.
+	// EndpointMissing means that fetches wait because the topology lacks the endpoint, or this node its secrets.
 	EndpointMissing EndpointFault = iota
-	// EndpointFailing means that no attempt has had a usable reply for minOutageDuration.
+	// EndpointFailing means that one fetch, or the whole endpoint, has had no usable reply for minOutageDuration.
 	EndpointFailing
-	// EndpointSignatureInvalid means that programs have got ErrInvalidSignature.
+	// EndpointSignatureInvalid means that a reply has matched no key.
 	EndpointSignatureInvalid
 	EndpointFaultCount
 )
@@ -42,10 +43,9 @@ type faultSeries struct {
 // recordResult tracks the faults of an endpoint. For a valid reply it reads no clock and allocates nothing.
 func (f *fetchScheduler) recordResult(queue *endpointQueue, result platform.FetchResult) {
 	switch status := result.HTTPStatus; {
-	case result.Status == platform.FetchNotSent || result.Status == platform.FetchLost:
-		f.recordFault(queue, EndpointFailing, result.Detail)
-	case isTransientStatus(status) || status == http.StatusUnauthorized || status == http.StatusForbidden:
-		f.recordFault(queue, EndpointFailing, fmt.Sprint("HTTP status ", status))
+	case result.Status == platform.FetchRevoked:
+	case status == http.StatusForbidden || (!httpstatus.IsSuccess(status) && !httpstatus.IsFinalRefusal(status)):
+		f.recordFault(queue, EndpointFailing, describeResult(result))
 	default:
 		queue.faults[EndpointFailing].count = 0
 		if result.Status == platform.FetchInvalidSignature {
@@ -60,6 +60,11 @@ func (f *fetchScheduler) recordFault(queue *endpointQueue, fault EndpointFault, 
 		series.count, series.firstTime = 0, now
 	}
 	series.count, series.lastTime, series.lastCause = series.count+1, now, cause
+	f.logFault(queue, fault)
+}
+
+func (f *fetchScheduler) logFault(queue *endpointQueue, fault EndpointFault) {
+	series, now := &queue.faults[fault], f.Loop.Now()
 	if now < series.nextLogTime {
 		return
 	}
@@ -72,19 +77,20 @@ func (f *fetchScheduler) recordFault(queue *endpointQueue, fault EndpointFault, 
 // describeFault returns "" unless the endpoint has the fault at present.
 func (f *fetchScheduler) describeFault(queue *endpointQueue, fault EndpointFault) string {
 	series := &queue.faults[fault]
-	if series.count == 0 || f.Loop.Now()-series.lastTime >= faultLifetime {
-		return ""
-	}
-	_, isConfigured := f.Fetcher.GetEndpoint(queue.name)
+	isRecent := series.count > 0 && f.Loop.Now()-series.lastTime < faultLifetime
+	isUsable := f.getEndpoint(queue.name).Problem == ""
 	switch duration := series.lastTime - series.firstTime; {
-	case fault == EndpointMissing && !isConfigured:
+	case fault == EndpointMissing && isRecent && !isUsable:
 		return series.lastCause + "; fetches wait until it is added or their transaction's deadline passes"
-	case fault == EndpointFailing && isConfigured && duration >= minOutageDuration:
+	case fault == EndpointFailing && isRecent && isUsable && duration >= minOutageDuration:
 		return fmt.Sprintf("all %d attempts to fetch from endpoint %q within %v have failed, the last with: %s",
 			series.count, queue.name, duration.Round(time.Second), series.lastCause)
-	case fault == EndpointSignatureInvalid:
-		return fmt.Sprintf("%d fetches from endpoint %q have ended with ErrInvalidSignature, which is final (%s); check its public_keys",
-			series.count, queue.name, series.lastCause)
+	case fault == EndpointFailing && isUsable && queue.stalledCount > 0:
+		return fmt.Sprintf("%d fetches from endpoint %q have been failing for more than %v, the last with: %s",
+			queue.stalledCount, queue.name, minOutageDuration, series.lastCause)
+	case fault == EndpointSignatureInvalid && (isRecent || queue.unverifiedCount > 0):
+		return fmt.Sprintf("endpoint %q has sent an invalid signature (%s), and %d fetches wait; check its public_keys",
+			queue.name, series.lastCause, queue.unverifiedCount)
 	}
 	return ""
 }

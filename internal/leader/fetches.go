@@ -1,8 +1,8 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -13,30 +13,29 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/signing"
-)
-
-const (
-	firstRetryDelay = 20 * time.Millisecond
-	maxRetryDelay   = 5 * time.Second
 )
 
 // fetchScheduler sends the requests of committed fetch operations and proposes their replies.
 //
 // A request to an idempotent endpoint is repeated with the same key until it gets a final reply. A request
 // to any other endpoint is claimed in the log first, and only the Leader that proposed the claim sends it.
-// A later Leader that finds a claim cannot know what happened, and records OUTCOME_UNKNOWN.
+// A later Leader that finds a claim cannot know what happened, and records OUTCOME_UNKNOWN. So the claim is
+// released while a request that was certainly not processed waits for its next attempt.
 // A request to an endpoint that is not configured is retried, unclaimed, like one that could not be sent.
 type fetchScheduler struct {
 	*Leader
 	endpoints []*endpointQueue
-	// claims holds the endpoint of each proposed claim, in the order of the log. Each occupies a slot.
-	claims     fifo.Queue[*endpointQueue]
+	// claims holds the job of each proposed claim, in the order of the log. Each occupies a slot.
+	claims     fifo.Queue[fetchJob]
 	newReplies allocator.Values[enginepb.FetchReply]
 	newChoices allocator.Values[programpb.Choice]
 	bodies     allocator.Bytes
-	// failures has an entry for each job that has been retried and has not ended.
-	failures map[fetchKey]FetchFailure
+	// retries has an entry for each job that has had to wait and has not ended.
+	retries  map[fetchKey]*fetchRetry
+	attempts attemptSet
+	// configuration is the one that the Fetcher has.
+	configuration *enginepb.Configuration
+	lease         *platform.Lease
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
@@ -47,50 +46,6 @@ type fetchScheduler struct {
 type fetchKey struct {
 	transaction uint64
 	operation   uint32
-}
-
-// FetchFailure is the last of AttemptCount failed attempts of one fetch.
-type FetchFailure struct {
-	AttemptCount uint32
-	// HTTPStatus is zero if no reply arrived. Detail is then platform.FetchResult.Detail.
-	HTTPStatus int32
-	Detail     string
-	// Time is the time of the last log entry before the failure.
-	Time int64
-}
-
-// FetchProgress is what this Leader knows about a pending fetch. The counts cover the whole endpoint.
-type FetchProgress struct {
-	Failure                    FetchFailure
-	InFlightCount, QueuedCount int
-}
-
-// GetFetchProgress returns the progress of a pending fetch of the transaction with the given number.
-func (l *Leader) GetFetchProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
-	queue := l.fetches.getQueue(operation.Endpoint)
-	return FetchProgress{l.fetches.failures[fetchKey{transaction, operation.Id}], queue.usedSlotCount, queue.fresh.Len() + queue.backlog.Len()}
-}
-
-func (f *fetchScheduler) recordFailure(job fetchJob, result platform.FetchResult) {
-	if f.failures == nil {
-		f.failures = map[fetchKey]FetchFailure{}
-	}
-	key := fetchKey{job.transaction, job.operation}
-	f.failures[key] = FetchFailure{f.failures[key].AttemptCount + 1, int32(result.HTTPStatus), result.Detail, f.State.GetTime()}
-}
-
-func (f *fetchScheduler) endJob(job fetchJob) {
-	if job.ownsClaim {
-		f.ownedClaimCount--
-		f.lastClaimEndTime = f.Loop.Now()
-	}
-	if job.attemptCount == 0 {
-		return
-	}
-	// A map never shrinks, and an outage can have filled it.
-	if delete(f.failures, fetchKey{job.transaction, job.operation}); len(f.failures) == 0 {
-		f.failures = nil
-	}
 }
 
 type endpointQueue struct {
@@ -104,19 +59,45 @@ type endpointQueue struct {
 	backlogCredit int
 	usedSlotCount int
 	faults        [EndpointFaultCount]faultSeries
+	// These count the jobs whose fetchRetry has isStalled, and an unverifiedReply.
+	stalledCount, unverifiedCount int
 }
 
+// fetchJob is one pending fetch. It is in exactly one queue, timer, claim or attempt at a time.
 type fetchJob struct {
-	transaction  uint64
-	operation    uint32
-	attemptCount uint8
-	// ownsClaim is set once this Leader's claim is applied.
+	fetchKey
+	queue *endpointQueue
+	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
-	// mayHaveBeenSent is set once an attempt may have reached the endpoint.
-	mayHaveBeenSent bool
+	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
+	hasUnknownHistory bool
+	// firstSendTime is like FetchState.FirstSendTime, but does not cover an attempt that is in flight or yet to come.
+	firstSendTime int64
+	// retry is nil until the job has had to wait.
+	retry *fetchRetry
 }
 
-func (f *fetchScheduler) attachLeader(l *Leader) { f.Leader = l }
+func (f *fetchScheduler) attachLeader(l *Leader) {
+	f.Leader, f.lease = l, l.Log.GetLease()
+	f.attempts.inFlight = map[fetchKey]*fetchAttempt{}
+	f.updateConfiguration()
+}
+
+func (f *fetchScheduler) updateConfiguration() {
+	if configuration := f.State.GetConfiguration(); configuration != f.configuration {
+		f.configuration = configuration
+		f.Fetcher.SetConfiguration(configuration)
+	}
+}
+
+// getEndpoint returns an endpoint with a Problem if name is not configured.
+func (f *fetchScheduler) getEndpoint(name string) platform.Endpoint {
+	endpoint, isConfigured := f.Fetcher.GetEndpoint(name)
+	if !isConfigured {
+		endpoint.Problem = fmt.Sprintf("the topology has no endpoint named %q", name)
+	}
+	return endpoint
+}
 
 func (f *fetchScheduler) getQueue(name string) *endpointQueue {
 	for _, queue := range f.endpoints {
@@ -128,33 +109,55 @@ func (f *fetchScheduler) getQueue(name string) *endpointQueue {
 	return f.endpoints[len(f.endpoints)-1]
 }
 
+func getFetchKey(fetch engine.Fetch) fetchKey {
+	return fetchKey{fetch.Transaction.Number, fetch.Operation.Id}
+}
+
+func (f *fetchScheduler) newJob(fetch engine.Fetch) fetchJob {
+	return fetchJob{fetchKey: getFetchKey(fetch), queue: f.getQueue(fetch.Operation.Endpoint)}
+}
+
 // takeOverFetches takes over the fetches of a transaction from the previous leader.
 func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
 	for _, operation := range t.Pending {
-		if engine.IsFetch(operation) {
-			f.enqueueFetch(engine.Fetch{Transaction: t, Operation: operation})
+		if !engine.IsFetch(operation) {
+			continue
 		}
+		job := f.newJob(engine.Fetch{Transaction: t, Operation: operation})
+		job.hasUnknownHistory, job.firstSendTime = operation.Fetch == nil, operation.Fetch.GetFirstSendTime()
+		f.takeOverRetry(&job, operation.Fetch)
+		job.queue.fresh.Push(job)
 	}
-}
-
-func (f *fetchScheduler) enqueueFetch(fetch engine.Fetch) {
-	f.getQueue(fetch.Operation.Endpoint).fresh.Push(fetchJob{transaction: fetch.Transaction.Number, operation: fetch.Operation.Id})
 }
 
 func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+	// Apply has judged the entry's claims by the entry's configuration.
+	f.updateConfiguration()
 	f.renewCredit()
+	for _, fetch := range result.EndedFetches {
+		f.attempts.revokeAttempt(getFetchKey(fetch))
+	}
 	for _, fetch := range result.Fetches {
-		f.enqueueFetch(fetch)
+		job := f.newJob(fetch)
+		job.queue.fresh.Push(job)
 	}
 	claimed := result.Claimed
 	for _, claim := range entry.FetchClaims {
-		queue := f.claims.Pop()
-		queue.usedSlotCount--
-		if len(claimed) > 0 && claimed[0].Transaction.Number == claim.Transaction && claimed[0].Operation.Id == claim.Operation {
-			claimed = claimed[1:]
-			f.ownedClaimCount++
-			f.startFetch(queue, fetchJob{transaction: claim.Transaction, operation: claim.Operation, ownsClaim: true})
+		job := f.claims.Pop()
+		if key := (fetchKey{claim.Transaction, claim.Operation}); key != job.fetchKey {
+			panic(fmt.Sprintf("leader: the claim %+v is applied, expected %+v", key, job.fetchKey))
 		}
+		job.queue.usedSlotCount--
+		if len(claimed) == 0 || getFetchKey(claimed[0]) != job.fetchKey {
+			f.endJob(job)
+			continue
+		}
+		job.ownsClaim, claimed = claimed[0].Operation.Claimed, claimed[1:]
+		if job.ownsClaim {
+			f.ownedClaimCount++
+		}
+		endpoint := f.getEndpoint(job.queue.name)
+		f.startFetch(job, &endpoint)
 	}
 }
 
@@ -171,22 +174,22 @@ func (f *fetchScheduler) hasBacklog() bool {
 
 func (f *fetchScheduler) startQueuedFetches() {
 	for _, queue := range f.endpoints {
-		if queue.fresh.Len()+queue.backlog.Len() > 0 {
+		if queue.fresh.Len()+queue.backlog.Len() > 0 && f.lease.IsValid() {
 			f.startJobs(queue)
 		}
 	}
 }
 
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
-	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
-	for queue.usedSlotCount < endpoint.MaxConcurrency || !isConfigured {
+	endpoint := f.getEndpoint(queue.name)
+	for queue.usedSlotCount < endpoint.MaxConcurrency || endpoint.Problem != "" {
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {
 		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
 			queue.backlogCredit--
-			f.startFetch(queue, queue.backlog.Pop())
+			f.startFetch(queue.backlog.Pop(), &endpoint)
 		case queue.fresh.Len() > 0:
-			f.startFetch(queue, queue.fresh.Pop())
+			f.startFetch(queue.fresh.Pop(), &endpoint)
 		default:
 			return
 		}
@@ -205,94 +208,79 @@ func (f *fetchScheduler) findFetch(job fetchJob) (*engine.Transaction, *enginepb
 	return t, t.FindPending(job.operation)
 }
 
-func (f *fetchScheduler) startFetch(queue *endpointQueue, job fetchJob) {
+// startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.
+func (f *fetchScheduler) startFetch(job fetchJob, endpoint *platform.Endpoint) {
 	t, operation := f.findFetch(job)
-	endpoint, isConfigured := f.Fetcher.GetEndpoint(queue.name)
-	switch {
+	if endpoint.Idempotent && !job.ownsClaim {
+		f.addUnloggedAttempts(&job)
+	}
+	switch hasReply := job.hasUnverifiedReply(); {
 	case operation == nil:
 		f.endJob(job)
-	case operation.Claimed && !job.ownsClaim:
-		f.proposeReply(job, &programpb.Choice{
-			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
-			Detail: "the leader changed while the request may have been in flight",
-		})
-	case !isConfigured:
-		detail := fmt.Sprintf("the topology has no endpoint named %q", queue.name)
-		f.recordFault(queue, EndpointMissing, detail)
-		f.scheduleRetry(queue, job, platform.FetchResult{Status: platform.FetchNotSent, Detail: detail})
-	case job.mayHaveBeenSent && !endpoint.Idempotent:
-		f.proposeReply(job, &programpb.Choice{
-			Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
-			Detail: "the endpoint is no longer idempotent, and an earlier attempt may have reached it",
-		})
-	case !endpoint.Idempotent && !job.ownsClaim && f.drain != drainNotStarted:
-		f.endJob(job) // The next leader claims it.
-	case !endpoint.Idempotent && !job.ownsClaim:
-		queue.usedSlotCount++
-		f.claims.Push(queue)
-		entry := &f.proposer.reserveBytes(0).entry
-		entry.FetchClaims = append(entry.FetchClaims, &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation})
+	case operation.Claimed && !job.ownsClaim && !hasReply:
+		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
+	case endpoint.Problem != "":
+		f.recordFault(job.queue, EndpointMissing, endpoint.Problem)
+		f.retryFetch(job, operation, platform.FetchResult{Status: platform.FetchNotSent, Detail: endpoint.Problem})
+	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
+		f.verifyReply(job, f.newRequest(t, operation, job), endpoint)
+	case hasReply && (operation.Claimed || !endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
+		job.retry != nil && f.Loop.Now() < job.retry.earliestTime:
+		f.postponeJob(job)
+	case job.firstSendTime != 0 && !endpoint.Idempotent:
+		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
+	case f.mayForgetKey(job, endpoint):
+		f.proposeUnknownOutcome(job, fmt.Sprintf(
+			"an earlier attempt may have been processed, and the service remembers its key only for %v",
+			endpoint.KeyRetention))
+	case !endpoint.Idempotent && !job.ownsClaim, operation.Fetch != nil && operation.Fetch.FirstSendTime == 0:
+		f.proposeClaim(job)
 	default:
-		queue.usedSlotCount++
-		request := platform.FetchRequest{
-			Endpoint:       queue.name,
-			IdempotencyKey: signing.NewIdempotencyKey(f.ClusterID, t.Id, job.operation),
-			Body:           f.bodies.Clone(operation.Body),
-		}
-		f.Fetcher.Fetch(request, func(result platform.FetchResult) {
-			if !f.closed {
-				queue.usedSlotCount--
-				f.handleResult(queue, job, result)
-			}
-		})
+		f.sendAttempt(job, f.newRequest(t, operation, job), endpoint)
 	}
 }
 
-func (f *fetchScheduler) handleResult(queue *endpointQueue, job fetchJob, result platform.FetchResult) {
-	f.recordResult(queue, result)
-	isTransient := result.Status == platform.FetchLost || (result.Status == platform.FetchReplied && isTransientStatus(result.HTTPStatus))
-	if result.Status == platform.FetchNotSent || (isTransient && !job.ownsClaim) {
-		job.mayHaveBeenSent = job.mayHaveBeenSent || isTransient
-		f.scheduleRetry(queue, job, result)
+// addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
+func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
+	if job.hasUnknownHistory {
+		job.firstSendTime = cmp.Or(job.firstSendTime, f.State.GetTime())
+	}
+	if sourceTime := f.State.GetSourceSendTime(job.transaction); sourceTime != 0 {
+		job.firstSendTime = min(cmp.Or(job.firstSendTime, sourceTime), sourceTime)
+	}
+}
+
+// mayForgetKey reports whether an attempt that starts now may arrive after the service has forgotten an earlier one.
+func (f *fetchScheduler) mayForgetKey(job fetchJob, endpoint *platform.Endpoint) bool {
+	if endpoint.KeyRetention == 0 || job.firstSendTime == 0 {
+		return false
+	}
+	now := f.Clock.GetTime()
+	age := max(now, f.Clock.GetLatestTime(now)) - job.firstSendTime
+	return age > (endpoint.KeyRetention - endpoint.Timeout).Microseconds()
+}
+
+func (f *fetchScheduler) proposeClaim(job fetchJob) {
+	if f.drain != drainNotStarted {
+		f.endJob(job) // The next leader claims it.
 		return
 	}
-	choice := f.newChoices.New()
-	choice.Number, choice.Value, choice.Signature, choice.Detail = int64(result.HTTPStatus), result.Body, result.Signature, result.Detail
-	switch {
-	case result.Status == platform.FetchLost:
-		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
-	case result.Status == platform.FetchInvalidSignature:
-		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
-	case result.Status != platform.FetchReplied || result.HTTPStatus/100 != 2:
-		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
-	}
-	f.proposeReply(job, choice)
+	job.queue.usedSlotCount++
+	f.claims.Push(job)
+	entry := &f.proposer.reserveBytes(0).entry
+	claim := &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation}
+	entry.FetchClaims = append(entry.FetchClaims, claim)
 }
 
-func isTransientStatus(httpStatus int) bool {
-	return httpStatus >= 500 || httpStatus == http.StatusTooManyRequests || httpStatus == http.StatusRequestTimeout
+func (f *fetchScheduler) disownClaim(job *fetchJob) {
+	if job.ownsClaim {
+		job.ownsClaim = false
+		f.ownedClaimCount--
+		f.lastClaimEndTime = f.Loop.Now()
+	}
 }
 
-// scheduleRetry returns job to the backlog after a delay that grows with its attempts.
-func (f *fetchScheduler) scheduleRetry(queue *endpointQueue, job fetchJob, result platform.FetchResult) {
-	f.recordFailure(job, result)
-	delay := min(firstRetryDelay<<job.attemptCount, maxRetryDelay)
-	if delay < maxRetryDelay {
-		job.attemptCount++
-	}
-	f.scheduleCallback(delay/2+time.Duration(f.Loop.Random().Int64N(int64(delay/2))), func() { queue.backlog.Push(job) })
-}
-
-func (f *fetchScheduler) proposeReply(job fetchJob, choice *programpb.Choice) {
-	f.endJob(job)
-	t, operation := f.findFetch(job)
-	if operation == nil {
-		return
-	}
-	choice.Operation = job.operation
-	entry := &f.proposer.reserveBytes(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
-	reply := f.newReplies.New()
-	reply.Transaction, reply.Choice = job.transaction, choice
-	entry.FetchReplies = append(entry.FetchReplies, reply)
-	f.steps.predictStep(t, f.State.PredictRecord(t, operation, choice), true)
+func (f *fetchScheduler) endJob(job fetchJob) {
+	f.disownClaim(&job)
+	f.removeRetry(job)
 }

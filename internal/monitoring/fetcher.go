@@ -25,7 +25,7 @@ const (
 
 func classifyFetchResult(result platform.FetchResult) int {
 	switch {
-	case result.Status == platform.FetchNotSent:
+	case result.Status == platform.FetchNotSent || result.Status == platform.FetchRevoked:
 		return resultNotSent
 	case result.Status == platform.FetchLost:
 		return resultLost

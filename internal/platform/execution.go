@@ -1,6 +1,11 @@
 package platform
 
-import "github.com/gendry-freight/reprise/internal/pb/programpb"
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/programpb"
+)
 
 // Executor runs user code. Its methods are called on the loop, never block, and call back on the loop
 // after they have returned. The path names an executable on the replica's file system.
@@ -27,6 +32,14 @@ type Endpoint struct {
 	Idempotent bool
 	// MaxConcurrency limits the requests that one leader has in flight.
 	MaxConcurrency int
+	// Timeout limits one attempt.
+	Timeout time.Duration
+	// KeyRetention is how long the service remembers an idempotency key. Zero means without limit.
+	KeyRetention time.Duration
+	// PublicKeys differs whenever the set of keys that verify replies does. It is never empty.
+	PublicKeys string
+	// Problem, unless empty, says why this node cannot send to the endpoint. It contains no secret.
+	Problem string
 }
 
 // FetchRequest is one request to an endpoint.
@@ -34,6 +47,9 @@ type FetchRequest struct {
 	Endpoint       string
 	IdempotencyKey string
 	Body           []byte
+	// MaySend, unless nil, is called on any goroutine immediately before the request is written. If it returns false,
+	// the attempt ends with FetchRevoked.
+	MaySend func() bool
 }
 
 // FetchStatus classifies the end of one attempt.
@@ -47,12 +63,14 @@ const (
 	FetchNotSent
 	// FetchLost means that the request may have been sent and no complete reply arrived.
 	FetchLost
-	// FetchInvalidSignature means that a 2xx reply had a missing or wrong signature.
+	// FetchInvalidSignature means that a 2xx reply had a missing or wrong signature. The result has that reply.
 	FetchInvalidSignature
 	// FetchReplyTooLarge means that the reply body exceeded limits.MaxPayloadBytes.
 	FetchReplyTooLarge
 	// FetchReplyHasSecret means that a 2xx reply contained a credential of the endpoint.
 	FetchReplyHasSecret
+	// FetchRevoked means that FetchRequest.MaySend kept every byte of the request from leaving this process.
+	FetchRevoked
 )
 
 // FetchResult is the end of one attempt.
@@ -61,14 +79,21 @@ type FetchResult struct {
 	HTTPStatus int
 	Body       []byte
 	Signature  []byte
+	// RetryAfter is the delay that a reply other than 2xx asks for, or zero.
+	RetryAfter time.Duration
 	// Detail explains a failure. It contains no URL, header value or other secret.
 	Detail string
 }
 
 // Fetcher sends requests to endpoints. Its methods are called on the loop and never block.
 type Fetcher interface {
+	// SetConfiguration makes the endpoints those that configuration declares, with the secrets of this node's
+	// topology file. With nil, which is the initial value, they are the endpoints of that file.
+	SetConfiguration(configuration *enginepb.Configuration)
 	// GetEndpoint reports whether the named endpoint is configured.
 	GetEndpoint(name string) (Endpoint, bool)
 	// Fetch sends request at most once and calls done on the loop exactly once, after it has returned.
 	Fetch(request FetchRequest, done func(FetchResult))
+	// VerifyReply is like Fetch, but sends nothing. It checks an earlier reply to request against the present keys.
+	VerifyReply(request FetchRequest, reply FetchResult, done func(FetchResult))
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -94,21 +93,37 @@ func TestFetchWaitsForAMissingEndpoint(t *testing.T) {
 	}
 }
 
-func TestInvalidSignatureAbortsAndRaisesAnAlarm(t *testing.T) {
+func TestReplyWithAnInvalidSignatureIsKeptUntilTheKeyIsCorrected(t *testing.T) {
 	t.Parallel()
-	key, _ := newFeedKey(1)
+	key, publicKey := newFeedKey(1)
 	_, otherPublicKey := newFeedKey(2)
+	feed := startStrictFeed(t, key)
 	h := startCluster(t, localcluster.Config{
-		Endpoints: newFeedEndpoints(topology.Endpoint{URL: startStrictFeed(t, key).url, PublicKeys: []string{otherPublicKey}}),
+		Endpoints: newFeedEndpoints(topology.Endpoint{URL: feed.url, PublicKeys: []string{otherPublicKey}}),
 	})
 	contract := h.deliverContracts(1)[0]
-	h.requireOutcome(contract.ID, settlement.CodeQuoteFailed)
-	h.waitForProblem(`has the alarm signature: 1 fetches from endpoint "fuel-price" have ended with ErrInvalidSignature`)
+	const expectedProblem = `has the alarm signature: endpoint "fuel-price" has sent an invalid signature`
+	h.waitForProblem(expectedProblem)
 	h.waitForMetricSums(map[string]float64{`reprise_alarm kind="signature"`: 1})
-	h.waitForStatusFailure("check its public_keys")
-	h.requireCommand(true, contract.ID, "tx", "list", "--error-code", settlement.CodeQuoteFailed)
+	h.waitForStatusFailure("1 fetches wait; check its public_keys")
 	if count := h.countLoggedFaults("matches no configured key"); count != 1 {
 		t.Errorf("the nodes logged %d warnings, expected 1", count)
+	}
+
+	h.depositFunds("barrier", 1) // Its entries follow the one with the reply.
+	leader, err := h.cluster.FindLeader(h.ctx, 0)
+	h.requireNoError(err)
+	h.requireNoError(h.cluster.Kill(leader))
+	h.requireNoError(h.cluster.Restart(leader))
+	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, leader, true))
+	h.waitForProblem(expectedProblem)
+	inspectionHarness{harness: h}.waitForDescription(contract.ID, "matches no configured key")
+
+	h.reloadEndpoints(newFeedEndpoints(topology.Endpoint{URL: feed.url, PublicKeys: []string{publicKey}}))
+	h.requireOutcome(contract.ID, "")
+	h.requireCommand(true, "is healthy", "cluster", "status", "--wait", "--timeout=30s")
+	if requestCount := feed.requestCount.Load(); requestCount != 1 {
+		t.Errorf("the feed got %d requests, expected 1", requestCount)
 	}
 }
 

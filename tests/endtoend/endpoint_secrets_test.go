@@ -28,7 +28,7 @@ func TestEndpointSecretsAreInNoFileLogOrAnswer(t *testing.T) {
 		case request.Header.Get("Authorization") != "Bearer "+file || request.Header.Get("X-Tenant") != variable:
 			t.Errorf("the request lacks a header: %s", quoted)
 		case bytes.Contains(body, []byte("refused")):
-			http.Error(response, quoted, http.StatusUnauthorized)
+			http.Error(response, quoted, http.StatusForbidden)
 		case bytes.Contains(body, []byte("echoed")):
 			fmt.Fprintf(response, `{"price":1,"request":%q}`, quoted)
 		case bytes.Contains(body, []byte("malformed")):

@@ -1,6 +1,10 @@
 package settlement
 
-import "github.com/gendry-freight/reprise"
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise"
+)
 
 // The shared objects of the programs.
 var (
@@ -33,7 +37,11 @@ func Settle(tx *reprise.Tx, c Contract) (Receipt, error) {
 		tx.Select(proof, Arrivals.Key(c.Carrier, c.Voyage).From(c.Carrier))
 	}
 
-	quote, err := FuelPrice.Fetch(tx, QuoteRequest{Contract: tx.ID(), Lane: c.Lane})
+	feed := FuelPrice
+	if c.QuoteTimeoutMillis > 0 {
+		feed = feed.WithTimeout(time.Duration(c.QuoteTimeoutMillis) * time.Millisecond)
+	}
+	quote, err := feed.Fetch(tx, QuoteRequest{Contract: tx.ID(), Lane: c.Lane})
 	if err != nil {
 		return Receipt{}, reprise.Errorf(CodeQuoteFailed, "%w", err)
 	}

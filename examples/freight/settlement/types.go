@@ -38,6 +38,8 @@ type Contract struct {
 	Escrow     int64  `json:"escrow"`
 	// Voyage, if not empty, lets the arrival of that voyage stand in for a proof of delivery.
 	Voyage string `json:"voyage,omitempty"`
+	// QuoteTimeoutMillis, unless zero, aborts a delivered contract that has no valid quote after that time.
+	QuoteTimeoutMillis uint32 `json:"quote_timeout_ms,omitempty"`
 }
 
 // Validate refuses negative amounts, and names that are missing or too long.

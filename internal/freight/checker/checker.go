@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
@@ -38,6 +39,8 @@ const maxExamplesPerRule = 10
 type Options struct {
 	// IsFeedNonIdempotent means that the feed did not deduplicate, so a request must never be repeated.
 	IsFeedNonIdempotent bool
+	// QuoteTimeout is the contracts' limit for a valid quote, or zero.
+	QuoteTimeout time.Duration
 	// FeedTolerance bounds the difference between the clock of the feed or of a node, and a player's.
 	FeedTolerance trace.Time
 	// PlayerTolerance bounds the difference between the clocks of two players.

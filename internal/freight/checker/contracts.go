@@ -56,7 +56,9 @@ func (c *checker) checkContract(contractIndex int) {
 		}
 	case OutcomeQuoteFailed:
 		// Without deduplication, a leader that fails between its claim and its request also causes this.
-		if terms.GetReadyAt() > contract.FinishedAt || !contract.hasInvalidSignature && !c.IsFeedNonIdempotent {
+		waitTime := contract.FinishedAt - terms.GetReadyAt()
+		hasTimedOut := c.QuoteTimeout > 0 && waitTime+c.FeedTolerance >= trace.NewTime(c.QuoteTimeout)
+		if waitTime < 0 || !contract.hasInvalidSignature && !c.IsFeedNonIdempotent && !hasTimedOut {
 			report(RuleAbort, "got no invalid quote")
 		}
 	case OutcomeDeadline:

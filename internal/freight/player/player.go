@@ -39,6 +39,8 @@ type Config struct {
 	QueryTimeout time.Duration
 	// MessageTTL is the TTL of proofs and arrivals. Zero selects the cluster's default.
 	MessageTTL time.Duration
+	// QuoteTimeout limits each contract's wait for a valid quote. Zero means no limit.
+	QuoteTimeout time.Duration
 }
 
 // Player plays one trace once: call CreateAccounts, Play, and then the Write methods.

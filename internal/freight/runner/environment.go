@@ -103,6 +103,7 @@ type Environment struct {
 	client              *client.Client
 	feed                *feed.Client
 	isFeedNonIdempotent bool
+	quoteTimeout        time.Duration
 	// cluster and feedProcess are nil unless they were started here.
 	cluster     *localcluster.Cluster
 	feedProcess *feedProcess
@@ -196,6 +197,11 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 	e.cleanups = append(e.cleanups, e.feed.Close)
 	status, err := e.feed.GetStatus(ctx)
 	e.isFeedNonIdempotent = status.Behavior.DisableDeduplication
+	if status.Behavior.ForgePercent+status.Behavior.ReplayPercent > 0 {
+		// A contract with a forged quote would otherwise wait until its deadline.
+		const forgedQuoteTimeout = 5 * time.Second
+		e.quoteTimeout = forgedQuoteTimeout
+	}
 	endpoint = topology.Endpoint{
 		URL: e.feed.GetQuoteURL(), Idempotent: !e.isFeedNonIdempotent, PublicKeys: []string{status.PublicKey}, MaxConcurrency: e.FetchConcurrency,
 	}

@@ -88,7 +88,7 @@ func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.
 func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
 	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
 		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
-		MessageTTL: config.MessageTTL,
+		MessageTTL: config.MessageTTL, QuoteTimeout: e.quoteTimeout,
 	})}
 	playContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -220,6 +220,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	r.player = nil // Its records are in the files now.
 
 	result, err := checker.Check(ctx, r.Index, []string{directory}, checker.Options{
+		QuoteTimeout:        e.quoteTimeout,
 		IsFeedNonIdempotent: e.isFeedNonIdempotent, FeedTolerance: baseClockTolerance + trace.NewTime(r.clockUncertainty),
 	})
 	if err != nil {

@@ -31,8 +31,10 @@ type FetchState struct {
 	// attempt, and that the next one needs a FetchClaim.
 	FirstSendTime   int64            `protobuf:"varint,1,opt,name=first_send_time,json=firstSendTime,proto3" json:"first_send_time,omitempty"`
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,2,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The service has asked for no attempt before this time.
+	RetryTime     int64 `protobuf:"varint,3,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchState) Reset() {
@@ -77,6 +79,13 @@ func (x *FetchState) GetUnverifiedReply() *UnverifiedReply {
 		return x.UnverifiedReply
 	}
 	return nil
+}
+
+func (x *FetchState) GetRetryTime() int64 {
+	if x != nil {
+		return x.RetryTime
+	}
+	return 0
 }
 
 // UnverifiedReply is a 2xx reply whose signature matched none of the endpoint's keys.
@@ -145,10 +154,13 @@ type FetchUpdate struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Operation   uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The reply to keep. An update without one releases the claim: no attempt was processed, and none is in flight.
+	// These replace the fields of the same name unless they are zero.
 	UnverifiedReply *UnverifiedReply `protobuf:"bytes,3,opt,name=unverified_reply,json=unverifiedReply,proto3" json:"unverified_reply,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RetryTime       int64            `protobuf:"varint,4,opt,name=retry_time,json=retryTime,proto3" json:"retry_time,omitempty"`
+	// No attempt was processed, and none is in flight.
+	ReleasesClaim bool `protobuf:"varint,5,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchUpdate) Reset() {
@@ -202,24 +214,43 @@ func (x *FetchUpdate) GetUnverifiedReply() *UnverifiedReply {
 	return nil
 }
 
+func (x *FetchUpdate) GetRetryTime() int64 {
+	if x != nil {
+		return x.RetryTime
+	}
+	return 0
+}
+
+func (x *FetchUpdate) GetReleasesClaim() bool {
+	if x != nil {
+		return x.ReleasesClaim
+	}
+	return false
+}
+
 var File_reprise_engine_v1_fetch_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_fetch_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\x83\x01\n" +
+	"\x1dreprise/engine/v1/fetch.proto\x12\x11reprise.engine.v1\"\xa2\x01\n" +
 	"\n" +
 	"FetchState\x12&\n" +
 	"\x0ffirst_send_time\x18\x01 \x01(\x03R\rfirstSendTime\x12M\n" +
-	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\"d\n" +
+	"\x10unverified_reply\x18\x02 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
+	"\n" +
+	"retry_time\x18\x03 \x01(\x03R\tretryTime\"d\n" +
 	"\x0fUnverifiedReply\x12\x1f\n" +
 	"\vhttp_status\x18\x01 \x01(\rR\n" +
 	"httpStatus\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x9c\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe2\x01\n" +
 	"\vFetchUpdate\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\x12M\n" +
-	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReplyB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
+	"\x10unverified_reply\x18\x03 \x01(\v2\".reprise.engine.v1.UnverifiedReplyR\x0funverifiedReply\x12\x1d\n" +
+	"\n" +
+	"retry_time\x18\x04 \x01(\x03R\tretryTime\x12%\n" +
+	"\x0ereleases_claim\x18\x05 \x01(\bR\rreleasesClaimB8Z6github.com/gendry-freight/reprise/internal/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_fetch_proto_rawDescOnce sync.Once

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -16,6 +17,10 @@ type fetch struct {
 	idempotencyKeys []string
 	// results has one element per request that reached the endpoint.
 	results []platform.FetchResult
+	// processedKeys holds the keys of the requests that had another result than a 4xx status.
+	processedKeys []string
+	// These describe the recorded choice of the only operation.
+	isAnswered, hasFailed bool
 }
 
 func (c *Checker) getFetch(body []byte) *fetch {
@@ -36,13 +41,28 @@ func (c *Checker) ObserveFetch(node platform.NodeID, request platform.FetchReque
 	} else {
 		f.idempotencyKeys = append(f.idempotencyKeys, request.IdempotencyKey)
 	}
+	wasProcessed := slices.Contains(f.processedKeys, request.IdempotencyKey)
 	switch keyCount := len(f.idempotencyKeys); {
 	case keyCount > f.intentCount || (!isIdempotent && keyCount > f.claimCount):
 		Fail(CheckFetch, "node %v sends the request %s under %d keys, but %d intents and %d claims are committed", node, request.Body, keyCount, f.intentCount, f.claimCount)
-	case isRepeated && !isIdempotent:
+	case wasProcessed && !isIdempotent:
 		Fail(CheckFetch, "node %v sends the request %s to the endpoint %q a second time", node, request.Body, request.Endpoint)
 	}
 	f.results = append(f.results, result)
+	if result.HTTPStatus/100 == 4 || wasProcessed {
+		return
+	}
+	f.processedKeys = append(f.processedKeys, request.IdempotencyKey)
+	if f.hasFailed {
+		Fail(CheckFetch, "the request %s of node %v is processed after its failure was recorded", request.Body, node)
+	}
+}
+
+// ObserveRequestWrite checks a request at the moment at which it leaves a node.
+func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.FetchRequest, isIdempotent bool) {
+	if !isIdempotent && c.getFetch(request.Body).isAnswered {
+		Fail(CheckFetch, "node %v writes the request %s after its answer was recorded", node, request.Body)
+	}
 }
 
 func (c *Checker) addFetchIntent(t *transaction, body []byte) {
@@ -52,23 +72,40 @@ func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 	}
 }
 
-// checkFetchChoice requires that the recorded answer is one that the endpoint gave to this request.
+// checkFetchChoice requires that the recorded answer follows from what the endpoint did with this request.
 func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operation, choice *programpb.Choice) {
-	f := c.getFetch(operation.Body)
-	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN && f.claimCount > 0 {
+	f, hasTimeout := c.getFetch(operation.Body), operation.Timeout != 0
+	hasResult := func(statuses ...platform.FetchStatus) bool {
+		return slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
+			return slices.Contains(statuses, result.Status) && int64(result.HTTPStatus) == choice.Number &&
+				bytes.Equal(choice.Value, result.Body)
+		})
+	}
+	isJustified := false
+	switch choice.Status {
+	case programpb.ChoiceStatus_CHOICE_STATUS_OK:
+		isJustified = choice.Number == http.StatusOK && hasResult(platform.FetchReplied, platform.FetchInvalidSignature)
+	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
 		c.countEvent("fetch with unknown outcome")
-		return
+		isJustified = f.claimCount > 0 || hasTimeout || hasResult(platform.FetchReplyTooLarge) ||
+			(isFinalStatus(choice.Number) && hasResult(platform.FetchReplied))
+	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT: // Format version 2 records it for an unknown outcome.
+		isJustified = hasTimeout
+	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
+		isJustified = hasTimeout && slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
+			return result.Status == platform.FetchInvalidSignature
+		})
+	case programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED:
+		f.hasFailed = f.intentCount == 1
+		isJustified = len(f.processedKeys) < f.intentCount &&
+			((hasTimeout && choice.Number == 0) || (isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)))
 	}
-	for _, result := range f.results {
-		status := programpb.ChoiceStatus_CHOICE_STATUS_OK
-		if result.Status == platform.FetchInvalidSignature {
-			status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
-		} else if result.HTTPStatus/100 != 2 {
-			status = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
-		}
-		if result.Status != platform.FetchLost && choice.Status == status && bytes.Equal(choice.Value, result.Body) {
-			return
-		}
+	// Another replica may apply a timeout before the leader does.
+	f.isAnswered = f.intentCount == 1 && !hasTimeout
+	if !isJustified {
+		Fail(CheckFetch, "transaction %q records %v, status %d and %q for the request %s, which had the results %+v",
+			t.id, choice.Status, choice.Number, choice.Value, operation.Body, f.results)
 	}
-	Fail(CheckFetch, "transaction %q records %v and %q for the request %s, which is none of its %d results", t.id, choice.Status, choice.Value, operation.Body, len(f.results))
 }
+
+func isFinalStatus(status int64) bool { return status == http.StatusNotFound || status == http.StatusConflict }

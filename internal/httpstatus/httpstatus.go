@@ -1,0 +1,22 @@
+// Package httpstatus classifies the status of an endpoint's reply. It does not import net/http, because the SDK uses it.
+package httpstatus
+
+// The statuses that differ from the others of their class.
+const (
+	Unauthorized    = 401
+	RequestTimeout  = 408
+	Conflict        = 409
+	TooManyRequests = 429
+)
+
+// IsSuccess reports whether the service has processed the request.
+func IsSuccess(status int) bool { return status/100 == 2 }
+
+// IsTemporaryRefusal reports whether the service has not processed this attempt, and may accept a later one.
+func IsTemporaryRefusal(status int) bool { return status == Unauthorized || status == TooManyRequests }
+
+// IsFinalRefusal reports whether the service has rejected this attempt for good. It says nothing about earlier
+// attempts. A status for which all three functions return false leaves it open whether the attempt was processed.
+func IsFinalRefusal(status int) bool {
+	return status/100 == 4 && status != RequestTimeout && !IsTemporaryRefusal(status)
+}

@@ -1,0 +1,52 @@
+// Command fetches serves a program that commits whatever one fetch returns.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+)
+
+type input struct {
+	Endpoint string
+	Timeout  time.Duration
+}
+
+type quote struct {
+	Price int `json:"price"`
+}
+
+// The request is the transaction's ID.
+var (
+	endpoints = map[string]reprise.Endpoint[string, quote]{
+		"once":       reprise.NewEndpoint[string, quote]("once"),
+		"idempotent": reprise.NewEndpoint[string, quote]("idempotent"),
+		"expiring":   reprise.NewEndpoint[string, quote]("expiring"),
+	}
+	notifications = reprise.NewEndpoint[string, struct{}]("notifications")
+)
+
+func callEndpoint(tx *reprise.Tx, in input) (string, error) {
+	endpoint := endpoints[in.Endpoint]
+	if in.Timeout > 0 {
+		endpoint = endpoint.WithTimeout(in.Timeout)
+	}
+	var reply quote
+	var err error
+	if in.Endpoint == notifications.GetName() {
+		_, err = notifications.Fetch(tx, tx.ID())
+	} else {
+		reply, err = endpoint.Fetch(tx, tx.ID())
+	}
+	if err == nil {
+		return fmt.Sprint("price ", reply.Price), nil
+	}
+	if status, hasStatus := errors.AsType[*reprise.StatusError](err); hasStatus {
+		return fmt.Sprint(reprise.GetErrorCode(err), " ", status.StatusCode), nil
+	}
+	return reprise.GetErrorCode(err), nil
+}
+
+func main() { reprise.Serve(reprise.NewProgram("call", callEndpoint)) }
