@@ -18,6 +18,8 @@ type item struct {
 	address string
 	// value is immutable; setValue replaces it.
 	value []byte
+	// hash is hashItem of value. The store's hash is incremental, so only this one shows a change in place.
+	hash uint64
 	// batch is the latest unwritten batch that contains the item, at batchIndex. An item with a batch is
 	// never evicted, because the database has an older value.
 	batch        *batch
@@ -39,8 +41,8 @@ type cache struct {
 	sizeBytes     int
 }
 
-func (c *cache) getItem(address []byte) *item {
-	slot := c.getRecentSlot(xxh3.Hash(address))
+func (c *cache) getItem(address []byte, addressHash uint64) *item {
+	slot := c.getRecentSlot(addressHash)
 	cached := *slot
 	if cached == nil || cached.address != string(address) {
 		if cached = c.items[string(address)]; cached == nil {
@@ -76,7 +78,7 @@ func (s *Store) Prefetch(addresses [][]byte) {
 }
 
 func (c *cache) addItem(address string, value []byte) *item {
-	added := &item{address: address, value: value}
+	added := &item{address: address, value: value, hash: hashItem(xxh3.HashString(address), value)}
 	c.items[address] = added
 	if 4*len(c.items) > len(c.recent) && len(c.recent) < maxRecentSlots {
 		c.recent = make([]*item, 2*len(c.recent))
@@ -86,9 +88,9 @@ func (c *cache) addItem(address string, value []byte) *item {
 	return added
 }
 
-func (c *cache) setValue(cached *item, value []byte) {
+func (c *cache) setValue(cached *item, value []byte, hash uint64) {
 	c.sizeBytes += len(value) - len(cached.value)
-	cached.value = nil
+	cached.value, cached.hash = nil, hash
 	if len(value) > 0 {
 		cached.value = make([]byte, len(value))
 		copy(cached.value, value)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -28,6 +30,7 @@ func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) 
 	copyCached := func() (uncachedIndexes []int) {
 		for index, address := range addresses {
 			if cached := s.cache.items[string(address)]; cached != nil {
+				cached.verifyValue(xxh3.Hash(address))
 				values[index] = cached.value
 			} else {
 				uncachedIndexes = append(uncachedIndexes, index)

@@ -70,10 +70,10 @@ func (s *Store) Put(address, value []byte) {
 	if cached == nil || bytes.Equal(cached.value, value) {
 		return
 	}
-	addressHash := xxh3.Hash(address)
-	s.hash += hashItem(addressHash, value) - hashItem(addressHash, cached.value)
+	hash := hashItem(xxh3.Hash(address), value)
+	s.hash += hash - cached.hash
 	growthBytes := len(value) - len(cached.value)
-	s.cache.setValue(cached, value)
+	s.cache.setValue(cached, value, hash)
 	s.markDirty(cached, growthBytes)
 }
 
@@ -86,7 +86,9 @@ func (s *Store) Err() error { return s.err }
 
 // getItem returns the cached item of address, reading it if necessary. It returns nil after an error.
 func (s *Store) getItem(address []byte) *item {
-	if cached := s.cache.getItem(address); cached != nil {
+	addressHash := xxh3.Hash(address)
+	if cached := s.cache.getItem(address, addressHash); cached != nil {
+		cached.verifyValue(addressHash)
 		return cached
 	}
 	if s.err != nil {
@@ -100,6 +102,17 @@ func (s *Store) getItem(address []byte) *item {
 	}
 	s.cache.evictItems(s.config.CacheBytes)
 	return s.cache.addItem(string(address), value)
+}
+
+// verifyValue panics with platform.ErrDamagedMemory if the value has changed in place.
+func (i *item) verifyValue(addressHash uint64) {
+	if hashItem(addressHash, i.value) != i.hash {
+		panic(newDamageError(i.address))
+	}
+}
+
+func newDamageError(address string) error {
+	return fmt.Errorf("%w: the cached value at address %q does not match its checksum", platform.ErrDamagedMemory, address)
 }
 
 func appendKey(key, address []byte) []byte {

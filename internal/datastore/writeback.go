@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -25,6 +27,7 @@ var ErrClosed = errors.New("data store is closed")
 type change struct {
 	item  *item
 	value []byte
+	hash  uint64
 }
 
 // batch has at most one change per item. Its changes are immutable once it is sealed.
@@ -59,13 +62,13 @@ func (s *Store) Checkpoint(directory string, done func(error)) {
 func (s *Store) GetBacklogBytes() int { return s.writeback.sealedBytes }
 
 func (s *Store) markDirty(cached *item, growthBytes int) {
-	open := s.writeback.open
+	open, latest := s.writeback.open, change{cached, cached.value, cached.hash}
 	if cached.batch == open {
 		open.sizeBytes += growthBytes
-		open.changes[cached.batchIndex].value = cached.value
+		open.changes[cached.batchIndex] = latest
 	} else {
 		cached.batch, cached.batchIndex = open, int32(len(open.changes))
-		open.changes = append(open.changes, change{item: cached, value: cached.value})
+		open.changes = append(open.changes, latest)
 		open.sizeBytes += cached.getSize()
 	}
 	if open.sizeBytes >= s.config.CacheBytes/2 {
@@ -127,6 +130,9 @@ func (s *Store) finishWrite(checkpointError error) {
 
 // handleWriteError keeps the batch for another attempt. Checkpoints do not wait for it.
 func (s *Store) handleWriteError(err error) {
+	if errors.Is(err, platform.ErrDamagedMemory) {
+		panic(err)
+	}
 	s.recordPermanentError(err)
 	s.failCheckpoints(err)
 	s.config.Loop.After(writeRetryDelay, func() {
@@ -156,6 +162,10 @@ func writeChanges(database kv.Database, changes []change) error {
 	mutations := make([]kv.Mutation, len(changes))
 	for index, change := range changes {
 		address := change.item.address
+		// Once the item is evicted, the database's value would pass for sound.
+		if hashItem(xxh3.HashString(address), change.value) != change.hash {
+			return newDamageError(address)
+		}
 		key := appendKey(make([]byte, 0, keyPrefixBytes+len(address)), []byte(address))
 		mutations[index] = kv.Mutation{Key: key, Value: change.value}
 	}

@@ -75,6 +75,16 @@ func (r *readServer) newExportError(failure string) *reprisev1.Error {
 	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "group %d cannot serve the export: %s", r.Self.Group, failure)
 }
 
+func answerExport[T any](r *readServer, answer T, err *reprisev1.Error, done func(T, *reprisev1.Error)) {
+	r.AwaitConfirmation(func(isConfirmed bool) {
+		if !isConfirmed {
+			var zero T
+			answer, err = zero, r.newExportError(leaderChangeFailure)
+		}
+		done(answer, err)
+	})
+}
+
 // OpenExport samples the counters whose addresses begin with prefix, and returns the clock. It may be repeated.
 func (l *Leader) OpenExport(id uint64, prefix []byte, done func(clock int64, err *reprisev1.Error)) {
 	r := &l.reads
@@ -88,7 +98,9 @@ func (l *Leader) OpenExport(id uint64, prefix []byte, done func(clock int64, err
 		r.exports = append(r.exports, e)
 		r.openSession(e.session)
 	}
-	e.waitUntil(func() bool { return e.scan != nil }, func(err *reprisev1.Error) { done(e.timestamp, err) })
+	e.waitUntil(func() bool { return e.scan != nil }, func(err *reprisev1.Error) {
+		answerExport(r, e.timestamp, err, done)
+	})
 }
 
 // ReadExport returns the page that begins at or after firstShard, as of timestamp, and forgets the earlier shards.
@@ -222,7 +234,7 @@ func (e *counterExport) readPage(done func(*ExportPage, *reprisev1.Error)) {
 		case err != nil:
 			done(nil, r.newExportError(err.Error()))
 		case r.closed:
-			done(nil, r.newExportError("the leader has changed"))
+			done(nil, r.newExportError(leaderChangeFailure))
 		case e.failure != "":
 			done(nil, r.newExportError(e.failure))
 		case e.firstShard != firstShard:
@@ -235,7 +247,7 @@ func (e *counterExport) readPage(done func(*ExportPage, *reprisev1.Error)) {
 					page.Changed[address] = sampled.amount
 				}
 			}
-			done(page, nil)
+			answerExport(r, page, nil, done)
 		}
 	})
 }

@@ -3,7 +3,8 @@
 //
 // A Leader exists for one term, from the moment that all earlier entries are applied. It holds no state
 // that matters afterwards: it only proposes commands, which Apply validates, and acts on applied state.
-// Nothing therefore leaves the node before its cause is committed.
+// Nothing therefore leaves the node before its cause is committed, and outputGate holds it back until a peer
+// has confirmed that state.
 package leader
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/datastore"
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/groupclock"
 	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -74,6 +76,7 @@ type Leader struct {
 	Config
 	closed bool
 
+	outputs    outputGate
 	proposer   proposer
 	admission  admission
 	steps      stepScheduler
@@ -89,7 +92,10 @@ type Leader struct {
 // New starts leading, and resumes whatever the previous leader left unfinished.
 func New(config Config) *Leader {
 	l := &Leader{Config: config}
+	l.outputs.isEnabled = config.FormatVersion >= formatversion.Confirmations
+	l.Fetcher = confirmedFetcher{config.Fetcher, l.AwaitConfirmation}
 	l.proposer.attachLeader(l)
+	l.auditInheritedState()
 	l.admission.attachLeader(l)
 	l.steps.attachLeader(l)
 	l.fetches.attachLeader(l)
@@ -138,8 +144,11 @@ func (l *Leader) handleTick() {
 }
 
 // HandleApplied must be called for each applied entry that has a payload, after its block was appended
-// to the history. stateHash is required only if the result has replays.
+// to the history. stateHash is State.GetAttestedHash.
 func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+	// The gate comes first, so that the outputs of the others wait for this entry.
+	l.outputs.isEnabled = l.State.GetFormatVersion() >= formatversion.Confirmations
+	l.outputs.handleApplied(indexedHash{index, stateHash}, l.Data.GetHash())
 	l.congestion.handleApplied()
 	l.admission.handleApplied(l.proposer.handleApplied(), result)
 	l.steps.handleApplied(entry, result)
@@ -155,6 +164,9 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 // frame named a new leader of the sender's group.
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
 	if from.Group == l.Self.Group {
+		if frame.Confirmation != nil && from != l.Self {
+			l.outputs.receiveConfirmation(indexedHash{frame.Confirmation.Index, frame.Confirmation.Hash})
+		}
 		for _, attestation := range frame.Attestations {
 			l.verdicts.receiveAttestation(from.Slot, attestation)
 		}
@@ -180,9 +192,12 @@ func (l *Leader) Flush() {
 // Close ends the term. Unfinished requests are answered as refused or of unknown outcome.
 func (l *Leader) Close() {
 	l.closed = true
+	l.outputs.close()
 	l.Tasks.Close()
 	l.admission.close()
 	l.proposer.close()
 	l.releases.close()
 	l.reads.close()
+	// A query that is still running may see later entries, which nobody confirms to this Leader.
+	l.outputs.isTracking = false
 }

@@ -22,6 +22,8 @@ const (
 	AbandonedTimestamp = -1
 	// maxSessionAddresses bounds the addresses of all open sessions.
 	maxSessionAddresses = 1 << 20
+
+	leaderChangeFailure = "the leader has changed"
 )
 
 // readServer serves this group's part of snapshot reads, in two phases.
@@ -88,7 +90,12 @@ func (r *readServer) attachLeader(l *Leader) {
 }
 
 func (r *readServer) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
-	r.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
+	r.AwaitConfirmation(func(isConfirmed bool) {
+		if !isConfirmed {
+			reply = &peerpb.ReadReply{Id: reply.Id, Failure: leaderChangeFailure}
+		}
+		r.Peers.Send(to, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
+	})
 }
 
 func (r *readServer) answerSession(session *readSession, reply *peerpb.ReadReply) {
@@ -267,6 +274,6 @@ func (r *readServer) closeSession(session *readSession, reply *peerpb.ReadReply)
 
 func (r *readServer) close() {
 	for r.byAge.Len() > 0 {
-		r.failSession(r.byAge.Pop(), "the leader has changed")
+		r.failSession(r.byAge.Pop(), leaderChangeFailure)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/allocator"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/fifo"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/numbermap"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -109,6 +110,9 @@ func (s *stepScheduler) predictSelect(run *stepRun) {
 func (s *stepScheduler) executeStep(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, engine.HashTask(task), isConfirmed
+	if s.FormatVersion >= formatversion.Confirmations {
+		run.step.InputHash = t.HashInput()
+	}
 	s.runs.Put(t.Number, run)
 	s.Tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)

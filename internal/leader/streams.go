@@ -29,7 +29,12 @@ type streamManager struct {
 	hasRecoveringPeer bool
 }
 
+// streamPosition is the last chunk that Apply has sealed for a group, and the last that it has applied from it.
+type streamPosition struct{ lastSealed, lastReceived uint64 }
+
 type stream struct {
+	// confirmed is the position in the latest state that a peer has confirmed. Nothing beyond it is sent.
+	confirmed streamPosition
 	// lastAcknowledged <= lastSent. lastTrimmed is the acknowledgment that was last proposed.
 	lastSent, lastAcknowledged, lastTrimmed uint64
 	// sentSizes holds the sizes of the chunks between lastAcknowledged and lastSent.
@@ -56,7 +61,19 @@ func (m *streamManager) attachLeader(l *Leader) {
 	}
 }
 
-func (m *streamManager) handleApplied() { m.hasWork = true }
+func (m *streamManager) handleApplied() {
+	positions := make([]streamPosition, len(m.streams))
+	for group := range positions {
+		position := m.State.GetStream(group)
+		positions[group] = streamPosition{position.LastSent, position.LastReceived}
+	}
+	m.runIfConfirmed(func() {
+		for group, position := range positions {
+			m.streams[group].confirmed = position
+		}
+		m.hasWork = true
+	})
+}
 
 func (m *streamManager) flushStreams() {
 	if !m.hasWork {
@@ -64,8 +81,8 @@ func (m *streamManager) flushStreams() {
 	}
 	m.hasWork = false
 	for group := range m.streams {
-		s, position := &m.streams[group], m.State.GetStream(group)
-		for s.lastSent < position.LastSent && s.bytesInFlight < streamWindowBytes {
+		s := &m.streams[group]
+		for s.lastSent < s.confirmed.lastSealed && s.bytesInFlight < streamWindowBytes {
 			chunk := &enginepb.Chunk{Sequence: s.lastSent + 1, Content: m.State.GetChunk(group, s.lastSent+1)}
 			if !m.sendFrame(group, chunk) {
 				break
@@ -81,7 +98,7 @@ func (m *streamManager) flushStreams() {
 }
 
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
-	s, lastReceived := &m.streams[group], m.State.GetStream(group).LastReceived
+	s, lastReceived := &m.streams[group], m.streams[group].confirmed.lastReceived
 	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
 	return m.Peers.SendToLeader(group, &peerpb.Frame{Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.State.GetBackupCut().GetEpoch()})
 }
@@ -97,7 +114,7 @@ func (m *streamManager) handleTick(now time.Duration) {
 		s, position := &m.streams[group], m.State.GetStream(group)
 		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
 		m.hasRecoveringPeer = m.hasRecoveringPeer || s.recovery.isActive
-		if s.lastReported < position.LastReceived && now-s.reportTime >= acknowledgmentDelay {
+		if s.lastReported < s.confirmed.lastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
 		if s.lastAcknowledged >= position.LastSent {

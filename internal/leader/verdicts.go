@@ -218,6 +218,10 @@ func (r *round) countAttestations(position int) (matching, dissenting slotSet) {
 }
 
 func (v *verdictCollector) decideRound(r *round) {
+	// Until a peer has had the same state, this replica's own dissent may come from damage to its copy of a record.
+	if r.counted&^(1<<v.Self.Slot) == 0 {
+		return
+	}
 	for position := range r.candidates {
 		c := &r.candidates[position]
 		if c.isDecided {

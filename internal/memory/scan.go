@@ -12,7 +12,7 @@ const (
 func (t *Table) ScanPart(part int, visit func(key, value []byte)) {
 	for _, entry := range t.segments[part/partsPerSegment].entries {
 		if entry != 0 && int((entry>>32)*partsPerSegment>>32) == part%partsPerSegment {
-			_, key, value := parseRecord(t.records.getRecord(handle(entry)))
+			_, key, value, _ := parseRecord(t.records.getRecord(handle(entry)))
 			visit(key, value)
 		}
 	}
@@ -26,7 +26,7 @@ func (t *Table) Scan(visit func(key, value []byte)) {
 	for i := range t.segments {
 		for _, entry := range t.segments[i].entries {
 			if entry != 0 {
-				_, key, value := parseRecord(t.records.getRecord(handle(entry)))
+				_, key, value, _ := parseRecord(t.records.getRecord(handle(entry)))
 				visit(key, value)
 			}
 		}

@@ -93,16 +93,6 @@ func (s *segment) removeEntry(gap int) {
 	s.count--
 }
 
-// parseRecord splits the record at the start of slot.
-func parseRecord(slot []byte) (record, key, value []byte) {
-	keyLength, first := binary.Uvarint(slot)
-	valueLength, second := binary.Uvarint(slot[first:])
-	keyStart := first + second
-	valueStart := keyStart + int(keyLength)
-	end := valueStart + int(valueLength)
-	return slot[:end], slot[keyStart:valueStart], slot[valueStart:end:end]
-}
-
 // lookup is the result of probing the index for a key.
 type lookup struct {
 	segment  *segment
@@ -110,6 +100,7 @@ type lookup struct {
 	position int
 	// record is nil if the key is absent.
 	record, value []byte
+	recordHash    uint64
 }
 
 func (t *Table) locateSegment(key []byte) (s *segment, keyHash uint32) {
@@ -126,8 +117,9 @@ func (t *Table) findRecord(key []byte) lookup {
 	}
 	for position := s.getHome(found.keyHash); s.entries[position] != 0; position = s.getNext(position) {
 		if entry := s.entries[position]; uint32(entry>>32) == found.keyHash {
-			if record, storedKey, value := parseRecord(t.records.getRecord(handle(entry))); bytes.Equal(storedKey, key) {
-				found.position, found.record, found.value = position, record, value
+			record, storedKey, value, hash := parseRecord(t.records.getRecord(handle(entry)))
+			if bytes.Equal(storedKey, key) {
+				found.position, found.record, found.value, found.recordHash = position, record, value, hash
 				break
 			}
 		}
@@ -162,11 +154,14 @@ func MeasureRecord(key, value []byte) Contribution {
 func (t *Table) Put(key, value []byte) {
 	var buffer [2 * binary.MaxVarintLen32]byte
 	header := appendHeader(buffer[:0], key, value)
-	h, record := t.records.allocateRecord(len(header) + len(key) + len(value))
+	h, slot := t.records.allocateRecord(len(header) + len(key) + len(value) + checksumBytes)
+	record := slot[:len(slot)-checksumBytes]
 	copy(record, header)
 	copy(record[len(header):], key)
 	copy(record[len(header)+len(key):], value)
-	t.hash += xxh3.Hash(record)
+	hash := xxh3.Hash(record)
+	binary.LittleEndian.PutUint32(slot[len(record):], uint32(hash))
+	t.hash += hash
 	t.liveBytes += len(record)
 
 	found := t.findRecord(key)
@@ -198,9 +193,8 @@ func (t *Table) Delete(key []byte) {
 	}
 }
 
-// retireRecord hashes the record as it is now, so damage in memory makes the table's hash differ for good.
 func (t *Table) retireRecord(found lookup) {
-	t.hash -= xxh3.Hash(found.record)
+	t.hash -= found.recordHash
 	t.liveBytes -= len(found.record)
 	t.records.retireRecord(handle(found.segment.entries[found.position]))
 }
@@ -287,7 +281,11 @@ func (v *tableView) Dump(writer *bufio.Writer) error {
 		c := &v.chunks[i]
 		for wordIndex, word := range c.live {
 			for ; word != 0 && err == nil; word &= word - 1 {
-				record, _, _ := parseRecord(c.getSlot(wordIndex*64 + bits.TrailingZeros64(word)))
+				slot := c.getSlot(wordIndex*64 + bits.TrailingZeros64(word))
+				record, _, _, _ := tryParseRecord(slot)
+				if record == nil {
+					return newDamageError(slot)
+				}
 				_, err = writer.Write(record)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 type application struct{ *Replica }
 
 func (a application) Apply(index, _ uint64, data []byte) {
-	if a.stopped {
+	if a.stopped || a.monitor.failedIndex != 0 {
 		return
 	}
 	a.appliedIndex = index
@@ -24,9 +24,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 		return
 	}
 	// Applying takes milliseconds under load. The news that this entry is committed must not wait for it.
-	if a.peers.Flush(); a.config.FlushNetwork != nil {
-		a.config.FlushNetwork()
-	}
+	a.flushFrames()
 	entry := &a.entry
 	entry.ResetVT()
 	if err := entry.UnmarshalVTUnsafe(data); err != nil {
@@ -40,9 +38,12 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if a.state.BeginsBackupEpoch(entry) {
 		a.backups.handleCut(index-1, entry)
 	}
-	result := a.state.Apply(entry)
+	result := a.monitor.applyEntry(index, entry)
 	if err := a.data.Err(); err != nil {
 		a.stopForReplacement(fmt.Errorf("applying log entry %d: %w", index, err))
+		return
+	}
+	if result == nil {
 		return
 	}
 	if observer != nil {
@@ -52,9 +53,12 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	a.clock.ObserveEntry(entry.Time)
 	a.recordEntry(entry, result)
 
-	var stateHash uint64
-	if len(result.Replays) > 0 || entry.Audit {
-		stateHash = a.state.GetAttestedHash()
+	stateHash := a.state.GetAttestedHash()
+	if a.leader == nil && a.state.GetFormatVersion() >= formatversion.Confirmations {
+		// The leader's outputs wait for this, so it leaves before the replays are prepared.
+		a.monitor.lastApplied.Index, a.monitor.lastApplied.Hash = index, stateHash
+		a.monitor.sendConfirmation()
+		a.flushFrames()
 	}
 	if entry.FullAudit {
 		a.monitor.recordFullStateHash(index, a.state.GetHash())
@@ -63,7 +67,6 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)
-		a.watchers.notifyWatchers(result.Block.Outcomes, result.EncodedBlock)
 	}
 	if a.history.VerifyNotAhead(a.state.GetTime()); a.stopped {
 		return
@@ -77,6 +80,14 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	}
 	if a.leader != nil {
 		a.leader.HandleApplied(index, entry, result, stateHash)
+		a.notifyWatchers(result)
+	}
+}
+
+func (r *Replica) flushFrames() {
+	r.peers.Flush()
+	if r.config.FlushNetwork != nil {
+		r.config.FlushNetwork()
 	}
 }
 

@@ -75,6 +75,7 @@ type HomeCopy struct {
 
 // CopyHome passes the transaction with the given id to done. It is neither open nor finished if id is unknown.
 func (i Inspector) CopyHome(id string, done func(*HomeCopy, *reprisev1.Error)) {
+	done = holdAnswer(i.replica, done)
 	home := &HomeCopy{Time: i.State.GetTime()}
 	if number, isOpen := i.State.FindTransactionNumber(id); isOpen {
 		i.copyOpenTransaction(home, number)
@@ -130,6 +131,7 @@ func (i Inspector) ReplaySuspended(id string, done func(step []byte)) {
 
 // ReadBlocksBackward is history.Store.ReadBlocksBackward.
 func (i Inspector) ReadBlocksBackward(lastSequence uint64, needsAudits func(*historypb.Block) bool, done func([]*historypb.Block, *reprisev1.Error)) {
+	done = holdAnswer(i.replica, done)
 	i.replica.history.ReadBlocksBackward(lastSequence, needsAudits, func(blocks []*historypb.Block, err error) {
 		if err != nil {
 			done(nil, i.replica.newUnavailableError(err))
@@ -147,6 +149,7 @@ type CounterCopy struct {
 
 // CopyCounters passes the state of counter keys at one moment to done.
 func (i Inspector) CopyCounters(addresses [][]byte, done func([]CounterCopy, *reprisev1.Error)) {
+	done = holdAnswer(i.replica, done)
 	i.replica.data.Peek(addresses, func(values [][]byte, err error) {
 		if err != nil {
 			done(nil, i.replica.newUnavailableError(err))

@@ -28,7 +28,13 @@ type groupMonitor struct {
 	// isDiverged is final: the replica no longer serves, and waits for its turn to be rebuilt.
 	isDiverged     bool
 	divergenceTime time.Duration
-	confirmation   snapshotConfirmation
+	// failedIndex is the entry at which Apply has panicked, or zero. It implies isDiverged.
+	failedIndex uint64
+	// reloadTime is when the replica restarts if it keeps doubting its state.
+	reloadTime   time.Duration
+	confirmation snapshotConfirmation
+	// lastApplied is what this replica confirms to the leader.
+	lastApplied peerpb.StateHash
 }
 
 type member struct {
@@ -58,7 +64,7 @@ func (m *member) findStateHash(index uint64) (hash uint64, exists bool) {
 }
 
 func (g *groupMonitor) attachReplica(r *Replica) {
-	g.Replica = r
+	g.Replica, g.reloadTime = r, r.config.Loop.Now()+reloadDelay
 	r.config.Loop.After(0, g.handleTick)
 }
 
@@ -67,6 +73,7 @@ func (g *groupMonitor) handleTick() {
 	g.deleteUnusedExecutables()
 	g.checkExecutor()
 	g.checkStateHashes()
+	g.reloadDoubtfulState()
 	if g.stopped {
 		return
 	}
@@ -80,6 +87,8 @@ func (g *groupMonitor) handleTick() {
 			g.sendStatus(slot)
 		}
 	}
+	// The confirmation that followed Apply may have been lost.
+	g.sendConfirmation()
 	g.config.Loop.After(statusInterval, g.handleTick)
 }
 
@@ -154,8 +163,8 @@ func (g *groupMonitor) recordStateHash(index, hash uint64) {
 	g.members[g.config.Self.Slot].addStateHash(&peerpb.StateHash{Index: index, Hash: hash})
 }
 
-// findMajorityHash returns the hash that a majority of the group has reported for an index.
-func (g *groupMonitor) findMajorityHash(index uint64) (uint64, bool) {
+// findCommonHash returns a hash that replicaCount replicas have reported for an index.
+func (g *groupMonitor) findCommonHash(index uint64, replicaCount int) (uint64, bool) {
 	var hashes []uint64
 	for _, m := range g.members {
 		if hash, exists := m.findStateHash(index); exists {
@@ -163,8 +172,8 @@ func (g *groupMonitor) findMajorityHash(index uint64) (uint64, bool) {
 		}
 	}
 	slices.Sort(hashes)
-	for i := platform.Majority - 1; i < len(hashes); i++ {
-		if hashes[i] == hashes[i-platform.Majority+1] {
+	for i := replicaCount - 1; i < len(hashes); i++ {
+		if hashes[i] == hashes[i-replicaCount+1] {
 			return hashes[i], true
 		}
 	}
@@ -173,22 +182,26 @@ func (g *groupMonitor) findMajorityHash(index uint64) (uint64, bool) {
 
 func (g *groupMonitor) checkStateHashes() {
 	for _, own := range slices.Backward(g.members[g.config.Self.Slot].stateHashes) {
-		majorityHash, isKnown := g.findMajorityHash(own.Index)
+		majorityHash, isKnown := g.findCommonHash(own.Index, platform.Majority)
 		if !isKnown {
 			continue
 		}
 		if majorityHash != own.Hash && !g.isDiverged {
-			g.isDiverged, g.divergenceTime = true, g.config.Loop.Now()
-			g.raiseAlarm(alarmDiverged, permanent,
-				fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x", own.Index, own.Hash, majorityHash))
-			g.stopLeading()
-			g.consensus.StepDown()
+			g.markDiverged(fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x",
+				own.Index, own.Hash, majorityHash))
 		}
 		break
 	}
-	if g.isDiverged && g.mayRebuild() {
+	if g.isDiverged && (g.failedIndex == 0 || g.hasMajorityPassed(g.failedIndex)) && g.mayRebuild() {
 		g.stopForReplacement(fmt.Errorf("%w: %s", platform.ErrCorrupt, g.getAlarm(alarmDiverged)))
 	}
+}
+
+func (g *groupMonitor) markDiverged(cause string) {
+	g.isDiverged, g.divergenceTime = true, g.config.Loop.Now()
+	g.raiseAlarm(alarmDiverged, permanent, cause)
+	g.stopLeading()
+	g.consensus.StepDown()
 }
 
 // mayRebuild lets one replica at a time give up its vote, and only while a majority of sound voters is up.

@@ -23,6 +23,10 @@ const (
 // WriteSnapshot writes the memory and a checkpoint of the data at the same entry. It also makes the history
 // durable, because the log that could recreate it is about to be compacted.
 func (a application) WriteSnapshot(directory string, done func(error)) {
+	if a.monitor.failedIndex != 0 {
+		a.config.Loop.After(0, func() { done(errors.New(a.getAlarm(alarmDiverged))) })
+		return
+	}
 	var failure error
 	remainingCount := 4
 	finishPart := func(err error) {
@@ -39,6 +43,9 @@ func (a application) WriteSnapshot(directory string, done func(error)) {
 		err := a.dumpMemory(frozen, filepath.Join(directory, memoryFileName))
 		return func() {
 			frozen.Release()
+			if errors.Is(err, platform.ErrDamagedMemory) {
+				a.stopForReplacement(err)
+			}
 			finishPart(err)
 		}
 	})

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/engine"
 )
 
 // AnyTransaction in WatchOutcome stands for the next block of the history, whatever it holds.
@@ -13,7 +13,7 @@ const AnyTransaction = ""
 // watcherSet holds one-time notifications by transaction ID.
 type watcherSet map[string][]*func([]byte)
 
-// WatchOutcome calls notify once, when a transaction with the given id ends or this replica stops leading.
+// WatchOutcome calls notify once, when this leader ends a transaction with the given id or stops leading.
 // notify gets the block with the outcome, which it must not modify, or nil.
 // cancel removes the watch, and is called on the loop.
 func (r *Replica) WatchOutcome(id string, notify func(encodedBlock []byte)) (cancel func()) {
@@ -29,22 +29,37 @@ func (r *Replica) WatchOutcome(id string, notify func(encodedBlock []byte)) (can
 	}
 }
 
-func (w watcherSet) notifyWatchers(outcomes []*historypb.Outcome, encodedBlock []byte) {
-	w.notifyID(AnyTransaction, encodedBlock)
-	for i := 0; i < len(outcomes) && len(w) > 0; i++ {
-		w.notifyID(outcomes[i].Id, encodedBlock)
+// notifyWatchers reports the outcomes of the entry that the leader has just applied, once it is confirmed.
+func (r *Replica) notifyWatchers(result *engine.Result) {
+	encodedBlock, outcomes := result.EncodedBlock, result.Block.Outcomes
+	if encodedBlock == nil {
+		return
 	}
+	watchers := r.watchers.takeWatchers(AnyTransaction)
+	for i := 0; i < len(outcomes) && len(r.watchers) > 0; i++ {
+		watchers = append(watchers, r.watchers.takeWatchers(outcomes[i].Id)...)
+	}
+	r.leader.AwaitConfirmation(func(isConfirmed bool) {
+		if !isConfirmed {
+			encodedBlock = nil
+		}
+		notifyEach(watchers, encodedBlock)
+	})
 }
 
 func (w watcherSet) notifyAll() {
 	for _, id := range slices.Sorted(maps.Keys(w)) {
-		w.notifyID(id, nil)
+		notifyEach(w.takeWatchers(id), nil)
 	}
 }
 
-func (w watcherSet) notifyID(id string, encodedBlock []byte) {
+func (w watcherSet) takeWatchers(id string) []*func([]byte) {
 	watchers := w[id]
 	delete(w, id)
+	return watchers
+}
+
+func notifyEach(watchers []*func([]byte), encodedBlock []byte) {
 	for _, notify := range watchers {
 		(*notify)(encodedBlock)
 	}

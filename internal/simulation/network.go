@@ -42,6 +42,7 @@ var DefaultNetworkConditions = NetworkConditions{
 // link is one direction between two machines.
 type link struct {
 	isBlocked     bool
+	delay         time.Duration
 	bulk, regular stream
 }
 
@@ -56,6 +57,11 @@ func (w *World) SetNetworkConditions(conditions NetworkConditions) { w.condition
 // SetLinkBlocked blocks or unblocks one direction. A blocked link also drops the messages in flight.
 func (w *World) SetLinkBlocked(from, to platform.NodeID, isBlocked bool) {
 	w.GetMachine(from).getLink(w.GetMachine(to)).isBlocked = isBlocked
+}
+
+// SetLinkDelay adds delay to the latency of one direction.
+func (w *World) SetLinkDelay(from, to platform.NodeID, delay time.Duration) {
+	w.GetMachine(from).getLink(w.GetMachine(to)).delay = delay
 }
 
 // Partition blocks both directions between each node of left and each other node of right.
@@ -142,7 +148,7 @@ func (w *World) drawArrivalTime(link *link, message Message) time.Duration {
 		departure = max(departure, stream.busyUntil) + time.Duration(int64(len(message.Payload))*int64(time.Second)/rate)
 		stream.busyUntil = departure
 	}
-	latency := w.conditions.MinDelay + w.drawDelay(w.conditions.MaxDelay-w.conditions.MinDelay)
+	latency := link.delay + w.conditions.MinDelay + w.drawDelay(w.conditions.MaxDelay-w.conditions.MinDelay)
 	stream.lastArrival = max(stream.lastArrival, departure+latency)
 	return stream.lastArrival
 }

@@ -84,6 +84,7 @@ func (p *process) resumeCallbacks() {
 
 // handleEvent runs callback on the loop, and calls Flush either at once or after a delay.
 func (p *process) handleEvent(callback func()) {
+	defer platform.RestartOnDamagedMemory(p)
 	callback()
 	if !p.isStopped && !p.isFlushScheduled {
 		p.isFlushScheduled = true
@@ -97,6 +98,7 @@ func (p *process) handleEvent(callback func()) {
 }
 
 func (p *process) flushHandler() {
+	defer platform.RestartOnDamagedMemory(p)
 	p.isFlushScheduled = false
 	p.handler.Flush()
 	p.restartIfRequested()
