@@ -22,9 +22,9 @@ import (
 var previousExecutable = flag.String("previous-release", "",
 	"a reprise executable with format version 1 for TestRollingUpgradeUnderLoad (default: built from the history)")
 
-// buildRelease returns a reprise executable whose highest format version is version. That of version 2 is the previous
-// release, and that of version 1 is the same source with a limit.
-func buildRelease(t *testing.T, version uint32) string {
+// buildPreviousRelease returns a reprise executable whose highest format version is version. For 2 it is the previous
+// release, and for 1 the same source with a limit.
+func buildPreviousRelease(t *testing.T, version uint32) string {
 	if version == 1 && *previousExecutable != "" {
 		return *previousExecutable
 	}
@@ -96,7 +96,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 func testRollingUpgrade(t *testing.T, version uint32) {
 	const latest = formatversion.Latest
 	toLatest := fmt.Sprint("--to=", latest)
-	previous, current := buildRelease(t, version), filepath.Join(binaryDirectory, "reprise")
+	previous, current := buildPreviousRelease(t, version), filepath.Join(binaryDirectory, "reprise")
 	config := startCountedFeed(t).newConfig(2)
 	config.Binary, config.Directory, config.Settings.SnapshotLogBytes = filepath.Join(t.TempDir(), "reprise"), t.TempDir(), 256<<10
 	testkit.RequireNoError(t, os.Symlink(previous, config.Binary))
@@ -174,7 +174,7 @@ func testRollingUpgrade(t *testing.T, version uint32) {
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
-	previous := buildRelease(t, 2)
+	previous := buildPreviousRelease(t, 2)
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
 	initialJoinCount := h.countLogText(joinMessage)
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active", formatversion.Latest), "cluster", "upgrade")
