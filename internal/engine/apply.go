@@ -35,6 +35,9 @@ type Result struct {
 	LastHeld *Transaction
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
+	// OwnershipError describes the first command that contradicts the shard map, or is nil.
+	// Since format version 3 such commands are void.
+	OwnershipError error
 }
 
 // CancelStatus is the result of a cancellation.
@@ -60,6 +63,10 @@ type Fetch struct {
 func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.beginEntry()
 	s.raiseFormatVersion(entry.FormatVersion)
+	isApplicable := s.applyShardMap(entry)
+	if !isApplicable {
+		return &s.result
+	}
 	s.applyBackupCommands(entry)
 	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/wire"
@@ -56,7 +55,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress) {
 // getEffectOwner returns the group that prepares and applies an effect.
 func (s *State) getEffectOwner(e *effect) int {
 	if e.kind == effectStart {
-		return keyspace.GetHome(e.decodeDetails().Id, s.groupCount)
+		return s.getHome(e.decodeDetails().Id)
 	}
 	return s.getOwner(e.address)
 }

@@ -118,6 +118,10 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 	s.prefetchGroupMessages(source, messages)
 	for _, message := range messages {
+		isForeign := s.recordViolation(s.checkGroupMessage(source, message))
+		if isForeign {
+			continue
+		}
 		s.handleGroupMessage(source, message)
 		s.drainLocalQueue()
 	}

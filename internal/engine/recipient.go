@@ -28,7 +28,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 		return
 	}
 	query := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex, KeyPart: keyParts[keyPartIndex]}
-	s.sendMessage(keyspace.GetHome(query.KeyPart, s.groupCount), &groupMessage{kind: kindQueryRecipient, recipient: query})
+	s.sendMessage(s.getHome(query.KeyPart), &groupMessage{kind: kindQueryRecipient, recipient: query})
 }
 
 func (s *State) handleRecipientQuery(source int, query *enginepb.RecipientQuery) {

@@ -126,6 +126,9 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
 			platform.ErrUnsupportedFormat, len(s.root.Streams), s.groupCount)
 	}
+	if err := s.checkShardMap(s.root.ShardMap); err != nil {
+		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
+	}
 	s.buildRoutes()
 	return nil
 }

@@ -31,6 +31,7 @@ type Data interface {
 // State is the replicated state of one group. It is not safe for concurrent use.
 type State struct {
 	group, groupCount int
+	shardMap          *keyspace.ShardMap
 	addressHashShift  uint8
 	data              Data
 	// dataPrefetcher is data, or nil.
@@ -94,6 +95,7 @@ type State struct {
 // New returns the initial state of a group.
 func New(group, groupCount int) *State {
 	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, outgoing: make([]outgoingChunk, groupCount)}
+	s.shardMap = keyspace.NewInitialShardMap(groupCount)
 	s.participations.tagBits, s.counters.slots = homeBits, make([]counterSlot, minCounterSlots)
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
@@ -106,8 +108,6 @@ func (s *State) AttachData(data Data) {
 	s.data = data
 	s.dataPrefetcher, _ = data.(dataPrefetcher)
 }
-
-func (s *State) getOwner(address []byte) int { return keyspace.GetOwner(address, s.groupCount) }
 
 // The first containers of listTables and listSets are exact only after flushCaches.
 const cachedTableCount, cachedSetCount = 3, 1

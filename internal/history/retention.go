@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/limits"
@@ -13,6 +14,24 @@ import (
 
 // retentionBytesPerStep bounds the summaries that one job rewrites.
 const retentionBytesPerStep = 256 << 10
+
+// UnlimitedRetention keeps every result.
+const UnlimitedRetention = time.Duration(math.MaxInt64)
+
+// SetRetention replaces Config.Retention by the value that is in effect at logTime. A replica that replays its log
+// has later blocks than that, and the retention may have grown since. Only what had expired at logTime is deleted.
+// The caller repeats the call as logTime advances.
+func (s *Store) SetRetention(retention time.Duration, logTime int64) {
+	lead := max(0, s.latestTime-logTime)
+	retention = time.Duration(min(retention.Microseconds()+lead, UnlimitedRetention.Microseconds())) * time.Microsecond
+	if retention < s.config.Retention {
+		if s.maintenance.isRetaining {
+			return // The running step would overwrite dueTime.
+		}
+		s.maintenance.retention.dueTime = 0
+	}
+	s.config.Retention = retention
+}
 
 // retentionState saves work between steps. Its zero value is always valid.
 type retentionState struct {

@@ -64,8 +64,12 @@ func GetShard(address []byte) int {
 // GetTransactionShard returns the shard of a transaction ID.
 func GetTransactionShard(id string) int { return int(xxh3.HashString(id) % ShardCount) }
 
-// GetOwner returns the group that owns an address in a cluster of groupCount groups.
-func GetOwner(address []byte, groupCount int) int { return GetShard(address) % groupCount }
+// GetOwner returns the group that owns an address under NewInitialShardMap(groupCount).
+func GetOwner(address []byte, groupCount int) int {
+	return getInitialGroup(GetShard(address), groupCount)
+}
 
-// GetHome returns the home group of a transaction ID in a cluster of groupCount groups.
-func GetHome(id string, groupCount int) int { return GetTransactionShard(id) % groupCount }
+// GetHome returns the home group of a transaction ID under NewInitialShardMap(groupCount).
+func GetHome(id string, groupCount int) int {
+	return getInitialGroup(GetTransactionShard(id), groupCount)
+}

@@ -150,7 +150,7 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.outputs.isEnabled = l.State.GetFormatVersion() >= formatversion.Confirmations
 	l.outputs.handleApplied(indexedHash{index, stateHash}, l.Data.GetHash())
 	l.congestion.handleApplied()
-	l.admission.handleApplied(l.proposer.handleApplied(), result)
+	l.admission.handleApplied(l.proposer.handleApplied(entry), result)
 	l.steps.handleApplied(entry, result)
 	l.releases.handleApplied(entry, result)
 	l.backups.handleApplied(entry)

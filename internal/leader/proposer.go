@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/fifo"
@@ -44,6 +46,7 @@ type proposer struct {
 	open              *proposal
 	sealed, unapplied fifo.Queue[*proposal]
 	background        backgroundBudget
+	configuration     configurationWriter
 	// lastByteCount is the byteCount of the last proposal.
 	lastByteCount int
 	// queuedBytes covers all three.
@@ -116,6 +119,7 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	entry.Audit = now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
 	p.backups.addCut(entry)
+	p.configuration.fillEntry(entry, p.State)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {
@@ -124,6 +128,7 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	if err := p.Log.Propose(wire.Encode(entry)); err != nil {
 		return false
 	}
+	p.configuration.handleProposed(entry)
 	if entry.Audit {
 		p.lastAuditTime = now
 	}
@@ -153,8 +158,13 @@ func (p *proposer) getCommitDelay() time.Duration {
 	return p.Loop.Now() - p.unapplied.Peek().proposeTime
 }
 
-func (p *proposer) handleApplied() *proposal {
+func (p *proposer) handleApplied(entry *enginepb.Entry) *proposal {
 	applied := p.unapplied.Pop()
+	// The random seed identifies an entry. A wrong pairing would acknowledge writes that are not in the log.
+	if !bytes.Equal(entry.RandomSeed, applied.entry.RandomSeed) {
+		panic(fmt.Sprintf("leader: the applied entry has time %d and seed %x, but the oldest proposal has %d and %x",
+			entry.Time, entry.RandomSeed, applied.entry.Time, applied.entry.RandomSeed))
+	}
 	p.queuedBytes -= applied.byteCount
 	hasBacklog := p.State.HasDueTimer(p.State.GetTime()) || p.State.HasDueMonotonicTimer(0) || p.fetches.hasBacklog()
 	p.background.adaptToDelay(p.Loop.Now(), p.Loop.Now()-applied.proposeTime, p.State.HasWakeUps(), hasBacklog)

@@ -136,6 +136,7 @@ func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
 	}
 	requests.Wait()
 	reportDifferentEndpoints(status.Groups)
+	reportDifferentConfigurations(status.Groups)
 	for _, group := range status.Groups {
 		status.Health = max(status.Health, group.Health)
 		activity.AddIncrease(status.Activity, nil, group.Activity)

@@ -31,3 +31,23 @@ func reportDifferentEndpoints(groups []*reprisev1.GroupReport) {
 		}
 	}
 }
+
+// reportDifferentConfigurations adds a problem for each group whose leader has another replicated configuration than
+// that of the first group with one.
+func reportDifferentConfigurations(groups []*reprisev1.GroupReport) {
+	firstGroup, firstHash := uint32(0), ""
+	for _, group := range groups {
+		if group.LeaderSlot == nil {
+			continue
+		}
+		hash := group.Replicas[*group.LeaderSlot].State.GetConfigurationHash()
+		if firstHash == "" {
+			firstGroup, firstHash = group.Group, hash
+		} else if hash != "" && hash != firstHash {
+			group.Health = max(group.Health, reprisev1.Health_HEALTH_DEGRADED)
+			group.Problems = append(group.Problems, fmt.Sprintf(
+				"group %d runs with other endpoints or settings (hash %s) than group %d (hash %s)",
+				group.Group, hash, firstGroup, firstHash))
+		}
+	}
+}

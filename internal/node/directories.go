@@ -24,7 +24,11 @@ func Initialize(config Config) error {
 		return err
 	}
 	defer unlock()
-	return consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
+	err = consensus.Initialize(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self)
+	if err != nil {
+		return err
+	}
+	return storeShardMap(config)
 }
 
 // Vouch records the operator's statement that a stopped node's disk has lost nothing. It returns the runtime

@@ -13,7 +13,10 @@ import (
 // configuration is the immutable result of the latest attempt to load the topology file.
 type configuration struct {
 	endpoints map[string]topology.Endpoint
-	hash      string
+	// settings has the replicated settings of that file, and the others as the node started with them.
+	settings topology.Settings
+	// hash covers endpoints.
+	hash string
 	// alarm, unless empty, says why the node does not run as the file describes.
 	alarm string
 	// replaced is closed when the next configuration is published.
@@ -21,7 +24,7 @@ type configuration struct {
 }
 
 // newConfiguration checks that the secrets of endpoints can be read.
-func newConfiguration(endpoints map[string]topology.Endpoint) (*configuration, error) {
+func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) (*configuration, error) {
 	hash := sha256.New()
 	for name, endpoint := range endpoints {
 		if _, err := endpoint.ResolveHeaders(name); err != nil {
@@ -33,7 +36,9 @@ func newConfiguration(endpoints map[string]topology.Endpoint) (*configuration, e
 			return nil, err
 		}
 	}
-	return &configuration{endpoints: endpoints, hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{})}, nil
+	return &configuration{
+		endpoints: endpoints, settings: settings, hash: fmt.Sprintf("%.4x", hash.Sum(nil)), replaced: make(chan struct{}),
+	}, nil
 }
 
 // reloadOnSignal reloads the topology file at each Config.ReloadSignal until ctx ends. The file is not watched,
@@ -48,7 +53,8 @@ func (n *node) reloadOnSignal(ctx context.Context) {
 		previous := n.configuration.Load()
 		next, err := n.loadConfiguration()
 		if err != nil {
-			next = &configuration{previous.endpoints, previous.hash, "keeping the previous endpoints: " + err.Error(), make(chan struct{})}
+			next = new(*previous)
+			next.alarm, next.replaced = "keeping the previous endpoints: "+err.Error(), make(chan struct{})
 		} else {
 			n.config.Logger.Info("reloaded the endpoints", "endpoint_count", len(next.endpoints), "hash", next.hash)
 		}
@@ -70,26 +76,36 @@ func (n *node) loadConfiguration() (*configuration, error) {
 		return nil, fmt.Errorf("%s has cluster_id %q and %d groups, expected %q and %d",
 			n.config.TopologyPath, loaded.ClusterID, len(loaded.Groups), running.ClusterID, len(running.Groups))
 	}
-	next, err := newConfiguration(loaded.Endpoints)
-	if err == nil && loaded.Settings != running.Settings {
+	settings := running.Settings
+	settings.Retention, settings.AttestationWait = loaded.Settings.Retention, loaded.Settings.AttestationWait
+	next, err := newConfiguration(loaded.Endpoints, settings)
+	if err == nil && loaded.Settings != settings {
 		next.alarm = "the [settings] of " + n.config.TopologyPath + " have changed, which takes effect at a restart"
 	}
 	return next, err
 }
 
-// followEndpoints gives fetcher each configuration after current, until ctx ends.
-func (n *node) followEndpoints(ctx context.Context, current *configuration, fetcher *fetch.Client, post func(func())) {
+// followConfiguration gives fetcher and target each configuration after current, until ctx ends.
+func (n *node) followConfiguration(
+	ctx context.Context, current *configuration, fetcher *fetch.Client, target *instance,
+) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-current.replaced:
 		}
-		current = n.configuration.Load()
-		if activate, err := fetcher.PrepareEndpoints(current.endpoints); err != nil {
+		next := n.configuration.Load()
+		current = next
+		activate, err := fetcher.PrepareEndpoints(next.endpoints)
+		if err != nil {
 			n.config.Logger.Error("keeping the previous endpoints", "error", err)
-		} else {
-			post(activate)
+			continue
 		}
+		// The node votes for a declaration only once it has the secrets for it.
+		target.loop.Post(func() {
+			activate()
+			target.replica.SetFileConfiguration(topology.DeclareEndpoints(next.endpoints), next.settings)
+		})
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/eventloop"
 	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/internal/workerpool"
 )
 
@@ -30,7 +32,7 @@ func (n *node) runInstances(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, platform.ErrUnsupportedFormat) {
+		if errors.Is(err, platform.ErrUnsupportedFormat) || errors.Is(err, keyspace.ErrShardMapMismatch) {
 			return err
 		}
 		n.metrics.CountReplicaRestart()
@@ -55,7 +57,6 @@ func (n *node) runInstance(ctx context.Context) error {
 	defer watchers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchers.Go(func() { n.followEndpoints(ctx, configured, fetcher, loop.Post) })
 	watchers.Go(func() {
 		if n.waitUntilReplaced(ctx) {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
@@ -66,7 +67,9 @@ func (n *node) runInstance(ctx context.Context) error {
 
 	n.transport.Reset()
 	opened, err := replica.Open(replica.Config{
-		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups), Settings: config.Topology.Settings,
+		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
+		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
+		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
 		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
@@ -74,7 +77,9 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.instance.Store(&instance{loop, opened})
+	running := &instance{loop, opened}
+	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
+	n.instance.Store(running)
 	err = loop.Run(ctx, func() {
 		if opened.Flush(); !loop.IsStopped() {
 			n.transport.Flush()

@@ -28,7 +28,7 @@ import (
 // Config describes one node.
 type Config struct {
 	Topology *topology.Topology
-	// The endpoints are read from TopologyPath again at each ReloadSignal, which may be nil.
+	// The endpoints and the replicated settings are read from TopologyPath again at each ReloadSignal, which may be nil.
 	TopologyPath  string
 	ReloadSignal  <-chan os.Signal
 	Self          platform.NodeID
@@ -48,7 +48,6 @@ type Config struct {
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
 type node struct {
 	config        Config
-	settingsText  string
 	marker        marker
 	transport     *transport.Transport
 	metrics       *monitoring.Monitor
@@ -58,6 +57,8 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	// isShardMapStored belongs to the goroutine that runs the instances.
+	isShardMapStored bool
 	// credentials is nil on a cluster without credentials.
 	credentials *credentials.Node
 	// instance is nil between two instances, and lastFailure is then the reason.
@@ -73,7 +74,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer unlock()
 	requestHugePages()
-	n := &node{config: config, settingsText: config.Topology.Settings.String()}
+	n := &node{config: config}
+	n.isShardMapStored, err = checkStoredShardMap(config)
+	if err != nil {
+		return err
+	}
 	n.metrics = monitoring.New(monitoring.Config{Self: config.Self, DataDirectory: config.DataDirectory, ReadReport: n.readReport})
 	if n.marker, err = locateMarker(config); err != nil {
 		return err
@@ -81,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.credentials, err = loadCredentials(config); err != nil {
 		return err
 	}
-	initialConfiguration, err := newConfiguration(config.Topology.Endpoints)
+	initialConfiguration, err := newConfiguration(config.Topology.Endpoints, config.Topology.Settings)
 	if err != nil {
 		return err
 	}

@@ -11,15 +11,17 @@ import (
 // readReport waits until the loop answers or stops.
 func (n *node) readReport() *reprisev1.NodeReport {
 	report, err := callReplica(context.Background(), n, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeReport, *reprisev1.Error)) {
-		done(r.GetReport(), nil)
+		report := r.GetReport()
+		report.State.ConfigurationHash = r.GetConfigurationHash()
+		done(report, nil)
 	})
 	if err == nil {
 		for _, text := range n.listCertificateAlarms() {
 			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.CertificateAlarmKind, Text: text})
 		}
-		report.State.Settings = n.settingsText
 		configured := n.configuration.Load()
-		if report.State.EndpointsHash = configured.hash; configured.alarm != "" {
+		report.State.Settings, report.State.EndpointsHash = configured.settings.String(), configured.hash
+		if configured.alarm != "" {
 			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.ConfigurationAlarmKind, Text: configured.alarm})
 		}
 		return report

@@ -22,5 +22,5 @@ func Restore(ctx context.Context, config Config, source *restore.Source) error {
 		}
 		return err
 	}
-	return nil
+	return storeShardMap(config)
 }

@@ -19,7 +19,8 @@ type Directory struct {
 	deliverLocally func(payload []byte)
 	groups         []group
 	// destinations lists the nodes with a pending frame.
-	destinations []platform.NodeID
+	destinations   []platform.NodeID
+	shardMapDigest uint64
 }
 
 type group struct {
@@ -71,6 +72,9 @@ func (d *Directory) Probe(group int) {
 	}
 }
 
+// SetShardMapDigest sets the digest that every further frame carries.
+func (d *Directory) SetShardMapDigest(digest uint64) { d.shardMapDigest = digest }
+
 // SetOwnLeader records the term and the leader of this node's group.
 func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
 	g := &d.groups[d.self.Group]
@@ -94,7 +98,7 @@ func (d *Directory) Flush() {
 		return
 	}
 	own := &d.groups[d.self.Group]
-	header := &peerpb.Frame{Term: own.term}
+	header := &peerpb.Frame{Term: own.term, ShardMapDigest: &d.shardMapDigest}
 	if own.leaderSlot != platform.NoSlot {
 		header.LeaderSlot = new(uint32(own.leaderSlot))
 	}

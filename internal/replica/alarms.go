@@ -17,10 +17,12 @@ const (
 	alarmDissent
 	alarmExecutor
 	alarmLostState
+	alarmShardMap
 	// These are derived from the state instead of being raised.
 	alarmExclusion
 	alarmStorage
 	alarmRestore
+	alarmConfigurationDiffers
 	alarmPaused
 	alarmEndpointMissing
 	alarmEndpointFailing
@@ -30,8 +32,8 @@ const (
 
 // AlarmKinds holds the name of each kind of alarm.
 var AlarmKinds = [alarmKindCount]string{
-	"diverged", "dissent", "executor", "lost_state", "exclusion", "storage", "restore",
-	"paused", "endpoint_missing", "endpoint_failing", "signature",
+	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
+	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature",
 }
 
 const (
@@ -77,6 +79,8 @@ func (r *Replica) listAlarms() (alarms []*reprisev1.ReplicaAlarm) {
 		add(alarmExclusion, fmt.Sprintf("replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
 			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
 	}
+	add(alarmShardMap, r.describeShardMapFault())
+	add(alarmConfigurationDiffers, r.configurationVotes.describeDifference())
 	// One node reports the pause of its group.
 	if r.leader != nil && r.state.GetRestoration().GetHoldsTimers() {
 		add(alarmRestore, "the group was restored from a backup and is not yet running; see 'reprise restore status'")

@@ -46,6 +46,11 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if result == nil {
 		return
 	}
+	a.handleOwnershipError(index, result.OwnershipError)
+	if a.stopped {
+		return
+	}
+	a.followConfiguration()
 	if observer != nil {
 		observer.ObserveApplied(index)
 	}

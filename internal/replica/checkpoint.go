@@ -100,7 +100,7 @@ func (r *Replica) describeState() *reprisev1.Checkpoint {
 	state := r.state
 	description := &reprisev1.Checkpoint{
 		FormatVersion: state.GetFormatVersion(), TimeMicros: state.GetTime(), StateHash: state.GetHash(),
-		OpenTransactionCount: uint64(state.GetUsage().OpenTransactionCount), RetentionMicros: time.Duration(r.config.Settings.Retention).Microseconds(),
+		OpenTransactionCount: uint64(state.GetUsage().OpenTransactionCount), RetentionMicros: r.GetConfiguration().GetRetention(),
 	}
 	description.HistorySequence, description.HistoryHash = state.GetHistoryPosition()
 	for group := range r.config.GroupCount {

@@ -49,6 +49,10 @@ func (r *Replica) updateLeadership() {
 	now := r.config.Loop.Now()
 	if r.leadership.electedTerm != status.Term {
 		r.leadership.electedTerm, r.leadership.electedTime = status.Term, now
+		r.requestShardMapVotes()
+	}
+	if len(r.listAwaitedGroups()) > 0 {
+		return
 	}
 	isSampled, agrees := r.clock.GetQuality()
 	isClockReady := agrees || (isSampled && now-r.leadership.electedTime >= clockAgreementWait)
@@ -72,6 +76,7 @@ func (r *Replica) startLeading(term uint64) {
 		FormatVersion: r.selectFormatVersion(), SelectBackupSlot: r.backups.selectSlot,
 		DescribeMember: r.monitor.describeMember,
 	})
+	r.updateConfiguration()
 	r.hasUnflushedEntries = true
 	r.config.Logger.Info("serving as leader", "term", term)
 }
@@ -120,6 +125,8 @@ func (r *Replica) findReasonNotToLead() string {
 		return "it is excluded from attesting"
 	case !r.hasActiveExecutables():
 		return "it lacks an executable"
+	case r.configurationVotes.findReasonNotToLead() != "":
+		return r.configurationVotes.findReasonNotToLead()
 	default:
 		return r.getAlarm(alarmExecutor)
 	}
@@ -138,13 +145,16 @@ func (r *Replica) IsLeading() bool { return r.leader != nil }
 
 // IsServing reports whether this replica leads its group and accepts requests.
 func (r *Replica) IsServing() bool {
-	return r.leader != nil && r.consensus.GetStatus().Serving && r.history.IsComplete()
+	return r.leader != nil && r.shardMapRefusal == "" && r.consensus.GetStatus().Serving && r.history.IsComplete()
 }
 
 // CheckServing returns a NOT_LEADER error unless IsServing is true.
 func (r *Replica) CheckServing() *reprisev1.Error {
 	if r.IsServing() {
 		return nil
+	}
+	if r.shardMapRefusal != "" {
+		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "%s", r.shardMapRefusal)
 	}
 	if alarm := r.getAlarm(alarmLostState); alarm != "" {
 		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "%s", alarm)

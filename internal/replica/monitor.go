@@ -72,6 +72,8 @@ func (g *groupMonitor) handleTick() {
 	g.requireExecutables()
 	g.deleteUnusedExecutables()
 	g.checkExecutor()
+	g.checkShardMap()
+	g.updateConfiguration()
 	g.checkStateHashes()
 	g.reloadDoubtfulState()
 	if g.stopped {
@@ -110,6 +112,7 @@ func (g *groupMonitor) sendStatus(slot int) {
 	}
 	g.clock.FillStatus(slot, status)
 	g.handover.fillStatus(status)
+	g.configurationVotes.fillStatus(status)
 	g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})
 }
 

@@ -63,7 +63,7 @@ func (r *Replica) Read(request *reprisev1.ReadRequest, done func(*reprisev1.Read
 		if key.Map != "" {
 			address = keyspace.NewAddress(keyspace.Map, key.Map, key.Key)
 		}
-		group := keyspace.GetOwner(address, r.config.GroupCount)
+		group := r.shardMap.GetOwner(address)
 		part := pending.findPart(group)
 		if part == nil {
 			pending.parts = append(pending.parts, readPart{group: group})

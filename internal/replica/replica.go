@@ -6,6 +6,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/executables"
 	"github.com/gendry-freight/reprise/internal/groupclock"
 	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/kv"
 	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -41,7 +43,14 @@ type Config struct {
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int
-	Settings   topology.Settings
+	// Settings and Endpoints are those of the node's topology file.
+	Settings  topology.Settings
+	Endpoints []*enginepb.EndpointDeclaration
+	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
+	// once it has verified that.
+	StoreShardMap func() error
+	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
+	ListTopologyConflicts func() []topology.Conflict
 
 	Loop     platform.Loop
 	Network  platform.Network
@@ -105,6 +114,13 @@ type Replica struct {
 	leaderTerm uint64
 	leadership leadershipState
 
+	shardMap           *keyspace.ShardMap
+	shardMapVotes      shardMapVotes
+	isShardMapVerified bool
+	// shardMapRefusal, unless empty, says why the group serves no request.
+	shardMapRefusal    string
+	configurationVotes configurationVotes
+
 	monitor   groupMonitor
 	handover  handoverPolicy
 	replayer  replayer
@@ -126,6 +142,9 @@ func Open(config Config) (*Replica, error) {
 	r.peers = peers.New(config.Self, config.GroupCount, config.Network, func(payload []byte) {
 		config.Loop.After(0, func() { r.receiveFrame(config.Self, payload) })
 	})
+	r.shardMap = keyspace.NewInitialShardMap(config.GroupCount)
+	r.shardMapVotes = newShardMapVotes(config.Self.Group, r.shardMap)
+	r.configurationVotes.file = newDigestedConfiguration(newFileConfiguration(config.Endpoints, config.Settings))
 	r.replayer.attachReplica(r)
 	r.reads.attachReplica(r)
 	r.lostState.attachReplica(r)
@@ -143,9 +162,14 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.StoreShardMap == nil {
+		r.markShardMapVerified()
+	} else if err := r.checkStoredLog(); err != nil {
+		return nil, errors.Join(err, r.consensus.Close())
+	}
 	r.history, err = history.Open(history.Config{
 		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Engine: config.Engine,
-		Directory: filepath.Join(config.Directory, history.Subdirectory), Retention: time.Duration(config.Settings.Retention),
+		Directory: filepath.Join(config.Directory, history.Subdirectory), Retention: history.UnlimitedRetention,
 		Logger: config.Logger, OnCorruption: r.stopForReplacement,
 	})
 	if err != nil {
@@ -162,7 +186,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) getLeaderSettings() leader.Settings {
 	settings := r.config.Settings
 	return leader.Settings{
-		AttestationWait:     cmp.Or(time.Duration(settings.AttestationWait), DefaultAttestationWait),
+		AttestationWait:     r.getAttestationWait(),
 		BatchInterval:       cmp.Or(time.Duration(settings.BatchInterval), DefaultBatchInterval),
 		MaxOpenTransactions: cmp.Or(settings.MaxOpenTransactions, DefaultMaxOpenTransactions),
 		MaxBacklog:          cmp.Or(settings.MaxBacklog, DefaultMaxBacklog),
@@ -204,6 +228,16 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
 		return
 	}
+	if r.shardMapVotes.isForeign(frame) {
+		r.raiseAlarm(alarmShardMap, statusLifetime, fmt.Sprintf("node %v has the shard map %016x, expected that of %v",
+			from, frame.GetShardMapDigest(), r.shardMap))
+		return
+	}
+	isNewVote := r.shardMapVotes.recordFrame(from, frame)
+	if isNewVote && r.isNewGroup() {
+		r.updateLeadership()
+	}
+	frame.ReadRequests = r.refuseReads(from, frame.ReadRequests)
 	leaderChanged := r.peers.LearnLeader(from, frame)
 	if frame.Status != nil && from.Group == r.config.Self.Group {
 		r.monitor.receiveStatus(from.Slot, frame.Status)
@@ -217,10 +251,6 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 	r.lostState.observeFrame(from.Group, frame)
 	if r.leader != nil {
 		r.leader.Receive(from, frame, leaderChanged)
-		return
-	}
-	for _, request := range frame.ReadRequests {
-		r.peers.Send(from, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{{Id: request.Id, Failure: noLeaderFailure}}})
 	}
 }
 

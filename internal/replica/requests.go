@@ -12,7 +12,7 @@ import (
 
 // Submit performs validated writes whose home or owner is this group.
 func (r *Replica) Submit(request *leader.Request, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
-	if err := r.CheckServing(); err != nil {
+	if err := r.checkServingWrites(request); err != nil {
 		done(nil, err)
 		return
 	}
@@ -31,7 +31,7 @@ func (r *Replica) newUnavailableError(cause error) *reprisev1.Error {
 
 // Lookup returns the state of transactions whose home is this group, as of some moment after the call.
 func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
-	if err := r.CheckServing(); err != nil {
+	if err := r.checkServingIDs(request.Ids); err != nil {
 		done(nil, err)
 		return
 	}

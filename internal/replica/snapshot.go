@@ -122,6 +122,7 @@ func (r *Replica) installState(state *engine.State, data *datastore.Store) {
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveState(state, data, r.history)
 	}
+	r.followConfiguration()
 	r.history.SetPosition(state.GetHistoryPosition())
 	r.clock.ObserveEntry(state.GetTime())
 	r.monitor.requireExecutables()

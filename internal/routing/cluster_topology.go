@@ -43,5 +43,5 @@ func (r *Router) newNode(id platform.NodeID, address string) Node {
 	if r.config.Local != nil && r.config.LocalID == id {
 		return r.config.Local
 	}
-	return r.config.Transport.NewNode(address, r.config.Topology.ClusterId, id.Group)
+	return r.config.Transport.NewGroupMember(address, r.config.Topology, id.Group)
 }

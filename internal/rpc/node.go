@@ -33,7 +33,10 @@ func NewServiceClient[Client any](n *Node, newClient ClientConstructor[Client]) 
 // NewNode returns a Node for a host:port address. Unless clusterID is empty, a node of another cluster
 // refuses its calls. Only the deployment methods use group.
 func (t *Transport) NewNode(address, clusterID string, group int) *Node {
-	client, baseURL := httpClient{transport: t, clusterID: clusterID}, t.getBaseURL(address)
+	return newNode(httpClient{transport: t, clusterID: clusterID}, t.getBaseURL(address), group)
+}
+
+func newNode(client httpClient, baseURL string, group int) *Node {
 	options := connect.WithClientOptions(connect.WithCodec(ProtoCodec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	return &Node{
 		RepriseServiceClient: reprisev1connect.NewRepriseServiceClient(client, baseURL, options),

@@ -88,12 +88,17 @@ func (t *Transport) usesHTTP2(procedure string) bool {
 type httpClient struct {
 	transport *Transport
 	clusterID string
+	// group is the value of GroupHeader, or empty.
+	group string
 }
 
 func (c httpClient) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set(NoForwardHeader, "1")
 	if c.clusterID != "" {
 		request.Header.Set(ClusterIDHeader, url.QueryEscape(c.clusterID))
+	}
+	if c.group != "" {
+		request.Header.Set(GroupHeader, c.group)
 	}
 	if c.transport.getToken != nil {
 		request.Header.Set("Authorization", "Bearer "+c.transport.getToken())

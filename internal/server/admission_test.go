@@ -47,7 +47,7 @@ func TestAdmissionBoundsRequestsAndBytes(t *testing.T) {
 }
 
 func TestHostsOfTheTopologyAreAllowed(t *testing.T) {
-	guard := newRequestGuard(&reprisev1.Topology{Groups: []*reprisev1.GroupAddresses{{Addresses: []string{"Node-1.example:7000"}}}}, nil)
+	guard := newRequestGuard(&reprisev1.Topology{Groups: []*reprisev1.GroupAddresses{{Addresses: []string{"Node-1.example:7000"}}}}, 0, nil)
 	for host, isAllowed := range map[string]bool{"node-1.example:7000": true, "node-2.example:7000": false} {
 		if err := guard.checkRequest(&http.Request{Method: http.MethodGet, Host: host}); (err == nil) != isAllowed {
 			t.Errorf("%s: got %v", host, err)

@@ -31,10 +31,13 @@ type requestGuard struct {
 	refusal atomic.Pointer[string]
 	// clusterID is escaped as in rpc.ClusterIDHeader.
 	clusterID string
+	// group is the expected value of rpc.GroupHeader.
+	group string
 }
 
-func newRequestGuard(topology *reprisev1.Topology, next http.Handler) *requestGuard {
+func newRequestGuard(topology *reprisev1.Topology, group int, next http.Handler) *requestGuard {
 	guard := &requestGuard{next: next, clusterID: url.QueryEscape(topology.ClusterId)}
+	guard.group = rpc.DescribeGroup(topology, group)
 	guard.refusal.Store(new(""))
 	guard.setAllowedHosts(topology)
 	return guard
@@ -87,6 +90,11 @@ func (g *requestGuard) checkRequest(request *http.Request) error {
 	if expected := request.Header.Get(rpc.ClusterIDHeader); expected != "" && expected != g.clusterID {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
 			"%s belongs to cluster %q, not %q", request.Host, g.clusterID, payload.Abbreviate(expected)))
+	}
+	// The caller may repeat the request at another node, because this one may have the wrong topology.
+	if expected := request.Header.Get(rpc.GroupHeader); expected != "" && expected != g.group {
+		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable,
+			"the topologies differ: %s belongs to %s, not %.80q", request.Host, g.group, expected))
 	}
 	if reason := *g.refusal.Load(); reason != "" {
 		return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%s", reason))

@@ -96,7 +96,7 @@ func New(config Config) *Server {
 		config.AddRoutes(table)
 	}
 	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
-	server.guard = newRequestGuard(routes.Topology, &authenticator{
+	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
 		next: newAdmission(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
 	return server

@@ -66,7 +66,7 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
 		Loop: observedLoop{loop, n}, Network: network, Executor: newExecutor(n, loop, fileSystem), Fetcher: fetcher{n, loop},
-		Logger: slog.New(logHandler{n}), Observer: observer{n},
+		Logger: slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,

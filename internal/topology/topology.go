@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -54,10 +55,12 @@ type Endpoint struct {
 	// Timeout limits one attempt.
 	Timeout Duration `toml:"timeout,omitempty"`
 	// KeyRetention is how long the service remembers an idempotency key. It requires Idempotent.
-	KeyRetention Duration `toml:"key_retention,omitempty"`
+	// Its JSON tag keeps the hash of endpoints without it equal to the one that earlier releases report.
+	KeyRetention Duration `toml:"key_retention,omitempty" json:",omitempty"`
 }
 
-// Settings tune every node. A zero value selects the default of the component that uses it.
+// Settings tune every node. A zero value selects the default of the component that uses it. AttestationWait and
+// Retention affect results, so a group replicates the values that a majority of its nodes has.
 type Settings struct {
 	// AttestationWait is how long a leader that has a majority waits for a healthy replica, beyond two of its
 	// round trips.
@@ -124,3 +127,14 @@ func (n Node) HasSameAddresses(other Node) bool {
 
 // GetNode returns the addresses of the node with the given id.
 func (t *Topology) GetNode(id platform.NodeID) Node { return t.Groups[id.Group].Nodes[id.Slot] }
+
+// GetShardMap returns the shard map that the list of groups implies.
+func (t *Topology) GetShardMap() *keyspace.ShardMap {
+	return keyspace.NewInitialShardMap(len(t.Groups))
+}
+
+// Conflict is a node with this cluster's ID whose topology has another number of groups.
+type Conflict struct {
+	Node       platform.NodeID
+	GroupCount int
+}

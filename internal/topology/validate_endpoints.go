@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/signing"
@@ -18,6 +20,8 @@ const (
 	// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
 	MaxEndpointConcurrency = 65535
 	maxPipelineDepth       = 128
+	// DefaultEndpointTimeout is the default of Endpoint.Timeout.
+	DefaultEndpointTimeout = 10 * time.Second
 )
 
 var (
@@ -67,7 +71,19 @@ func (e Endpoint) validate(field string) error {
 	if e.PipelineDepth > 1 && !e.Idempotent {
 		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
-	return e.Timeout.validate(field + ".timeout")
+	return cmp.Or(e.Timeout.validate(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
+}
+
+func (e Endpoint) validateKeyRetention(field string) error {
+	retention, timeout := time.Duration(e.KeyRetention), cmp.Or(time.Duration(e.Timeout), DefaultEndpointTimeout)
+	switch {
+	case retention <= 0:
+	case !e.Idempotent:
+		return newFieldError(field, "is %v, which requires idempotent = true", retention)
+	case retention/2 < timeout:
+		return newFieldError(field, "is %v, expected at least twice the timeout of %v", retention, timeout)
+	}
+	return e.KeyRetention.validate(field)
 }
 
 func validateURL(field, text string) error {

@@ -99,6 +99,15 @@ func (t *Transport) verifyPeer(stream net.Conn, peer platform.NodeID) error {
 	return nil
 }
 
+// checkHandshake returns an error unless the other end of stream is the node that local addresses.
+func (t *Transport) checkHandshake(stream net.Conn, local, remote hello) error {
+	identityErr := t.verifyPeer(stream, local.to)
+	if identityErr == nil && remote.from == local.to {
+		t.conflicts.recordHandshake(local, remote)
+	}
+	return errors.Join(local.checkCounterpart(remote), identityErr)
+}
+
 func (t *Transport) dialPeer(peer platform.NodeID, isBulk bool) (*connection, error) {
 	address := t.getNode(peer).Peer
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(t.ctx, "tcp", address)
@@ -121,7 +130,7 @@ func (t *Transport) dialPeer(peer platform.NodeID, isBulk bool) (*connection, er
 		if err != nil {
 			return remote, err
 		}
-		return remote, errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, peer))
+		return remote, t.checkHandshake(stream, local, remote)
 	})
 }
 
@@ -156,7 +165,7 @@ func (t *Transport) acceptConnection(socket net.Conn) error {
 		if err != nil {
 			return remote, err
 		}
-		return remote, errors.Join(local.checkCounterpart(remote), t.verifyPeer(stream, remote.from), writeErr)
+		return remote, errors.Join(t.checkHandshake(stream, local, remote), writeErr)
 	})
 	if err != nil {
 		return err

@@ -73,6 +73,7 @@ type Transport struct {
 	addresses atomic.Pointer[topology.Topology]
 	// blockedSlotMask has bit N set if slot N of the own group is blocked.
 	blockedSlotMask atomic.Uint32
+	conflicts       conflictList
 
 	// unflushedLinks are the links with unflushed messages.
 	unflushedLinks []*link

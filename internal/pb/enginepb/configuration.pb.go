@@ -92,9 +92,11 @@ type Configuration struct {
 	// In ascending order of name.
 	Endpoints []*EndpointDeclaration `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// How long results and records are kept. It is positive.
-	Retention     int64 `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention int64 `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// How long a leader that has a majority of attestations waits for a healthy replica. It is positive.
+	AttestationWait int64 `protobuf:"varint,3,opt,name=attestation_wait,json=attestationWait,proto3" json:"attestation_wait,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -137,6 +139,13 @@ func (x *Configuration) GetEndpoints() []*EndpointDeclaration {
 func (x *Configuration) GetRetention() int64 {
 	if x != nil {
 		return x.Retention
+	}
+	return 0
+}
+
+func (x *Configuration) GetAttestationWait() int64 {
+	if x != nil {
+		return x.AttestationWait
 	}
 	return 0
 }
@@ -263,10 +272,11 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vgroup_count\x18\x02 \x01(\rR\n" +
 	"groupCount\x12\x16\n" +
-	"\x06groups\x18\x03 \x01(\fR\x06groups\"s\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\"\x9e\x01\n" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\"\xae\x02\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\x12)\n" +
+	"\x10attestation_wait\x18\x03 \x01(\x03R\x0fattestationWait\"\xae\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +

@@ -99,6 +99,11 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttestationWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttestationWait))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Retention != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
 		i--
@@ -248,6 +253,9 @@ func (m *Configuration) SizeVT() (n int) {
 	}
 	if m.Retention != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Retention))
+	}
+	if m.AttestationWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttestationWait))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -499,6 +507,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestationWait", wireType)
+			}
+			m.AttestationWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttestationWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -998,6 +1025,25 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestationWait", wireType)
+			}
+			m.AttestationWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AttestationWait |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,85 @@
+package keyspace
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// initialEpoch is the epoch of a new cluster's shard map.
+const initialEpoch = 1
+
+// ErrShardMapMismatch is matched by the error of a node whose topology disagrees with its data or its group.
+var ErrShardMapMismatch = errors.New("the topology file does not list the groups that the cluster was created with")
+
+// ShardMap assigns each shard to a group. It is immutable: another assignment is a new map with a higher epoch.
+type ShardMap struct {
+	epoch      uint64
+	groupCount int
+	digest     uint64
+	groups     [ShardCount]uint16
+}
+
+// NewInitialShardMap returns the map with which a cluster of groupCount groups is created.
+func NewInitialShardMap(groupCount int) *ShardMap {
+	if groupCount < 1 || groupCount > ShardCount {
+		panic(fmt.Sprintf("keyspace: groupCount is %d, expected 1 to %d", groupCount, ShardCount))
+	}
+	m := &ShardMap{epoch: initialEpoch, groupCount: groupCount}
+	for shard := range m.groups {
+		m.groups[shard] = uint16(getInitialGroup(shard, groupCount))
+	}
+	m.digest = max(1, xxh3.HashSeed(m.EncodeGroups(), m.epoch))
+	return m
+}
+
+func getInitialGroup(shard, groupCount int) int { return shard % groupCount }
+
+// GetEpoch returns the version of the assignment.
+func (m *ShardMap) GetEpoch() uint64 { return m.epoch }
+
+// GetGroupCount returns the number of groups in the cluster.
+func (m *ShardMap) GetGroupCount() int { return m.groupCount }
+
+// GetDigest returns a hash of the epoch and the assignment. It is never zero.
+func (m *ShardMap) GetDigest() uint64 { return m.digest }
+
+// GetOwner returns the group that owns an address.
+func (m *ShardMap) GetOwner(address []byte) int { return int(m.groups[GetShard(address)]) }
+
+// GetHome returns the home group of a transaction ID.
+func (m *ShardMap) GetHome(id string) int { return int(m.groups[GetTransactionShard(id)]) }
+
+// CheckOwner returns an error unless group owns address.
+func (m *ShardMap) CheckOwner(address []byte, group int) error {
+	return m.checkShard("a key", GetShard(address), group)
+}
+
+// CheckHome returns an error unless group is the home of id.
+func (m *ShardMap) CheckHome(id string, group int) error {
+	return m.checkShard("a transaction ID", GetTransactionShard(id), group)
+}
+
+func (m *ShardMap) checkShard(subject string, shard, group int) error {
+	if int(m.groups[shard]) == group {
+		return nil
+	}
+	return fmt.Errorf("%s of shard %d belongs to group %d, not %d, under the shard map of %v",
+		subject, shard, m.groups[shard], group, m)
+}
+
+// EncodeGroups returns the group of each shard, as a little-endian uint16.
+func (m *ShardMap) EncodeGroups() []byte {
+	encoded := make([]byte, 0, 2*ShardCount)
+	for _, group := range m.groups {
+		encoded = binary.LittleEndian.AppendUint16(encoded, group)
+	}
+	return encoded
+}
+
+// String identifies the map. Data directories store this text and requests carry it, so its form must not change.
+func (m *ShardMap) String() string {
+	return fmt.Sprintf("%d groups (epoch %d, digest %016x)", m.groupCount, m.epoch, m.digest)
+}

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/wire"
+)
+
+// digestedConfiguration is immutable. Its zero value stands for no configuration.
+type digestedConfiguration struct {
+	content *enginepb.Configuration
+	digest  uint64
+}
+
+func newDigestedConfiguration(content *enginepb.Configuration) digestedConfiguration {
+	if content == nil {
+		return digestedConfiguration{}
+	}
+	return digestedConfiguration{content, max(1, xxh3.Hash(wire.Encode(content)))}
+}
+
+// configurationVotes finds the configuration that a majority of the group has in its topology files, so that one
+// node's file never decides. journal/replicated-configuration.md has the alternatives.
+type configurationVotes struct {
+	// file is this node's, agreed the majority's as of the last count, and replicated the state's.
+	file, agreed, replicated digestedConfiguration
+	// isReplicating is set if the active format version has a replicated configuration.
+	isReplicating bool
+	// peerDigests are those of the peers' files as of the last count.
+	peerDigests []uint64
+}
+
+func (v *configurationVotes) setReplicated(content *enginepb.Configuration, isReplicating bool) {
+	v.isReplicating = isReplicating
+	if content != v.replicated.content {
+		v.replicated = newDigestedConfiguration(content)
+	}
+}
+
+func (v *configurationVotes) fillStatus(status *peerpb.Status) {
+	status.FileConfigurationDigest = v.file.digest
+	if v.file.digest != v.replicated.digest {
+		status.FileConfiguration = v.file.content
+	}
+}
+
+// countVotes takes the recent statuses of the peers. A node of an earlier release does not vote.
+func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
+	candidates := []digestedConfiguration{v.file, v.replicated}
+	voteCounts := map[uint64]int{v.file.digest: 1}
+	v.agreed, v.peerDigests = digestedConfiguration{}, v.peerDigests[:0]
+	for _, status := range statuses {
+		voteCounts[status.FileConfigurationDigest]++
+		v.peerDigests = append(v.peerDigests, status.FileConfigurationDigest)
+		candidates = append(candidates, newDigestedConfiguration(status.FileConfiguration))
+	}
+	for _, candidate := range candidates {
+		if candidate.content != nil && voteCounts[candidate.digest] >= platform.Majority {
+			v.agreed = candidate
+			return
+		}
+	}
+}
+
+// getEffective returns the configuration by which the group runs, if it has one.
+func (v *configurationVotes) getEffective() digestedConfiguration {
+	if v.isReplicating {
+		return v.replicated
+	}
+	return v.agreed
+}
+
+// describeDifference returns why this node's file is not in effect, or "".
+func (v *configurationVotes) describeDifference() string {
+	effective := v.getEffective()
+	switch {
+	case effective.content == nil && v.isReplicating:
+		return "no majority of the group has the same endpoints and settings in its topology files; " +
+			"until then, fetches wait and no result expires"
+	case effective.content == nil || effective.digest == v.file.digest:
+		return ""
+	}
+	return fmt.Sprintf("the topology file differs from the group's configuration in %s; "+
+		"a change takes effect once a majority of the group has loaded it",
+		strings.Join(listDifferences(v.file.content, effective.content), ", "))
+}
+
+func listDifferences(file, effective *enginepb.Configuration) (differences []string) {
+	for _, declaration := range slices.Concat(file.Endpoints, effective.Endpoints) {
+		field := "endpoints." + declaration.Name
+		isEqual := proto.Equal(findDeclaration(file, declaration.Name), findDeclaration(effective, declaration.Name))
+		if !isEqual && !slices.Contains(differences, field) {
+			differences = append(differences, field)
+		}
+	}
+	compareSetting := func(name string, fileValue, effectiveValue int64) {
+		if fileValue != effectiveValue {
+			differences = append(differences, fmt.Sprintf("settings.%s (%v, in effect %v)",
+				name, time.Duration(fileValue)*time.Microsecond, time.Duration(effectiveValue)*time.Microsecond))
+		}
+	}
+	compareSetting("retention", file.Retention, effective.Retention)
+	compareSetting("attestation_wait", file.AttestationWait, effective.AttestationWait)
+	return differences
+}
+
+func findDeclaration(configuration *enginepb.Configuration, name string) *enginepb.EndpointDeclaration {
+	index, exists := slices.BinarySearchFunc(configuration.Endpoints, name,
+		func(declaration *enginepb.EndpointDeclaration, name string) int {
+			return strings.Compare(declaration.Name, name)
+		})
+	if !exists {
+		return nil
+	}
+	return configuration.Endpoints[index]
+}
+
+// findReasonNotToLead returns why a peer whose file is in effect should fetch instead of this node, or "".
+func (v *configurationVotes) findReasonNotToLead() string {
+	effective := v.getEffective()
+	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
+	if effective.content == nil || isFileAccepted || !slices.Contains(v.peerDigests, effective.digest) {
+		return ""
+	}
+	if !v.isReplicating {
+		// Under this format version a leader fetches by its own file.
+		return "its topology file differs from the majority's"
+	}
+	for _, declaration := range effective.content.Endpoints {
+		if !hasSecrets(findDeclaration(v.file.content, declaration.Name), declaration) {
+			return fmt.Sprintf("its topology file lacks the credentials of endpoint %q", declaration.Name)
+		}
+	}
+	return ""
+}
+
+// hasSecrets reports whether local, which may be nil, has each secret that declaration needs, for the same server.
+func hasSecrets(local, declaration *enginepb.EndpointDeclaration) bool {
+	return !slices.ContainsFunc(declaration.SecretNames, func(name string) bool {
+		return !slices.Contains(local.GetSecretNames(), name) || getOrigin(local.Url) != getOrigin(declaration.Url)
+	})
+}
+
+func getOrigin(validURL string) string {
+	parsed, _ := url.Parse(validURL)
+	return parsed.Scheme + "://" + parsed.Host
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// shardMapVotes records which nodes are known to have this replica's shard map, and which have another.
+type shardMapVotes struct {
+	group    int
+	shardMap *keyspace.ShardMap
+	// confirmedSlots has, for each group, a bit for each node that has verified the same map against its data.
+	confirmedSlots []uint8
+	// conflicts are the recent ones.
+	conflicts []topology.Conflict
+}
+
+func newShardMapVotes(group int, shardMap *keyspace.ShardMap) shardMapVotes {
+	return shardMapVotes{group: group, shardMap: shardMap, confirmedSlots: make([]uint8, shardMap.GetGroupCount())}
+}
+
+// isForeign reports whether the sender of frame has another map.
+func (v *shardMapVotes) isForeign(frame *peerpb.Frame) bool {
+	return frame.GetShardMapDigest() != 0 && frame.GetShardMapDigest() != v.shardMap.GetDigest()
+}
+
+// recordFrame reports whether frame is the first confirmation by its sender.
+func (v *shardMapVotes) recordFrame(from platform.NodeID, frame *peerpb.Frame) bool {
+	if v.hasConfirmed(from) || (frame.ShardMapDigest != nil && *frame.ShardMapDigest != v.shardMap.GetDigest()) {
+		return false
+	}
+	v.confirmedSlots[from.Group] |= 1 << from.Slot
+	return true
+}
+
+func (v *shardMapVotes) hasConfirmed(node platform.NodeID) bool {
+	return v.confirmedSlots[node.Group]&(1<<node.Slot) != 0
+}
+
+// listUnconfirmedGroups returns the other groups of which no majority has confirmed the map.
+func (v *shardMapVotes) listUnconfirmedGroups() (groups []int) {
+	for group, slots := range v.confirmedSlots {
+		if group != v.group && bits.OnesCount8(slots) < platform.Majority {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// findMajorityConflict returns a conflict that satisfies condition, if a majority of one group has such conflicts.
+func (v *shardMapVotes) findMajorityConflict(condition func(topology.Conflict) bool) (topology.Conflict, bool) {
+	nodeCounts := map[int]int{}
+	for _, conflict := range v.conflicts {
+		if !condition(conflict) {
+			continue
+		}
+		nodeCounts[conflict.Node.Group]++
+		if nodeCounts[conflict.Node.Group] >= platform.Majority {
+			return conflict, true
+		}
+	}
+	return topology.Conflict{}, false
+}
+
+// describeExclusion returns why this group is not part of the cluster, or "".
+func (v *shardMapVotes) describeExclusion(isNewGroup bool) string {
+	conflict, exists := v.findMajorityConflict(func(conflict topology.Conflict) bool {
+		// Nodes that merely list further groups must not stop a group that has data.
+		return conflict.GroupCount <= v.group || isNewGroup
+	})
+	if !exists {
+		return ""
+	}
+	return fmt.Sprintf("group %d does not serve: its topology has %d groups, but group %d belongs to a cluster of %d; "+
+		"groups cannot be added to or removed from a cluster",
+		v.group, v.shardMap.GetGroupCount(), conflict.Node.Group, conflict.GroupCount)
+}
+
+// describeConflict names a node with another topology, or returns "".
+func (v *shardMapVotes) describeConflict() string {
+	if len(v.conflicts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("node %v is refused: its topology has %d groups, and that of this node %d",
+		v.conflicts[0].Node, v.conflicts[0].GroupCount, v.shardMap.GetGroupCount())
+}
