@@ -121,7 +121,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	}
 	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	outcome := s.recordOutcome(t)
-	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, t.Ending.Result
+	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, findResult(t.Ending.Completion)
 }
 
 // abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so

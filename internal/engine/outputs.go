@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 // extendOutputHash makes GetAttestedHash cover everything that a leader derives from this entry and the earlier
@@ -22,6 +23,11 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	buffer := binary.LittleEndian.AppendUint64(s.encodeBuffer[:0], stateHash)
 	// These counts differ on a replica that voids a step that the others accept.
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(r.Runnable))), uint64(len(r.Replays)))
+	// A step has just verified the other replays. A damaged copy must not count as a dissent, which would abort.
+	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
+		hash := HashTransaction(s.HashExecutionOf(r.Replays[i]), r.Replays[i].Ending.Completion)
+		buffer = append(buffer, hash[:]...)
+	}
 	for _, status := range r.Cancellations {
 		buffer = append(buffer, byte(status))
 	}
@@ -34,6 +40,17 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 		}
 	}
 	s.encodeBuffer, s.root.OutputHash = buffer, xxh3.HashSeed(buffer, s.root.OutputHash)
+}
+
+// findResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,
+// because the attestations and the history hash cover only the completion.
+func findResult(completion []byte) (result []byte) {
+	for reader := wire.NewReader(completion); reader.Next(); {
+		if reader.Tag == completionResultTag {
+			result = reader.Bytes
+		}
+	}
+	return result
 }
 
 // HashRequest returns a hash of everything that determines the fetch's request.

@@ -73,7 +73,7 @@ func (a *admission) prefetchWrites(writes []write) {
 func (a *admission) admitScheduledStart(sequence uint64) {
 	start := a.State.GetScheduledStart(sequence)
 	start.Step = &enginepb.Step{}
-	a.addWrite(&write{start: start, scheduledSequence: sequence})
+	a.runIfConfirmed(func() { a.addWrite(&write{start: start, scheduledSequence: sequence}) })
 }
 
 func (a *admission) addWrite(w *write) {

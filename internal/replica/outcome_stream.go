@@ -100,6 +100,7 @@ func (r *Replica) ReadOutcomes(cursor uint64, includeAudit bool, done func([]*hi
 		done(nil, err)
 		return
 	}
+	done = holdAnswer(r, done)
 	r.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
 		if err != nil {
 			done(nil, r.newUnavailableError(err))

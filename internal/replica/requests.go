@@ -16,6 +16,7 @@ func (r *Replica) Submit(request *leader.Request, done func(*reprisev1.SubmitRes
 		done(nil, err)
 		return
 	}
+	done = holdWriteAnswer(r, done)
 	r.leader.Submit(request, func(response *reprisev1.SubmitResponse) {
 		r.recordWriteErrors(response)
 		done(response, nil)
@@ -35,6 +36,7 @@ func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.
 		done(nil, err)
 		return
 	}
+	done = holdAnswer(r, done)
 	r.consensus.ReadIndex(func(err error) {
 		if err != nil {
 			done(nil, r.newUnavailableError(err))

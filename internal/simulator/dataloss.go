@@ -18,15 +18,11 @@ import (
 const MaxLostDisks = platform.GroupSize - platform.Majority
 
 // stateAlteration is a change to the memory of a running replica.
-//
-// A leader can return an altered balance until the next comparison of state hashes, and the promises allow that.
-// So only an unused account changes on a leader, and a follower with altered balances crashes if it is elected.
 type stateAlteration uint8
 
 const (
 	notAltered stateAlteration = iota
-	alteredUnusedAccount
-	alteredBalances
+	alteredState
 )
 
 // dataLoss tracks a node from a fault that loses or changes its data until it has recovered.
@@ -99,8 +95,8 @@ func (n *Node) readByte(path string, offset int64) (value byte, exists bool) {
 	return buffer[0], errors.Join(err, file.Close()) == nil
 }
 
-// AlterState changes an unused account in the memory of the running replica, as a hardware fault might. Unless
-// the replica leads, it also empties emptiedAccounts, so that it grants other reservations than its peers.
+// AlterState changes an unused account in the memory of the running replica, as a hardware fault might.
+// It also empties emptiedAccounts, so that it grants other reservations than its peers.
 func (n *Node) AlterState(emptiedAccounts ...string) {
 	n.recordLoss("fault: altered state")
 	n.Post(0, func() {
@@ -108,13 +104,9 @@ func (n *Node) AlterState(emptiedAccounts ...string) {
 			return
 		}
 		n.recordLoss("state altered", "emptied_accounts", emptiedAccounts)
-		n.loss.alteration = max(n.loss.alteration, alteredUnusedAccount)
+		n.loss.alteration = alteredState
 		change := engine.Change{Address: newAccountAddress("unused"), Delta: 1 + n.cluster.random.Int64N(1<<60)}
 		n.data.Put(change.Address, change.ApplyTo(nil))
-		if len(emptiedAccounts) == 0 || n.GetReplica().IsLeading() {
-			return
-		}
-		n.loss.alteration = alteredBalances
 		for _, account := range emptiedAccounts {
 			n.data.Put(newAccountAddress(account), nil)
 		}

@@ -183,7 +183,7 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 			result = altered
 		}
 	}
-	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading() || node.loss.alteration == alteredBalances)
+	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading() || node.loss.alteration != notAltered)
 	return result
 }
 

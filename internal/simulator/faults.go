@@ -39,7 +39,7 @@ var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).degradeNetwork, 2}, {(*faultInjector).jumpClock, 3},
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
-	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2},
+	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2}, {(*faultInjector).damageState, 4},
 }
 
 // recoveryFaultKinds stress the rules for disks that may be empty or old.

@@ -87,7 +87,7 @@ type hostedReplica struct {
 
 // Flush lets a replica with altered state end its process on a broken invariant, as it would on a real node.
 func (h hostedReplica) Flush() {
-	if h.node.loss.alteration == alteredBalances {
+	if h.node.loss.alteration != notAltered {
 		defer func() {
 			if failure := recover(); failure != nil {
 				if _, isViolation := failure.(*checker.Violation); isViolation {
@@ -152,10 +152,6 @@ func (o observer) ObserveState(state *engine.State, data engine.Data, history *h
 }
 
 func (o observer) ObserveProposal(data []byte) {
-	if o.loss.alteration == alteredBalances {
-		o.Crash()
-		return
-	}
 	o.cluster.Checker.ObserveProposal(o.ID.Group, o.GetStatus().Term, data, o.getTimeAllowance())
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }
