@@ -199,9 +199,10 @@ func TestRunConcurrentlyExposesLockUpgradeDeadlock(t *testing.T) {
 		c.Start("3", "p", nil)
 	})
 	requireText(t, c.GetTransaction("2").DescribeWait(), `an exclusive lock on map notes["7"]`)
-	c.GetTransaction("2").RequireAbort("lock_timeout")
-	if text, found := reprisetest.GetMapValue(c, notes, 7); text != "01" || !found {
-		t.Fatalf("the entry is %q, expected 01", text)
+	c.GetTransaction("3").RequireAbort("lock_timeout")
+	c.GetTransaction("2").RequireCommit(nil)
+	if text, found := reprisetest.GetMapValue(c, notes, 7); text != "012" || !found {
+		t.Fatalf("the entry is %q, expected 012", text)
 	}
 }
 
