@@ -19,15 +19,16 @@ The job stays unclaimed, so a change of leader does not turn it into `ErrOutcome
 
 ## An invalid signature
 
-The program still gets the error: a forged reply is a result that it must be able to act on, and the freight workload requires the abort.
-The fault is made visible instead, from the first occurrence.
+At first the program got the error at once, and the fault was only made visible. That left the aborts permanent, so the reply is now kept
+until a key verifies it ([fetch-certainty.md](fetch-certainty.md)). A program that must act on a forged reply sets a timeout.
 
 ## The alarms
 
 The leader derives them from the results of its attempts; a valid reply costs one store. They end with its term, and the next
 leader raises them at its own first failure. The thresholds were chosen, not measured: a fault is reported for one minute, which spans four
 scrapes at 15 s, and an endpoint is failing after 5 s without a usable reply, which is the longest retry delay. A 4xx status other than
-401, 403, 408 and 429 can be a normal answer, and counts as usable.
+401, 403, 408 and 429 can be a normal answer, and counts as usable. A single fetch that the service has refused or deferred for 5 s also raises the alarm, because
+nothing else would end its wait.
 
 The alarms, and that of a paused deployment, make the cluster `degraded`. A separate list of notices would keep `cluster status --wait`
 usable during an outage of a provider, but the trial's operator had trusted the word `healthy`. `/safe-to-stop` ignores alarms.

@@ -24,4 +24,6 @@ The simulator catches both ways to break the second rule: the planted bugs `fetc
 |---|---|
 | A graceful stop gave every claimed request an unknown outcome. | The leader first waits for their replies ([bring-up-and-reload.md](bring-up-and-reload.md)). |
 | A missing endpoint failed the fetch although nothing had been sent. | The request waits, unclaimed (05b56ee, [endpoint-misconfiguration.md](endpoint-misconfiguration.md)). |
+| A claimed request that could not be sent, or got 401 or 429, was lost at a change of leader or failed. | The claim is released between attempts ([fetch-certainty.md](fetch-certainty.md)). |
+| A paused leader sent its claimed requests after its successor had reported them as unknown. | A [lease](leader-lease.md) is checked before each write. |
 | A backup lacks the claims that its source cluster logged later. | The operator chooses a policy ([restore-pause.md](restore-pause.md)). |
