@@ -13,13 +13,15 @@ const (
 	checksumBits = 20
 	checksumMask = 1<<checksumBits - 1
 	// minChecked is part of the format, and exceeds hashindex.MaxSequence.
-	minChecked = 1 << 40
+	minChecked = 1 << 44
+	// maxSequence keeps cursors within an int64. It lasts 139 years at 1,000 blocks per second.
+	maxSequence uint64 = 1 << 42
 )
 
 // NewChecked returns the cursor that follows the block with the given sequence and hash. Every history begins at 0.
 func NewChecked(sequence, blockHash uint64) uint64 {
-	if sequence >= minChecked {
-		panic(fmt.Sprintf("outcomecursor: sequence is %d, expected less than %d", sequence, uint64(minChecked)))
+	if sequence > maxSequence {
+		panic(fmt.Sprintf("outcomecursor: sequence is %d, expected at most %d", sequence, maxSequence))
 	}
 	if sequence == 0 {
 		return 0

@@ -12,7 +12,7 @@ func TestCheckedCursorsAscendAboveEveryPlainCursor(t *testing.T) {
 	if IsChecked(previous) || GetSequence(previous) != previous {
 		t.Fatalf("the highest sequence %d is not a plain cursor", previous)
 	}
-	for _, sequence := range []uint64{1, 2, 8_000_000_000, hashindex.MaxSequence} {
+	for _, sequence := range []uint64{1, 2, 8_000_000_000, maxSequence} {
 		for _, hash := range []uint64{0, math.MaxUint64} {
 			cursor := NewChecked(sequence, hash)
 			if !IsChecked(cursor) || GetSequence(cursor) != sequence || cursor <= previous || cursor > math.MaxInt64 {
@@ -24,7 +24,7 @@ func TestCheckedCursorsAscendAboveEveryPlainCursor(t *testing.T) {
 }
 
 func TestStoredCursorKeepsItsEncoding(t *testing.T) {
-	if cursor := NewChecked(3, 0xabcdef12); cursor != 0x100003def12 {
-		t.Errorf("cursor = %#x, expected 0x100003def12", cursor)
+	if cursor := NewChecked(3, 0xabcdef12); cursor != 0x1000003def12 {
+		t.Errorf("cursor = %#x, expected 0x1000003def12", cursor)
 	}
 }
