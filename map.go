@@ -102,7 +102,11 @@ func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value
 }
 
 func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
-	data, granted := tx.execution.Lock(m.buildAddress(tx, key), exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+	address := m.buildAddress(tx, key)
+	data, granted, detail := tx.execution.Lock(address, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+	if detail != "" {
+		return nil, fmt.Errorf("%s: key %q: %w: %s", m.name, formatMapKey(key), ErrLockTimeout, detail)
+	}
 	if !granted {
 		return nil, fmt.Errorf("%s: key %q: %w after %v", m.name, formatMapKey(key), ErrLockTimeout, m.lockTimeout)
 	}

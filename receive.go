@@ -76,12 +76,12 @@ type messageSource[T any] struct {
 	kind keyspace.Kind
 	name string
 	// checkValue is created once per declaration, because a generic function value is an allocation.
-	checkValue func(*programpb.Choice) error
+	checkValue func(*execution.Execution, *programpb.Choice) error
 }
 
 func declareSource[T any](kind keyspace.Kind, name string) messageSource[T] {
 	execution.DeclareMessageType[T](kind, name)
-	return messageSource[T]{kind: kind, name: name, checkValue: func(choice *programpb.Choice) error {
+	return messageSource[T]{kind: kind, name: name, checkValue: func(_ *execution.Execution, choice *programpb.Choice) error {
 		_, err := execution.DecodeMessage[T](choice.Value)
 		return err
 	}}
@@ -127,11 +127,13 @@ func (r Receiver[T]) Receive(tx *Tx) Message[T] {
 
 // Into returns a case that stores the message in target if it is chosen.
 func (r Receiver[T]) Into(target *Message[T]) Case {
-	r.pattern.Accept = func(choice *programpb.Choice) error {
+	address := r.pattern.Address
+	r.pattern.Accept = func(e *execution.Execution, choice *programpb.Choice) error {
 		value, err := execution.DecodeMessage[T](choice.Value)
 		if err != nil {
 			return err
 		}
+		execution.RecordMessageReading(e, address, choice.Value, value)
 		// The strings of a choice alias a buffer that the worker reuses.
 		*target = Message[T]{Value: value, ID: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender)}
 		if len(choice.Attributes) > 0 {

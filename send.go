@@ -24,7 +24,8 @@ func emitMessage(tx *Tx, key execution.Case, value any, options []MessageOption)
 	e := tx.execution
 	e.Require(key.Err)
 	effect := &programpb.Effect{
-		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address, Value: e.EncodePayload("message", value),
+		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address,
+		Value: execution.EncodeDecodablePayload(e, "message", value),
 	}
 	for _, option := range options {
 		e.Require(option.apply(effect))

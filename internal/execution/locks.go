@@ -14,17 +14,18 @@ type lockedEntry struct {
 }
 
 // Lock locks the map entry at address unless the transaction already holds a sufficient lock, and
-// returns its value including the transaction's own writes. timeout is in microseconds.
-func (e *Execution) Lock(address []byte, exclusive bool, timeout int64) (value []byte, granted bool) {
+// returns its value including the transaction's own writes. timeout is in microseconds. If the lock is
+// refused, detail is empty for a timeout, and otherwise names the cause.
+func (e *Execution) Lock(address []byte, exclusive bool, timeout int64) (value []byte, granted bool, detail string) {
 	e.Require(nil)
 	if entry := e.effects.lockedEntries[string(address)]; entry != nil && (entry.exclusive || !exclusive) {
-		return entry.value, true
+		return entry.value, true, ""
 	}
 	choice := e.Await(&programpb.Operation{
 		Kind: programpb.OperationKind_OPERATION_KIND_LOCK, Address: address, Exclusive: exclusive, Timeout: timeout,
 	})
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
-		return nil, false
+		return nil, false, choice.Detail
 	}
 	// Another branch may have locked and written the entry in the meantime.
 	entry := e.effects.lockedEntries[string(address)]
@@ -36,7 +37,7 @@ func (e *Execution) Lock(address []byte, exclusive bool, timeout int64) (value [
 		e.effects.lockedEntries[string(address)] = entry
 	}
 	entry.exclusive = entry.exclusive || exclusive
-	return entry.value, true
+	return entry.value, true, ""
 }
 
 // Write replaces the value of an entry that Lock has granted exclusively. An empty value deletes.

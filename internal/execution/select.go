@@ -20,7 +20,7 @@ type Case struct {
 	Sender     string
 	Attributes []*programpb.Attribute
 	// Accept stores the message of a choice for the program, or returns why it is invalid.
-	Accept func(*programpb.Choice) error
+	Accept func(*Execution, *programpb.Choice) error
 
 	Private *PrivateChannel
 	// Store, unless nil, receives the value of the private channel.
@@ -107,7 +107,7 @@ func (e *Execution) Select(cases []Case) int {
 		if e.rejections.isMarked[choice.Operation] {
 			continue
 		}
-		err := cases[index].Accept(choice)
+		err := cases[index].Accept(e, choice)
 		if err == nil {
 			return index
 		}
