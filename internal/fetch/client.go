@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -20,7 +19,7 @@ import (
 
 // Defaults for the zero values of topology.Endpoint.
 const (
-	DefaultTimeout        = 10 * time.Second
+	DefaultTimeout        = topology.DefaultEndpointTimeout
 	DefaultMaxConcurrency = 2048
 )
 

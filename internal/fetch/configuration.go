@@ -13,9 +13,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// querySecretName stands for the query of the URL in EndpointDeclaration.SecretNames.
-const querySecretName = "?"
-
 // resolvedSettings describe an endpoint whose secrets have been read.
 type resolvedSettings struct {
 	topology.Endpoint
@@ -111,7 +108,7 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 				settings.headers[name] = value
 			}
 		}
-		hasQuery := localLocation.RawQuery != "" && takeName(querySecretName)
+		hasQuery := localLocation.RawQuery != "" && takeName(topology.QuerySecretName)
 		if hasQuery {
 			location.RawQuery = localLocation.RawQuery
 			settings.URL = location.String()

@@ -1,4 +1,4 @@
-// Package httpstatus classifies the status of an endpoint's reply. It does not import net/http, because the SDK uses it.
+// Package httpstatus classifies the status of an endpoint's reply. The SDK uses it, so it must not import net/http.
 package httpstatus
 
 // The statuses that differ from the others of their class.

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/engine"
@@ -38,6 +39,9 @@ func (s *attemptSet) revokeAttempt(key fetchKey) {
 func (f *fetchScheduler) newRequest(
 	t *engine.Transaction, operation *enginepb.PendingOperation, job fetchJob,
 ) platform.FetchRequest {
+	if (engine.Fetch{Transaction: t, Operation: operation}).HashRequest() != job.requestHash {
+		panic(fmt.Errorf("%w: the request of fetch %+v has changed", platform.ErrDamagedMemory, job.fetchKey))
+	}
 	return platform.FetchRequest{
 		Endpoint:       job.queue.name,
 		IdempotencyKey: signing.NewIdempotencyKey(f.ClusterID, t.Id, job.operation),

@@ -67,6 +67,8 @@ type endpointQueue struct {
 type fetchJob struct {
 	fetchKey
 	queue *endpointQueue
+	// requestHash is engine.Fetch.HashRequest from when the job was created, which a peer has confirmed.
+	requestHash uint64
 	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
 	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
@@ -114,7 +116,8 @@ func getFetchKey(fetch engine.Fetch) fetchKey {
 }
 
 func (f *fetchScheduler) newJob(fetch engine.Fetch) fetchJob {
-	return fetchJob{fetchKey: getFetchKey(fetch), queue: f.getQueue(fetch.Operation.Endpoint)}
+	queue := f.getQueue(fetch.Operation.Endpoint)
+	return fetchJob{fetchKey: getFetchKey(fetch), queue: queue, requestHash: fetch.HashRequest()}
 }
 
 // takeOverFetches takes over the fetches of a transaction from the previous leader.
