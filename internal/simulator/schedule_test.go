@@ -18,6 +18,8 @@ var requiredEvents = []string{
 	"abort with cancelled", "abort with deadline", "abort with insufficient_funds", "abort with escrow_exceeded",
 	"abort with quote_failed", "abort with overflow", "abort with panic", "abort with cpu_limit", "abort with replay_mismatch",
 	"abort before release", "cancellation disabled", "timeout of OPERATION_KIND_LOCK", "timeout of OPERATION_KIND_SELECT",
+	"deadlock", "rejected message", "message precedes an overdue timeout", "timeout precedes an accepted message",
+	"message precedes a timeout after a restore", "log: raised the format version",
 	"voided step", "mispredicted step", "wake-up spans entries", "repeated replay", "exclusion",
 	"repeated fetch", "fetch with unknown outcome", "write with unknown outcome", "duplicate write",
 	"write refused with ERROR_CODE_OVERLOADED", "replica discards its data", "recovered from data loss", "operator vouches",

@@ -79,6 +79,9 @@ func (w *workload) drawInstruction(depth int, hasDeadline bool) script.Instructi
 		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawRejection(0.15)
 	case script.KindFetch:
 		instruction.Key = drawElement(w.random, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
+		if w.drawChance(0.3) {
+			instruction.Duration = w.drawDelay()
+		}
 	case script.KindStart, script.KindParallel, script.KindRace:
 		if depth == maxScriptDepth {
 			return script.Instruction{Kind: script.KindNow}

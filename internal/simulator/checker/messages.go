@@ -56,6 +56,11 @@ func (m *message) matchesCase(selectCase *programpb.SelectCase) bool {
 	return isMatch
 }
 
+func (c *Checker) isWithinDefaultTTL(m *message) bool {
+	owner := c.getOwner(m.content.Address)
+	return !m.hasTTL && c.groups[owner].time.wall-m.groupTimes[owner].wall < limits.DefaultMessageTTL.Microseconds()
+}
+
 func (c *Checker) addMessage(content *enginepb.MessageContent, ttl int64, consumerCount uint32) *message {
 	m, key := &c.messages, newMessageKey(content.Address, content.Sender, content.Id)
 	added := m.byKey[key]
@@ -189,7 +194,7 @@ func GetSourceAddress(source script.Source) []byte {
 }
 
 // ListAvailableMessages returns, for each key of the script program in order of first use, how many
-// transactions must still be able to receive each message with the default TTL.
+// transactions must still be able to receive each message within its default TTL.
 func (c *Checker) ListAvailableMessages() (sources []script.Source, remainingCounts map[script.Source][]int) {
 	remainingCounts = map[script.Source][]int{}
 	for _, m := range c.messages.all {
@@ -201,7 +206,7 @@ func (c *Checker) ListAvailableMessages() (sources []script.Source, remainingCou
 		if !slices.Contains(sources, source) {
 			sources = append(sources, source)
 		}
-		if !m.hasTTL {
+		if c.isWithinDefaultTTL(m) {
 			remainingCounts[source] = append(remainingCounts[source], m.remainingCount)
 		}
 	}

@@ -89,7 +89,7 @@ func (c *Checker) findAvailableMessage(operation *issuedOperation, selectCase *p
 	}
 	isTopic := keyspace.GetKind(selectCase.Address) == keyspace.Topic
 	for _, m := range candidates {
-		if !m.isFromClient() || m.hasTTL || !m.matchesCase(selectCase) || slices.Contains(received, m) {
+		if !m.isFromClient() || !c.isWithinDefaultTTL(m) || !m.matchesCase(selectCase) || slices.Contains(received, m) {
 			continue
 		}
 		// A wait on a topic skips the publications before the last one that the transaction has received.

@@ -86,7 +86,11 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		tx.Start(reprise.StartRequest{ID: key, Program: program, Input: instruction.Child, Timeout: instruction.Duration})
 	case KindFetch:
 		i.fetchCount++
-		quote, err := endpoints[key].Fetch(tx, FetchRequest{tx.ID(), i.fetchCount})
+		endpoint := endpoints[key]
+		if instruction.Duration > 0 {
+			endpoint = endpoint.WithTimeout(instruction.Duration)
+		}
+		quote, err := endpoint.Fetch(tx, FetchRequest{tx.ID(), i.fetchCount})
 		i.reportValue(quote.Price)
 		i.reportValue(reprise.GetErrorCode(err))
 	case KindNow:

@@ -41,7 +41,7 @@ const (
 	KindSelect                   // Waits for one of Sources, or for Duration unless that is zero.
 	KindSend                     // Emits a message with the properties of Sources[0] for Amount consumers. Duration is its TTL.
 	KindStart                    // Starts Child under the ID Key, with Duration until its deadline. Destination overrides the program.
-	KindFetch                    // Calls the endpoint Key.
+	KindFetch                    // Calls the endpoint Key, with the timeout Duration unless that is zero.
 	KindNow                      // Reads the time.
 	KindRandom                   // Draws a number.
 	KindParallel                 // Runs Branches and waits for all.
