@@ -16,8 +16,9 @@ type fetchAttempt struct {
 	// sendTime is a log time before the call, and publicKeys the endpoint's value at the call.
 	sendTime   int64
 	publicKeys string
-	// isRevoked is set once the operation has ended. It is the only field that is read off the loop.
-	isRevoked atomic.Bool
+	// Only these two are read off the loop. isRevoked is set once the operation has ended.
+	isRevoked          atomic.Bool
+	configurationCount uint64
 	// These closures are reused with the attempt.
 	maySend func() bool
 	done    func(platform.FetchResult)
@@ -27,6 +28,9 @@ type fetchAttempt struct {
 type attemptSet struct {
 	inFlight map[fetchKey]*fetchAttempt
 	idle     []*fetchAttempt
+	// configurationCount counts the changes of the configuration. Each revokes the attempts that are not yet written,
+	// because the new declarations may not permit them.
+	configurationCount atomic.Uint64
 }
 
 // revokeAttempt keeps a request that still waits for its connection from being written.
@@ -53,6 +57,7 @@ func (f *fetchScheduler) sendAttempt(job fetchJob, request platform.FetchRequest
 	attempt := f.takeAttempt()
 	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.State.GetTime(), endpoint.PublicKeys
 	attempt.isRevoked.Store(false)
+	attempt.configurationCount = f.attempts.configurationCount.Load()
 	f.attempts.inFlight[job.fetchKey] = attempt
 	job.queue.usedSlotCount++
 	request.MaySend = attempt.maySend
@@ -70,7 +75,10 @@ func (f *fetchScheduler) takeAttempt() (attempt *fetchAttempt) {
 
 func (f *fetchScheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 	attempt := &fetchAttempt{}
-	attempt.maySend = func() bool { return !attempt.isRevoked.Load() && lease.IsValid() }
+	attempt.maySend = func() bool {
+		isCurrent := attempt.configurationCount == f.attempts.configurationCount.Load()
+		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid()
+	}
 	attempt.done = func(result platform.FetchResult) {
 		if f.closed {
 			return

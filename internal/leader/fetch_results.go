@@ -33,7 +33,7 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 	case result.Status == platform.FetchReplied && httpstatus.IsSuccess(status):
 		f.proposeResult(job, statusOK, result)
 	case result.Status == platform.FetchRevoked:
-		result.Detail = "the leader's lease had expired"
+		result.Detail = "the leader's lease had expired, or the configuration had changed"
 		f.retryFetch(job, operation, result)
 	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
 		f.retryFetch(job, operation, result)

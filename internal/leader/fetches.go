@@ -88,6 +88,7 @@ func (f *fetchScheduler) attachLeader(l *Leader) {
 func (f *fetchScheduler) updateConfiguration() {
 	if configuration := f.State.GetConfiguration(); configuration != f.configuration {
 		f.configuration = configuration
+		f.attempts.configurationCount.Add(1)
 		f.Fetcher.SetConfiguration(configuration)
 	}
 }

@@ -108,4 +108,6 @@ func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operatio
 	}
 }
 
-func isFinalStatus(status int64) bool { return status == http.StatusNotFound || status == http.StatusConflict }
+func isFinalStatus(status int64) bool {
+	return status == http.StatusNotFound || status == http.StatusConflict
+}
