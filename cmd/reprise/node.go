@@ -31,7 +31,8 @@ func newNodeCommand() *cobra.Command {
 Before the first start of a new cluster, run 'reprise node init' for each of its nodes. A node with an
 empty data directory never creates a group: it waits to be rebuilt from its peers.
 
-SIGHUP reloads the endpoints from the topology file. SIGTERM hands over leadership and stops the node.`,
+SIGHUP reloads the endpoints, retention and attestation_wait from the topology file. They take effect once a
+majority of the group has loaded them. SIGTERM hands over leadership and stops the node.`,
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{reloadsAnnotation: "true"},
 		RunE: func(command *cobra.Command, _ []string) error {

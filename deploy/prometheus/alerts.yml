@@ -46,11 +46,11 @@ groups:
           summary: "Node {{ $labels.group }}/{{ $labels.slot }} has another state than the majority."
 
       - alert: RepriseInvalidSignatures
-        # The aborts are permanent, so there is no delay, and the alert outlasts the alarm.
+        # A reply may be forged, so there is no delay, and the alert outlasts the alarm.
         expr: max by (job, group) (max_over_time(reprise_alarm{kind="signature"}[10m])) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Group {{ $labels.group }} rejects the signatures of replies, which can abort transactions. Check public_keys."
+          summary: "Group {{ $labels.group }} rejects the signatures of replies, so their fetches wait. Check public_keys."
 
       - alert: RepriseAlarm
         # This includes a paused deployment, and a missing or failing endpoint.

@@ -263,7 +263,7 @@ tests:
         eval_time: 35m
         exp_alerts:
           - exp_labels: {job: "reprise", group: "0", severity: "critical"}
-            exp_annotations: {summary: "Group 0 rejects the signatures of replies, which can abort transactions. Check public_keys."}
+            exp_annotations: {summary: "Group 0 rejects the signatures of replies, so their fetches wait. Check public_keys."}
       - alertname: RepriseAlarm
         eval_time: 35m
         exp_alerts:

@@ -126,3 +126,21 @@ func TestReceiptOutlastsItsTTLDespiteRetentionAndMerges(t *testing.T) {
 		t.Fatalf("half an hour after the expiry, Lookup returned %v and %v", exists, err)
 	}
 }
+
+func TestReplayedRetentionExpiresOnlyWhatItHadExpired(t *testing.T) {
+	g := newGroup(t, 1)
+	g.retention = UnlimitedRetention
+	g.addBlocks(10)
+	r, replayedTime := g.startSyncedReplica(0), g.time
+	r.advanceBlockTime(5)
+	r.checkContents(g.blocks)
+
+	r.store.SetRetention(time.Hour, replayedTime)
+	g.world.RunFor(time.Minute)
+	r.checkContents(g.blocks)
+
+	g.retention = time.Hour
+	r.store.SetRetention(g.retention, g.time)
+	g.world.RunFor(2 * maintenanceCommitDelay)
+	r.checkContents(g.getExpiredBlocks())
+}

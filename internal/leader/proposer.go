@@ -141,8 +141,9 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 
 // CanDeferCommitIndex reports whether the followers can learn the commit index from the next entry. That spares
 // messages, which pays only while entries are small: followers need milliseconds to apply and replay a large one.
+// Where outputs wait for a follower's confirmation, it would delay each of them by up to a batch interval.
 func (l *Leader) CanDeferCommitIndex() bool {
-	return l.proposer.open != nil && l.proposer.lastByteCount < largeEntryBytes
+	return !l.outputs.isEnabled && l.proposer.open != nil && l.proposer.lastByteCount < largeEntryBytes
 }
 
 // getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.

@@ -57,6 +57,10 @@ func (c *readCoordinator) attachReplica(r *Replica) { c.Replica, c.attempts = r,
 
 // Read returns one snapshot of validated keys in any groups.
 func (r *Replica) Read(request *reprisev1.ReadRequest, done func(*reprisev1.ReadResponse, *reprisev1.Error)) {
+	if r.shardMapRefusal != "" {
+		done(nil, r.CheckServing())
+		return
+	}
 	pending := &read{keys: request.Keys, done: done, startTime: r.config.Loop.Now()}
 	for position, key := range request.Keys {
 		address := keyspace.NewAddress(keyspace.Counter, key.Counter, key.Key)

@@ -18,13 +18,14 @@ const longRetention = topology.Duration(720 * time.Hour)
 func TestStatusNamesNodeWithOtherSettings(t *testing.T) {
 	h := startCluster(t, localcluster.Config{Settings: topology.Settings{Retention: longRetention, MaxBacklog: 9000}})
 	changed, id := h.cluster.GetTopology().Clone(), platform.NodeID{Slot: 3}
-	changed.Settings = topology.Settings{}
+	changed.Settings.MaxBacklog = 0
 	h.requireNoError(changed.Save(h.cluster.GetTopologyPath()))
 	h.requireNoError(h.cluster.Terminate(id))
 	h.requireNoError(h.cluster.Restart(id))
 
 	// A rolling change must be able to wait for a healthy cluster.
-	requireCommand(t, true, "  {max_backlog = 9000, retention = '720h0m0s'} on 0/0 0/1 0/2 0/4\n  {} on 0/3\n",
+	requireCommand(t, true,
+		"  {max_backlog = 9000, retention = '720h0m0s'} on 0/0 0/1 0/2 0/4\n  {retention = '720h0m0s'} on 0/3\n",
 		"cluster", "status", "--wait", "--address", h.cluster.GetClientAddresses()[0])
 }
 
