@@ -12,11 +12,13 @@ const (
 	ReplayMismatch = "replay_mismatch"
 	// ProgramError is the code of a returned error that has no code of its own.
 	ProgramError = "program_error"
-	// InvalidArgument means that a program passed an invalid value to the SDK, or that the input of
-	// a transaction started by another one was rejected.
+	// InvalidArgument means that a program passed an invalid value to the SDK, or that it starts a
+	// transaction with an unknown program or an invalid input.
 	InvalidArgument = "invalid_argument"
-	LimitExceeded   = "limit_exceeded"
-	Panic           = "panic"
+	// StartConflict means that a program starts a transaction whose ID belongs to another program or input.
+	StartConflict = "start_conflict"
+	LimitExceeded = "limit_exceeded"
+	Panic         = "panic"
 	// CPULimit, StackOverflow, MemoryLimit and WorkerCrash mean that one step exhausted its worker.
 	CPULimit      = "cpu_limit"
 	StackOverflow = "stack_overflow"

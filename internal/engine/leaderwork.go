@@ -11,6 +11,7 @@ import (
 const (
 	workTransaction    = 0
 	workScheduledStart = 1
+	workStartCheck     = 2
 )
 
 // IsFetch reports whether the leader has to send a request for operation.
@@ -29,15 +30,17 @@ func (t *Transaction) writeIndexes(s *State) {
 // the sequences of the scheduled starts.
 func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
 	s.transactions.flushCache(s)
-	s.leaderWork.Scan(func(item memory.Item) bool {
-		if item.Key == workTransaction {
-			transactions = append(transactions, item.Rank)
-		} else {
-			scheduledStarts = append(scheduledStarts, item.Rank)
-		}
-		return true
-	})
-	return transactions, scheduledStarts
+	return s.listWork(workTransaction), s.listWork(workScheduledStart)
+}
+
+// ListStartChecks returns the sequences of the starts that wait for a StartCheck.
+func (s *State) ListStartChecks() []uint64 { return s.listWork(workStartCheck) }
+
+func (s *State) listWork(kind uint64) (subjects []uint64) {
+	for item, exists := s.leaderWork.SeekKey(kind, 0); exists; item, exists = s.leaderWork.SeekKey(kind, item.Rank+1) {
+		subjects = append(subjects, item.Rank)
+	}
+	return subjects
 }
 
 // scheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
@@ -62,6 +65,11 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 }
 
 func (s *State) removeScheduledStart(sequence uint64) {
+	start := s.GetScheduledStart(sequence)
+	if start == nil {
+		return
+	}
+	s.releaseID(start)
 	var key numberKey
 	s.scheduledStarts.Delete(key.encodeKey(sequence))
 	s.leaderWork.Delete(memory.Item{Key: workScheduledStart, Rank: sequence})

@@ -13,11 +13,9 @@ import (
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
 func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.openParticipation(transaction)
-	home, number := splitReference(transaction)
-	reply := s.newGroupMessage(kindPrepared, number)
 	for _, e := range effects {
-		if reply.failure = s.checkEffect(p, &e); reply.failure != nil {
-			s.sendMessage(home, reply)
+		if failure := s.checkEffect(p, &e); failure != nil {
+			s.refusePrepare(transaction, failure)
 			return
 		}
 	}
@@ -29,7 +27,23 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 		}
 	}
 	s.visitPreparedItems(p, s.prepared.Insert)
+	awaitsStartChecks := s.prepareStarts(p)
+	if !awaitsStartChecks {
+		s.confirmPrepare(p)
+	}
+}
+
+func (s *State) confirmPrepare(p *participation) {
+	home, number := splitReference(p.Number)
+	reply := s.newGroupMessage(kindPrepared, number)
 	reply.timestamp = p.prepareTimestamp
+	s.sendMessage(home, reply)
+}
+
+func (s *State) refusePrepare(transaction reference, failure *enginepb.Failure) {
+	home, number := splitReference(transaction)
+	reply := s.newGroupMessage(kindPrepared, number)
+	reply.failure = failure
 	s.sendMessage(home, reply)
 }
 
@@ -74,6 +88,7 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
 	}
 	s.root.Clock = max(s.root.Clock, timestamp)
+	hasCheckedStarts := s.endPreparedStarts(transaction, true)
 	for _, e := range p.effects {
 		if e.kind == effectAdd {
 			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Delta: e.delta})
@@ -87,7 +102,9 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 				Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value, Attributes: details.Attributes,
 			}, details.Duration, details.Consumers)
 		case effectStart:
-			s.scheduleStart(&enginepb.Start{Id: details.Id, Program: details.Program, Input: details.Value, Duration: details.Duration})
+			if !hasCheckedStarts {
+				s.scheduleStart(decodeStart(e.encoded))
+			}
 		}
 	}
 	s.endParticipation(p, true)
@@ -95,6 +112,7 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 
 func (s *State) handleAbort(transaction reference) {
 	if p := s.participations.modifyRecord(transaction); p != nil {
+		s.endPreparedStarts(transaction, false)
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)
