@@ -54,7 +54,7 @@ func (tx *Tx) HoldOnPanic() { tx.execution.HoldOnPanic() }
 
 // StartRequest describes a transaction for [Tx.Start].
 type StartRequest struct {
-	// ID is the new transaction's ID. If it already exists, nothing is started.
+	// ID is the new transaction's ID. If a transaction with the same program and input has it, nothing is started.
 	ID      string
 	Program string
 	Input   any
@@ -62,7 +62,9 @@ type StartRequest struct {
 	Timeout time.Duration
 }
 
-// Start starts another transaction when this one commits.
+// Start starts another transaction when this one commits. This one aborts instead, with the code invalid_argument,
+// if the program is unknown or rejects the input, and with start_conflict if the ID belongs to another program or
+// input, or to a transaction past the retention period.
 func (tx *Tx) Start(request StartRequest) {
 	e := tx.execution
 	e.Require(execution.CheckRequiredText("transaction ID", request.ID))

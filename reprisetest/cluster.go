@@ -43,7 +43,7 @@ type Cluster struct {
 	isBatching     bool
 	transactions   map[string]*Transaction
 	startOrder     []*Transaction
-	messageExpiry  map[string]int64
+	receipts       map[string]*messageReceipt
 	endpoints      map[string]mockHandler
 	delayedReplies []delayedReply
 	// setupFunction is the body of the program of setupDeployment, and setupCount numbers its runs.
@@ -66,7 +66,8 @@ func NewWithGroups(t testing.TB, groupCount int, programs ...reprise.Program) *C
 	}
 	c := &Cluster{
 		t: t, time: initialTime.UnixMicro(), replayCount: defaultReplayCount,
-		transactions: map[string]*Transaction{}, messageExpiry: map[string]int64{}, endpoints: map[string]mockHandler{},
+		transactions: map[string]*Transaction{}, receipts: map[string]*messageReceipt{},
+		endpoints: map[string]mockHandler{},
 	}
 	for index := range groupCount {
 		c.groups = append(c.groups, newGroup(index, groupCount))

@@ -121,7 +121,8 @@ func TestReceiversAreServedInOrderAndDuplicatesAreDropped(t *testing.T) {
 	second.RequireCommit(5)
 	third.RequireOpen()
 	c.SkipTime(time.Hour)
-	reprisetest.Send(c, orders.Key("port"), order{6}, options...)
+	reprisetest.Send(c, orders.Key("port"), order{5}, options...)
+	requireText(t, fmt.Sprint(reprisetest.TrySend(c, orders.Key("port"), order{6}, options...)), "another payload")
 	third.RequireOpen()
 	c.SkipTime(time.Hour)
 	reprisetest.Send(c, orders.Key("port"), order{6}, options...)
@@ -242,14 +243,12 @@ func TestProgramsStartOthersAndKeepTheirDeployment(t *testing.T) {
 	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
 		tx.Sleep(time.Hour)
 		tx.Start(reprise.StartRequest{ID: "child", Program: "p"})
-		tx.Start(reprise.StartRequest{ID: "invalid", Program: "p", Input: order{-1}})
 		return "old", nil
 	})
 	parent := c.Start("parent", "p", nil)
 	c.Deploy(reprise.NewProgram("p", func(*reprise.Tx, order) (string, error) { return "new", nil }))
 	parent.RequireCommit("old")
 	c.GetTransaction("child").RequireCommit("new")
-	c.GetTransaction("invalid").RequireAbort("invalid_argument")
 }
 
 func TestSeedSelectsRandomValues(t *testing.T) {

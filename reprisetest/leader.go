@@ -46,6 +46,7 @@ func (c *Cluster) runRound() {
 	c.exchangeChunks()
 	for _, g := range c.groups {
 		c.queueSteps(g)
+		c.queueStartChecks(g)
 	}
 }
 
@@ -82,7 +83,7 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 		c.transactions[outcome.Id].recordOutcome(outcome)
 	}
 	for _, receipt := range result.Block.Messages {
-		c.messageExpiry[string(receipt.Digest)] = receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds()
+		c.receipts[string(receipt.Digest)].expiryTime = receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds()
 	}
 	for _, t := range result.Runnable {
 		g.runnableNumbers = append(g.runnableNumbers, t.Number)

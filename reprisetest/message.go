@@ -6,13 +6,21 @@ import (
 	"math"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/deduplication"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
 
+// messageReceipt deduplicates a message ID. Its expiryTime is unlimited until the message is applied.
+type messageReceipt struct {
+	expiryTime    int64
+	contentDigest uint64
+}
+
 // Send sends value to a channel key as a client does. Name the sender with [reprise.WithSender].
-// A message that repeats the [reprise.WithMessageID] of an earlier one is dropped.
+// A message that repeats the [reprise.WithMessageID] of an earlier one is dropped, or refused if its
+// value, attributes or consumers differ.
 func Send[T any](c *Cluster, key reprise.ChannelKey[T], value T, options ...reprise.MessageOption) {
 	c.t.Helper()
 	c.requireNoError(TrySend(c, key, value, options...))
@@ -51,19 +59,26 @@ func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*rep
 	}
 	effect := completion.Effects[0]
 	digest := fmt.Sprintf("%q%q%q", effect.Address, effect.Sender, effect.Id)
-	if c.time < c.messageExpiry[digest] {
+	message := &enginepb.Message{
+		Content: &enginepb.MessageContent{
+			Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
+		},
+		Ttl: effect.Duration, Consumers: effect.Consumers, Digest: []byte(digest),
+	}
+	contentDigest := deduplication.HashMessage(message)
+	if receipt := c.receipts[digest]; receipt != nil && c.time < receipt.expiryTime {
+		if conflict := deduplication.CompareMessage(effect.Id, contentDigest, receipt.contentDigest); conflict != nil {
+			return errors.New("the message is refused: " + conflict.Message)
+		}
 		return nil
 	}
 	name, _ := keyspace.SplitAddress(effect.Address)
 	if rejection := runtime.Execute(&programpb.Task{Kind: validationKind, Name: name, Input: effect.Value}).Rejection; rejection != "" {
 		return errors.New("the message is refused: " + rejection)
 	}
-	c.messageExpiry[digest] = math.MaxInt64 // The entry's receipt replaces it.
+	c.receipts[digest] = &messageReceipt{expiryTime: math.MaxInt64, contentDigest: contentDigest}
 	entry := c.getOwner(effect.Address).nextEntry
-	entry.Messages = append(entry.Messages, &enginepb.Message{
-		Content: &enginepb.MessageContent{Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes},
-		Ttl:     effect.Duration, Consumers: effect.Consumers, Digest: []byte(digest),
-	})
+	entry.Messages = append(entry.Messages, message)
 	c.finishWrite()
 	return nil
 }

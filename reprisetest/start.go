@@ -1,14 +1,16 @@
 package reprisetest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/deduplication"
 	"github.com/gendry-freight/reprise/internal/payload"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/validation"
@@ -29,7 +31,7 @@ func WithDeadline(deadline time.Duration) StartOption {
 
 // Start starts a transaction and runs it until it ends or waits. input may be any value that encodes
 // like the program's input, such as a map or a json.RawMessage. A repeated id starts nothing and returns
-// the existing transaction.
+// the existing transaction; with another program or input it is refused.
 func (c *Cluster) Start(id, program string, input any, options ...StartOption) *Transaction {
 	c.t.Helper()
 	x, err := c.TryStart(id, program, input, options...)
@@ -47,57 +49,94 @@ func (c *Cluster) TryStart(id, program string, input any, options ...StartOption
 	return c.transactions[id], nil
 }
 
-func (c *Cluster) admitClientStart(id, program string, input any, options []StartOption) (err error) {
+func (c *Cluster) admitClientStart(id, program string, input any, options []StartOption) error {
 	c.t.Helper()
-	request := &reprisev1.StartRequest{Id: id, Program: program, Input: &reprisev1.Payload{}}
+	request := &reprisev1.StartRequest{Id: id, Program: program}
 	for _, option := range options {
 		option.apply(request)
 	}
 	if input != nil {
-		if request.Input.Cbor, err = payload.Marshal(input); err != nil {
+		encoded, err := payload.Marshal(input)
+		if err != nil {
 			return fmt.Errorf("input: %w", err)
 		}
+		request.Input = apipayload.New(encoded)
 	}
 	if refusal := validation.CheckStart(request); refusal != nil {
 		return errors.New(refusal.Message)
 	}
-	return c.admitStart(&enginepb.Start{Id: id, Program: program, Input: request.Input.Cbor, Duration: request.DeadlineMs * 1000})
+	return c.admitStart(&enginepb.Start{
+		Id: id, Program: program, Input: apipayload.GetBytes(request.Input), Duration: request.DeadlineMs * 1000,
+	})
 }
 
-// admitStart executes the first step, which validates the input, and queues start for the log.
+// admitStart queues start for the log, unless its ID is known.
 func (c *Cluster) admitStart(start *enginepb.Start) error {
 	c.t.Helper()
-	if c.transactions[start.Id] != nil {
-		return nil
+	x, refusal := c.checkStart(start)
+	if refusal != nil {
+		return errors.New(refusal.Message)
+	}
+	if x != nil {
+		c.transactions[x.id], c.startOrder = x, append(c.startOrder, x)
+		x.home.nextEntry.Starts = append(x.home.nextEntry.Starts, start)
+	}
+	return nil
+}
+
+// checkStart executes the first step, which validates the input. It returns no transaction for a known ID.
+func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *reprisev1.Error) {
+	c.t.Helper()
+	const invalidArgument = reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if existing := c.transactions[start.Id]; existing != nil {
+		task := existing.steps[0].task
+		return nil, deduplication.CompareStart(start, deduplication.Original{Program: task.Name, Input: task.Input})
 	}
 	if start.Deployment == 0 {
 		start.Deployment = c.getHome(start.Id).state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
 	if start.Deployment == 0 {
-		return fmt.Errorf("program: no deployment has a program named %q; the latest has %s",
+		return nil, reprisev1.NewError(invalidArgument, "program: no deployment has a program named %q; the latest has %s",
 			start.Program, strings.Join(c.runtimes[len(c.runtimes)-1].GetManifest().Programs, ", "))
 	}
 	x := c.newTransaction(start)
-	if start.Step = x.executeStep(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}); start.Step.Failure != nil {
-		return errors.New(start.Step.Failure.Message)
+	start.Step = x.executeStep(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input})
+	if start.Step.Failure != nil {
+		return nil, reprisev1.NewError(invalidArgument, "%s", start.Step.Failure.Message)
 	}
-	c.queueStart(x, start)
-	return nil
+	return x, nil
 }
 
-func (c *Cluster) queueStart(x *Transaction, start *enginepb.Start) {
-	c.transactions[x.id], c.startOrder = x, append(c.startOrder, x)
-	x.home.nextEntry.Starts = append(x.home.nextEntry.Starts, start)
+// queueStartChecks checks the Tx.Start calls of prepared parents. A second start of an ID waits for the next round,
+// in which it sees the reservation of the first.
+func (c *Cluster) queueStartChecks(g *group) {
+	c.t.Helper()
+	hasCheck := map[string]bool{}
+	for _, sequence := range g.state.ListStartChecks() {
+		if start := g.state.GetUncheckedStart(sequence); !hasCheck[start.Id] {
+			hasCheck[start.Id] = true
+			g.nextEntry.StartChecks = append(g.nextEntry.StartChecks, c.newStartCheck(g, sequence, start))
+		}
+	}
 }
 
-// admitScheduledStart handles a Tx.Start. It has no client to refuse, so its outcome reports a rejection.
+func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
+	c.t.Helper()
+	_, refusal := c.checkStart(start)
+	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {
+		original := deduplication.Original{Program: reserved.Program, Input: reserved.Input}
+		refusal = cmp.Or(deduplication.CompareStart(start, original), refusal)
+	}
+	if refusal != nil {
+		return deduplication.NewFailedCheck(sequence, start.Id, refusal)
+	}
+	return &enginepb.StartCheck{Sequence: sequence, Deployment: start.Deployment}
+}
+
+// admitScheduledStart handles the Tx.Start of a committed parent.
 func (c *Cluster) admitScheduledStart(g *group, sequence uint64) {
 	c.t.Helper()
-	start := g.state.GetScheduledStart(sequence)
-	if err := c.admitStart(start); err != nil {
-		start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: err.Error()}}
-		c.queueStart(c.newTransaction(start), start)
-	}
+	c.requireNoError(c.admitStart(g.state.GetScheduledStart(sequence)))
 	g.nextEntry.ResolvedScheduledStarts = append(g.nextEntry.ResolvedScheduledStarts, sequence)
 }
 

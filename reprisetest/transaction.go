@@ -167,19 +167,23 @@ func (x *Transaction) RequireAbort(expectedCode string) Outcome {
 	return *x.outcome
 }
 
-// Cancel aborts the transaction with the code cancelled, unless it has ended.
+// Cancel aborts the transaction with the code cancelled, unless it has already aborted.
 func (x *Transaction) Cancel() {
 	x.cluster.t.Helper()
 	x.cluster.requireNoError(x.TryCancel())
 }
 
-// TryCancel is like [Transaction.Cancel], but returns an error if the program has disabled cancellation.
+// TryCancel is like [Transaction.Cancel], but returns an error if the transaction has committed or its program
+// has disabled cancellation.
 func (x *Transaction) TryCancel() error {
 	c := x.cluster
 	c.t.Helper()
 	number, isOpen := x.home.state.FindTransactionNumber(x.id)
 	if isOpen && x.home.state.FindTransaction(number).CancellationDisabled {
 		return fmt.Errorf("the program of transaction %q has disabled cancellation", x.id)
+	}
+	if x.outcome != nil && x.outcome.ErrorCode == "" {
+		return fmt.Errorf("transaction %q has already committed", x.id)
 	}
 	x.home.nextEntry.Cancellations = append(x.home.nextEntry.Cancellations, x.id)
 	c.finishWrite()

@@ -81,6 +81,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
 	s.applyStarts(entry.Starts)
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
+	applyEach(s, entry.StartChecks, s.applyStartCheck)
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)

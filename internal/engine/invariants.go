@@ -86,7 +86,9 @@ func (c *invariantChecker) checkTransactions() {
 	}
 	idCount := s.transactionNumbers.GetCount()
 	c.requireCondition(idCount == len(transactions), "%d IDs are open, but %d transactions", idCount, len(transactions))
+	reservedCounts := s.countReservedStarts()
 	for _, d := range s.root.Deployments {
+		openCounts[d.Number] += reservedCounts[d.Number]
 		c.requireCondition(d.OpenTransactionCount == openCounts[d.Number] && d.HeldTransactionCount == heldCounts[d.Number],
 			"deployment %d counts %d open and %d held transactions, expected %d and %d",
 			d.Number, d.OpenTransactionCount, d.HeldTransactionCount, openCounts[d.Number], heldCounts[d.Number])

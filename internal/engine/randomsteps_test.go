@@ -131,6 +131,14 @@ func (g stepGenerator) drawStep(operationCount uint32) []byte {
 	return wire.Encode(step)
 }
 
+// drawStartCheck returns a refusal, an existing ID, a reservation, or a void check that names an absent deployment.
+func (g stepGenerator) drawStartCheck(sequence uint64) *enginepb.StartCheck {
+	if g.IntN(8) == 0 {
+		return &enginepb.StartCheck{Sequence: sequence, FailureCode: "refused"}
+	}
+	return &enginepb.StartCheck{Sequence: sequence, Deployment: g.Uint32N(3)}
+}
+
 // runRandomSteps applies random transactions. Each group changes to the format version with margins at another
 // time, or never. From then on, every second entry has a margin. The latest version follows, or never does.
 func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
@@ -168,6 +176,9 @@ func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 			entry.Cancellations = append(entry.Cancellations, fmt.Sprint(group, "-", generator.IntN(round+1), "-0"))
 			c.isCutOff[group] = generator.IntN(8) == 0
 			_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
+			for _, sequence := range c.states[group].ListStartChecks() {
+				entry.StartChecks = append(entry.StartChecks, generator.drawStartCheck(sequence))
+			}
 		}
 		c.sendMessage(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(), generator.Int64N(30))
 		c.runRound()

@@ -195,8 +195,8 @@ func (s *State) releaseID(start *enginepb.Start) {
 	s.storeRecord(&s.startReservations, newReservedIDKey(start.Id), reservation)
 }
 
-// CountReservedStarts returns, by deployment, the part of OpenTransactionCount that reserveID has added.
-func (s *State) CountReservedStarts() map[uint32]uint64 {
+// countReservedStarts returns, by deployment, the part of OpenTransactionCount that reserveID has added.
+func (s *State) countReservedStarts() map[uint32]uint64 {
 	counts := map[uint32]uint64{}
 	if s.startReservations.GetCount() == 0 {
 		return counts

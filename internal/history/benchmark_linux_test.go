@@ -159,10 +159,11 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 			if test.isLeader {
 				pendingLookupCount++
 				start := time.Now()
-				store.Lookup(ids, digests, block.Time, func(transactionExists, messageExists []bool, err error) {
+				store.Lookup(ids, digests, block.Time, func(transactionExists []bool, receipts []Receipt, err error) {
 					pendingLookupCount--
 					latencies = append(latencies, time.Since(start))
-					if err != nil || slices.Contains(transactionExists, true) || slices.Contains(messageExists, true) {
+					hasReceipt := slices.ContainsFunc(receipts, func(receipt Receipt) bool { return receipt.Exists })
+					if err != nil || slices.Contains(transactionExists, true) || hasReceipt {
 						b.Errorf("look-up before block %d found a key or failed: %v", sequence, err)
 					}
 				})

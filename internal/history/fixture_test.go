@@ -212,7 +212,12 @@ func (r *replica) syncStore() error {
 func (r *replica) lookUpKeys(ids []string, digests [][16]byte, now int64) ([]bool, error) {
 	r.Helper()
 	return waitForResult(r, func(done func([]bool, error)) {
-		r.store.Lookup(ids, digests, now, func(idExists, digestExists []bool, err error) { done(append(idExists, digestExists...), err) })
+		r.store.Lookup(ids, digests, now, func(exists []bool, receipts []Receipt, err error) {
+			for _, receipt := range receipts {
+				exists = append(exists, receipt.Exists)
+			}
+			done(exists, err)
+		})
 	})
 }
 

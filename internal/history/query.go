@@ -28,6 +28,13 @@ type Entry struct {
 	Time int64
 }
 
+// Receipt is the result of Lookup for one message digest.
+type Receipt struct {
+	Exists bool
+	// ContentDigest is zero for a message that was accepted before format version 3.
+	ContentDigest uint64
+}
+
 // query is a call of FindOutcomes or ReadBlocks.
 type query struct {
 	// runStep runs in a job, repeatedly until it is finished or fails.
@@ -46,16 +53,17 @@ type reader struct {
 // Lookup reports for each transaction ID whether it has an outcome, and for each digest whether it has a
 // receipt with expiry_time + limits.DeduplicationMargin > now. It sees every block that the store has at the call,
 // and does not wait for writes. The arguments must not be modified until done is called. Calls complete in order.
-func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now int64, done func(transactionExists, messageExists []bool, err error)) {
+func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now int64,
+	done func(transactionExists []bool, receipts []Receipt, err error)) {
 	blocks, err := s.newView(), s.checkComplete()
 	s.config.Loop.Submit(platform.QueueLookup, func() func() {
 		if err != nil {
 			return func() { done(nil, nil, err) }
 		}
-		transactionExists, messageExists, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
+		transactionExists, receipts, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
 		return func() {
 			s.handleError("look up", err)
-			done(transactionExists, messageExists, err)
+			done(transactionExists, receipts, err)
 		}
 	})
 }

@@ -43,10 +43,10 @@ func (c candidates) findHash(hash uint64) []hashindex.Match {
 	return c.matches[start:end]
 }
 
-func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte, now int64) (idExists, digestExists []bool, err error) {
+func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte, now int64) ([]bool, []Receipt, error) {
 	r.setQuery(ids, digests)
-	exists := make([]bool, len(r.hashes))
-	err = r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
+	exists, receipts := make([]bool, len(ids)), make([]Receipt, len(digests))
+	err := r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
 		_, err := visitBlock(sequence, summary, blockVisitor{
 			visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
 				for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
@@ -60,7 +60,7 @@ func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte,
 				for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
 					index := match.QueryIndex - len(ids)
 					if index >= 0 && receipt.ExpiryTime > getReceiptCutoff(now) && bytes.Equal(digests[index][:], receipt.Digest) {
-						exists[match.QueryIndex] = true
+						receipts[index] = Receipt{Exists: true, ContentDigest: receipt.ContentDigest}
 					}
 				}
 			},
@@ -70,7 +70,7 @@ func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte,
 	if err != nil {
 		return nil, nil, err
 	}
-	return exists[:len(ids):len(ids)], exists[len(ids):], nil
+	return exists, receipts, nil
 }
 
 // findOutcomes fills results with copies, so that they do not keep whole blocks in memory.

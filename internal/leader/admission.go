@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -33,6 +34,9 @@ type admission struct {
 func (a *admission) attachLeader(l *Leader) {
 	a.Leader = l
 	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*Request{}
+	for _, sequence := range l.State.ListStartChecks() {
+		a.admitStartCheck(sequence)
+	}
 }
 
 // Submit performs the validated writes of a request for this group, and calls done once each has a result.
@@ -70,15 +74,10 @@ func (a *admission) prefetchWrites(writes []write) {
 	a.State.PrefetchMatches(messages)
 }
 
-func (a *admission) admitScheduledStart(sequence uint64) {
-	start := a.State.GetScheduledStart(sequence)
-	start.Step = &enginepb.Step{}
-	a.runIfConfirmed(func() { a.addWrite(&write{start: start, scheduledSequence: sequence}) })
-}
-
 func (a *admission) addWrite(w *write) {
 	a.writeCount++
-	a.byteCount += w.getByteCount()
+	w.byteCount = w.countBytes()
+	a.byteCount += w.byteCount
 	if w.refusal != nil {
 		a.finishWrite(w)
 	} else {
@@ -108,14 +107,25 @@ func (a *admission) admitStart(w *write) {
 		earlier.addSuccessor(w)
 		return
 	}
-	if _, w.isDuplicate = a.State.FindTransactionNumber(start.Id); w.isDuplicate {
-		a.finishWrite(w)
-		return
-	}
 	a.starts[start.Id], w.ownsID = w, true
 	w.checkCount = 1
+	if known := cmp.Or(w.original, a.findOpenOriginal(start.Id)); known != nil {
+		a.compareWithOriginal(w, known)
+		return
+	}
 	a.transactionLookups = append(a.transactionLookups, w)
-	if start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program); start.Deployment == 0 {
+	if !engine.HasReservation(start) {
+		a.checkReservation(w)
+		start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
+	}
+	if w.refusal == nil {
+		a.executeFirstStep(w)
+	}
+}
+
+func (a *admission) executeFirstStep(w *write) {
+	start := w.start
+	if start.Deployment == 0 {
 		w.rejectArgument("program: no active deployment has a program named %q", start.Program)
 		return
 	}
@@ -145,6 +155,10 @@ func (a *admission) admitMessage(w *write) {
 	}
 	a.messages[w.digest], w.ownsID = w, true
 	w.checkCount = 1
+	if w.original != nil {
+		a.compareWithOriginal(w, w.original)
+		return
+	}
 	a.messageLookups = append(a.messageLookups, w)
 	deployment := a.State.FindRoute(w.validation, w.name)
 	if deployment == 0 {
@@ -169,43 +183,14 @@ func (a *admission) admitMessage(w *write) {
 	}
 }
 
-func (a *admission) flushWrites() {
-	transactions, messages := a.transactionLookups, a.messageLookups
-	if len(transactions)+len(messages) == 0 {
-		return
-	}
-	a.transactionLookups, a.messageLookups = nil, nil
-	ids, digests := make([]string, len(transactions)), make([]messageDigest, len(messages))
-	for i, w := range transactions {
-		ids[i] = w.getTransactionID()
-	}
-	for i, w := range messages {
-		digests[i] = w.digest
-	}
-	a.History.Lookup(ids, digests, a.State.GetTime(), func(transactionExists, messageExists []bool, err error) {
-		if !a.closed {
-			a.completeLookups(transactions, transactionExists, err)
-			a.completeLookups(messages, messageExists, err)
-		}
-	})
-}
-
-func (a *admission) completeLookups(writes []*write, exists []bool, err error) {
-	for i, w := range writes {
-		if err != nil {
-			w.refusal = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "group %d cannot read its history: %v", a.Self.Group, err)
-		} else {
-			w.isDuplicate = exists[i]
-		}
-		a.completeCheck(w)
-	}
-}
-
 func (a *admission) completeCheck(w *write) {
-	if w.checkCount--; w.checkCount > 0 {
-		return
-	}
+	w.checkCount--
 	switch {
+	case w.checkCount < 0 || w.isFinished:
+		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
+	case w.checkCount > 0:
+	case w.checkSequence != 0 && w.refusal == nil:
+		a.proposeStartCheck(w)
 	case w.isDuplicate || w.refusal != nil:
 		a.finishWrite(w)
 	case w.start != nil:
@@ -214,18 +199,21 @@ func (a *admission) completeCheck(w *write) {
 			return
 		}
 		if w.rejection != nil {
-			// A scheduled start has no client to refuse, so its outcome reports the rejection.
+			// The parent has committed without a check, before format version 3. The outcome reports the rejection.
 			w.start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}}
 		}
-		w.proposal = a.proposer.reserveBytes(w.getByteCount() + len(w.start.Step.Progress))
+		w.proposal = a.proposer.reserveBytes(w.byteCount + len(w.start.Step.Progress))
 		w.proposal.entry.Starts = append(w.proposal.entry.Starts, w.start)
 		w.proposal.starts = append(w.proposal.starts, w)
 	case w.message != nil && w.rejection == nil:
-		w.proposal = a.proposer.reserveBytes(w.getByteCount())
+		if a.State.GetFormatVersion() >= formatversion.StartReservations {
+			w.message.ContentDigest = w.contentDigest
+		}
+		w.proposal = a.proposer.reserveBytes(w.byteCount)
 		w.proposal.entry.Messages = append(w.proposal.entry.Messages, w.message)
 		w.proposal.messages = append(w.proposal.messages, w)
 		a.steps.confirmRun(w.prediction)
-	case w.message != nil:
+	case w.rejection != nil:
 		a.finishWrite(w)
 	default:
 		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: no transaction has the ID %q", w.cancelledID)
@@ -234,6 +222,10 @@ func (a *admission) completeCheck(w *write) {
 }
 
 func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
+	if len(result.Cancellations) != len(applied.cancellations) {
+		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
+			len(applied.cancellations), len(result.Cancellations)))
+	}
 	for _, w := range applied.starts {
 		a.finishWrite(w)
 	}
@@ -246,6 +238,9 @@ func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
 	for _, sequence := range result.ScheduledStarts {
 		a.admitScheduledStart(sequence)
 	}
+	for _, sequence := range result.StartChecks {
+		a.admitStartCheck(sequence)
+	}
 }
 
 func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
@@ -256,7 +251,8 @@ func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
 			"the program of transaction %q has disabled cancellation", w.cancelledID)
 	case engine.CancelNotOpen:
 		// An aborted transaction stays open until its participants have released.
-		if _, w.isDuplicate = a.State.FindTransactionNumber(w.cancelledID); !w.isDuplicate {
+		_, w.isDuplicate = a.State.FindTransactionNumber(w.cancelledID)
+		if !w.isDuplicate {
 			w.checkCount = 1
 			a.transactionLookups = append(a.transactionLookups, w)
 			return
@@ -269,42 +265,60 @@ func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.
 func (a *admission) finishWrite(w *write) {
 	a.writeCount--
-	a.byteCount -= w.getByteCount()
+	a.byteCount -= w.byteCount
+	if w.isFinished || a.writeCount < 0 || a.byteCount < 0 || (a.writeCount == 0 && a.byteCount != 0) {
+		panic(fmt.Sprintf("leader: finishing %v leaves %d writes with %d bytes", w, a.writeCount, a.byteCount))
+	}
+	w.isFinished = true
 	if w.ownsID && w.start != nil {
-		delete(a.starts, w.start.Id)
+		releaseID(a.starts, w.start.Id, w)
 	} else if w.ownsID {
-		delete(a.messages, w.digest)
+		releaseID(a.messages, w.digest, w)
 	}
 	if w.proposal == nil {
 		a.steps.discardRun(w.prediction)
 	}
-	if w.request != nil {
+	switch {
+	case w.request != nil:
 		w.setResult()
 		a.releaseRequest(w.request)
-	} else {
+	case w.checkSequence != 0:
+		a.finishStartCheck(w)
+	default:
 		a.finishScheduledStart(w)
 	}
-	exists := w.isDuplicate || w.proposal != nil
-	for _, successor := range w.successors {
-		if successor.isDuplicate = exists && successor.cancelledID == ""; successor.isDuplicate {
-			a.finishWrite(successor)
-		} else {
-			a.admitWrite(successor)
+	if len(w.successors) > 0 {
+		a.admitSuccessors(w)
+	}
+}
+
+func releaseID[ID comparable](owners map[ID]*write, id ID, w *write) {
+	if owners[id] != w {
+		panic(fmt.Sprintf("leader: %v releases an ID that belongs to %v", w, owners[id]))
+	}
+	delete(owners, id)
+	w.ownsID = false
+}
+
+// admitSuccessors admits the writes that waited for w, until one owns the ID. The others then wait for that one.
+func (a *admission) admitSuccessors(w *write) {
+	known := w.original
+	if w.proposal != nil && w.checkSequence == 0 {
+		known = w.newOriginal()
+	}
+	for i, successor := range w.successors {
+		successor.original = known
+		a.admitWrite(successor)
+		if successor.ownsID {
+			successor.successors = w.successors[i+1:]
+			return
 		}
 	}
 }
 
-func (a *admission) finishScheduledStart(w *write) {
-	if w.refusal != nil {
-		a.scheduleCallback(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
-		return
-	}
-	entry := &a.proposer.reserveBytes(0).entry
-	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
-}
-
 func (a *admission) releaseRequest(r *Request) {
-	if r.unfinishedCount--; r.unfinishedCount == 0 {
+	r.unfinishedCount--
+	if r.unfinishedCount == 0 {
 		delete(a.requests, r.number)
 		r.done(r.response)
 	}

@@ -3,10 +3,12 @@ package leader
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/deduplication"
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/keyspace"
 	"github.com/gendry-freight/reprise/internal/payload/apipayload"
@@ -29,10 +31,10 @@ type Request struct {
 
 // write is a start, a message or a cancellation on its way into the log.
 type write struct {
-	// request and result are nil for a scheduled start.
-	request           *Request
-	result            *reprisev1.WriteResult
-	scheduledSequence uint64
+	// request and result are nil for a start that a program requests, which has one of the two sequences.
+	request                          *Request
+	result                           *reprisev1.WriteResult
+	checkSequence, scheduledSequence uint64
 
 	// Exactly one of start, message and cancelledID is set.
 	start       *enginepb.Start
@@ -42,18 +44,25 @@ type write struct {
 	payload *reprisev1.Payload
 
 	// The remaining properties of a message.
-	name       string
-	validation programpb.TaskKind
-	digest     messageDigest
-	prediction *stepRun
+	name          string
+	validation    programpb.TaskKind
+	digest        messageDigest
+	contentDigest uint64
+	prediction    *stepRun
 
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
+	// byteCount is the size at admission.
+	byteCount int
 	// ownsID is set while admission lists the write under its ID.
 	ownsID, isDuplicate, isFinished bool
 	// refusal may be retried. rejection is final, unless the write turns out to be a duplicate.
 	refusal, rejection *reprisev1.Error
-	proposal           *proposal
+	// original is set once the ID is known to be taken. conflict is final, and set if the write differs from
+	// original or from the reservation of its ID.
+	original *original
+	conflict *reprisev1.Error
+	proposal *proposal
 	// successors have the same ID and wait for this write's result.
 	successors []*write
 }
@@ -85,7 +94,7 @@ func NewRequest(submitted *reprisev1.SubmitRequest) *Request {
 		w.request, w.result, results[i] = r, &storage[i], &storage[i]
 		w.encodePayload(formatversion.Latest)
 		if w.message != nil {
-			w.message.Digest = w.digest[:]
+			w.message.Digest, w.contentDigest = w.digest[:], deduplication.HashMessage(w.message)
 		}
 	}
 	takeResults := func(resultCount int) []*reprisev1.WriteResult {
@@ -154,8 +163,13 @@ func (w *write) getObjectKind() string {
 	return "channel"
 }
 
-// getByteCount stays the same throughout the write's life.
-func (w *write) getByteCount() int {
+// String describes the write in a failed assertion.
+func (w *write) String() string {
+	return fmt.Sprintf("the write of ID %q (checkCount %d, isFinished %t)",
+		w.getTransactionID()+w.message.GetContent().GetId(), w.checkCount, w.isFinished)
+}
+
+func (w *write) countBytes() int {
 	if w.message != nil {
 		return w.message.SizeVT()
 	}
@@ -169,10 +183,11 @@ func (w *write) rejectArgument(format string, arguments ...any) {
 }
 
 func (w *write) setResult() {
-	w.isFinished = true
 	switch {
+	case w.conflict != nil:
+		w.result.Error = w.conflict
 	case w.isDuplicate:
-		w.result.Duplicate = true
+		w.result.Duplicate, w.result.Expired = true, w.start != nil && w.original.isExpired
 	case w.refusal != nil:
 		w.result.Error = w.refusal
 	default:

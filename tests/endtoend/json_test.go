@@ -60,7 +60,7 @@ func TestContractWithJSONAndBadInput(t *testing.T) {
 	h.postJSON("Wait", `{"id":"c-1"}`, http.StatusNotFound, "c-1")
 
 	h.postJSON("Start", newContract("c-1", "5000"), ok, "{")
-	h.postJSON("Start", newContract("c-1", "1"), ok, `"duplicate":true`)
+	h.postJSON("Start", newContract("c-1", "1"), http.StatusConflict, "another input")
 	h.postJSON("Send", newProof("p", "bob", `[1,2]`), bad, "payload")
 	h.postJSON("Send", newProof("p", "mallory", `{}`), ok, "{")
 	h.postJSON("Wait", `{"id":"c-1","timeout_ms":200}`, ok, `"open"`)

@@ -3,6 +3,7 @@ package player
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,7 +92,9 @@ func (p *Player) depositBalances(ctx context.Context, accounts []int32) error {
 		ids = append(ids, request.ID)
 	}
 	for range ids {
-		if err := <-results; err != nil {
+		// After a conflict with an earlier run's deposit, verifyBalances names the account.
+		err := <-results
+		if err != nil && !errors.Is(err, client.ErrConflict) {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package player
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 	"sync"
 	"time"
 
@@ -37,6 +38,7 @@ type fakeCluster struct {
 
 type fakeTransaction struct {
 	client.Transaction
+	input                 any
 	contract              *settlement.Contract
 	isReserved, isFetched bool
 }
@@ -83,11 +85,13 @@ func (f *fakeCluster) StartAsync(_ context.Context, request client.StartRequest,
 		}
 	})
 	return f.scheduleWrite(delay, callback, func() error {
-		if f.transactions[request.ID] != nil {
+		if existing := f.transactions[request.ID]; existing != nil && !reflect.DeepEqual(existing.input, request.Input) {
+			return client.ErrConflict
+		} else if existing != nil {
 			return nil
 		}
 		transaction := &fakeTransaction{Transaction: client.Transaction{ID: request.ID, Status: client.StatusOpen}}
-		f.transactions[request.ID] = transaction
+		f.transactions[request.ID], transaction.input = transaction, request.Input
 		if deposit, isDeposit := request.Input.(settlement.Deposit); isDeposit {
 			f.balances[deposit.Account] += deposit.Amount
 			transaction.Status = client.StatusCommitted
@@ -170,6 +174,9 @@ func (f *fakeCluster) CancelAsync(_ context.Context, id string, callback client.
 	return f.scheduleWrite(0, callback, func() error {
 		if f.transactions[id] == nil {
 			return client.ErrNotFound
+		}
+		if f.transactions[id].Status == client.StatusCommitted {
+			return client.ErrFailedPrecondition
 		}
 		f.finishContract(f.transactions[id], "cancelled", 0)
 		return nil

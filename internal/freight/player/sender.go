@@ -91,12 +91,15 @@ func (s *sender) sendContract(event *trace.Event) error {
 		Input: &settlement.Contract{
 			Shipper: event.Shipper, Carrier: event.Carrier, Lane: event.Lane, Voyage: event.Voyage,
 			Base: event.Base, FuelLitres: event.FuelLitres, Escrow: event.Escrow,
+			QuoteTimeoutMillis: uint32(s.QuoteTimeout.Milliseconds()),
 		},
 	}
 	onResult := func(_ client.WriteResult, err error) {
 		if err == nil && isFirst {
 			s.records.recordStart(contractIndex, s.clock.GetTime())
 			s.progress.startedCount.Add(1)
+		} else if errors.Is(err, client.ErrConflict) && !isFirst {
+			err = nil // The trace repeats the ID with other terms.
 		}
 		s.finishWrite("contract ", id, err)
 		s.advanceSequence(contractIndex)
@@ -113,6 +116,9 @@ func (s *sender) sendCancel(id string) {
 	contractIndex, found := s.Index.ContractIDs.Find(id)
 	followsStart := found && contractIndex < s.nextContract
 	onResult := func(_ client.WriteResult, err error) {
+		if errors.Is(err, client.ErrFailedPrecondition) {
+			err = nil // The contract has committed. The checker verifies that it was priced before this answer.
+		}
 		if err == nil && found {
 			s.records.recordCancel(contractIndex, s.clock.GetTime())
 		} else if errors.Is(err, client.ErrNotFound) && !followsStart {
