@@ -15,7 +15,7 @@ import (
 func (a *admission) admitStartCheck(sequence uint64) {
 	if start := a.State.GetUncheckedStart(sequence); start != nil {
 		start.Step = &enginepb.Step{}
-		a.addWrite(&write{start: start, checkSequence: sequence})
+		a.runIfConfirmed(func() { a.addWrite(&write{start: start, checkSequence: sequence}) })
 	}
 }
 

@@ -1,8 +1,6 @@
 package payload
 
 import (
-	"bytes"
-	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
@@ -16,43 +14,55 @@ import (
 //
 // The history stores hashes of the result, so it must never change.
 func Canonicalize(data []byte) ([]byte, error) {
-	text, err := ToJSON(data)
+	root, err := Split(data).parseValue()
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber()
-	var value any
-	err = decoder.Decode(&value)
-	object, isObject := value.(map[string]any)
-	if err != nil || value == nil || (isObject && len(object) == 0) {
-		return nil, err
+	const null, emptyObject = "\xf6", "\xa0"
+	canonical := appendCanonicalValue(make([]byte, 0, 2*len(data)), root)
+	if string(canonical) == null || string(canonical) == emptyObject {
+		return nil, nil
 	}
-	return appendCanonicalValue(make([]byte, 0, len(text)), value), nil
+	return canonical, nil
 }
 
-func appendCanonicalValue(output []byte, value any) []byte {
-	switch value := value.(type) {
-	case bool:
-		return appendString(output, majorSimple, strconv.FormatBool(value))
-	case json.Number:
-		return appendString(output, majorUnsigned, normalizeNumber(string(value)))
-	case string:
-		return appendString(output, majorText, normalizeTime(value))
-	case []any:
-		output = appendHead(output, majorArray, uint64(len(value)))
-		for _, element := range value {
+func appendCanonicalValue(output []byte, value item) []byte {
+	switch {
+	case value.major == majorText || value.major == majorBytes:
+		return appendString(output, majorText, normalizeTime(formatKey(value)))
+	case value.major == majorTag && value.getInteger() == nil:
+		return appendCanonicalValue(output, value.children[0])
+	case value.major == majorMap:
+		return appendCanonicalObject(output, value.children)
+	case value.major == majorArray:
+		output = appendHead(output, majorArray, uint64(len(value.children)))
+		for _, element := range value.children {
 			output = appendCanonicalValue(output, element)
 		}
 		return output
-	case map[string]any:
-		output = appendHead(output, majorMap, uint64(len(value)))
-		for _, key := range slices.Sorted(maps.Keys(value)) {
-			output = appendCanonicalValue(appendString(output, majorText, key), value[key])
-		}
-		return output
 	}
-	return appendHead(output, majorSimple, infoNull)
+	switch text := string(appendJSON(nil, value)); text[0] {
+	case 'n':
+		return appendHead(output, majorSimple, infoNull)
+	case 't', 'f':
+		return appendString(output, majorSimple, text)
+	case '"': // NaN or an infinity.
+		return appendString(output, majorText, text[1:len(text)-1])
+	default:
+		return appendString(output, majorUnsigned, normalizeNumber(text))
+	}
+}
+
+func appendCanonicalObject(output []byte, keysAndValues []item) []byte {
+	members := make(map[string]*item, len(keysAndValues)/2)
+	for pair := range slices.Chunk(keysAndValues, 2) {
+		members[formatKey(pair[0])] = &pair[1]
+	}
+	output = appendHead(output, majorMap, uint64(len(members)))
+	for _, key := range slices.Sorted(maps.Keys(members)) {
+		output = appendCanonicalValue(appendString(output, majorText, key), *members[key])
+	}
+	return output
 }
 
 // normalizeNumber writes a JSON number as its significant digits and an exponent, without rounding.
