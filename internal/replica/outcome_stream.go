@@ -80,8 +80,8 @@ func (r *Replica) newCursorError(cursor uint64, problem string) *reprisev1.Error
 		if restoration.HistorySequence != 0 {
 			backupEnd = fmt.Sprint("cursor ", restoration.HistorySequence)
 		}
-		advice = fmt.Sprintf("the restore of backup %s has undone the source cluster's later outcomes, "+
-			"so discard those and continue with %s", restoration.BackupId, backupEnd)
+		advice = fmt.Sprintf("if it is from this group of the source cluster, discard the outcomes after backup %s, "+
+			"which the restore has undone, and continue with %s", restoration.BackupId, backupEnd)
 	}
 	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
 		"cursor: %d %s the history of group %d; %s", cursor, problem, r.config.Self.Group, advice)

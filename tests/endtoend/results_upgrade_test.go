@@ -1,0 +1,63 @@
+package endtoend
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/outcomecursor"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testkit"
+)
+
+func TestCursorsOutcomesAndEmptyKeyOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{Binary: filepath.Join(t.TempDir(), "reprise"), Directory: t.TempDir(), Secure: true}
+	testkit.RequireNoError(t, os.Symlink(buildPreviousRelease(t, 2), config.Binary))
+	base, _ := startConfiguredCluster(t, config)
+	h, currentRelease := upgradeHarness{base, config.Binary}, filepath.Join(binaryDirectory, "reprise")
+	deployProgram := func(path string) {
+		executable, err := os.ReadFile(path)
+		h.requireNoError(err)
+		_, err = h.client.Deploy(h.ctx, executable)
+		h.requireNoError(err)
+	}
+	deployProgram(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
+	h.depositFunds("alice", 100)
+	h.startTransaction("misdirected", "pay", payment{From: "alice", Amount: 70})
+	h.requireOutcome("misdirected", "")
+	h.startTransaction("panicked", "misbehave", payment{Fault: "confidential"})
+	h.requireOutcome("panicked", "panic")
+	_, storedCursor := h.streamUntil(h.client, client.WatchOptions{}, "panicked")
+
+	// A leader of the previous release cannot confirm a name, which must not fail a read.
+	upgradedNode := platform.NodeID{}
+	h.restartWith(currentRelease, upgradedNode)
+	readerToken, _ := h.createToken("reader", "--scope=read")
+	h.requireAnswer(upgradedNode, readerToken, readPath, readOwnKey, http.StatusOK, `"amount":0`)
+
+	h.restartWith(currentRelease, h.cluster.GetTopology().ListNodeIDs()[1:]...)
+	version2Cursor := h.depositAndStream(storedCursor, "a")
+	h.requireNoError(h.client.RaiseFormatVersion(h.ctx, formatversion.CheckedCursors))
+	version3Cursor := h.depositAndStream(version2Cursor, "b")
+	h.requireStreamedDeposits(storedCursor, "a", "b")
+	if outcomecursor.IsChecked(version2Cursor) || !outcomecursor.IsChecked(version3Cursor) {
+		t.Errorf("the cursors are %d and %d, expected a plain and a checked one", version2Cursor, version3Cursor)
+	}
+
+	outcome, err := h.connectWithToken(readerToken).Wait(h.ctx, "panicked")
+	if err != nil || outcome.ErrorCode != "panic" || strings.Contains(outcome.ErrorMessage, "confidential") {
+		t.Errorf("a reader gets %+v with error %v, expected a panic without its value", outcome, err)
+	}
+
+	deployProgram(filepath.Join(binaryDirectory, "program"))
+	h.requireBalances([]string{"alice", ""}, 30, 70)
+	h.startTransaction("recovered", "pay", payment{To: "alice", Amount: 70})
+	h.requireOutcome("recovered", "")
+	h.requireBalances([]string{"alice", ""}, 100, 0)
+}
