@@ -47,7 +47,9 @@ func (c *Client) Read(ctx context.Context, keys ...ReadKey) (Snapshot, error) {
 	}
 	snapshot := Snapshot{Values: make([]ReadValue, len(keys)), Timestamp: response.Timestamp}
 	for index, value := range response.Values {
-		snapshot.Values[index] = ReadValue{Amount: value.Amount, Value: apipayload.GetBytes(value.Value), Group: int(value.Group)}
+		snapshot.Values[index] = ReadValue{
+			Amount: value.Amount, Value: apipayload.GetBytes(value.Value), Group: int(value.Group),
+		}
 	}
 	return snapshot, nil
 }

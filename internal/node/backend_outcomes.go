@@ -30,7 +30,8 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 	if watch.instance != nil {
 		watch.instance.loop.Post(func() {
 			watch.cancel = watch.instance.replica.WatchOutcome(id, func(encodedBlock []byte) {
-				watch.encodedBlock, watch.issuesCheckedCursors = encodedBlock, watch.instance.replica.IssuesCheckedCursors()
+				watch.encodedBlock = encodedBlock
+				watch.issuesCheckedCursors = watch.instance.replica.IssuesCheckedCursors()
 				close(watch.notified)
 			})
 		})
@@ -141,7 +142,7 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 
 type historyPage struct {
 	blocks []*historypb.Block
-	// issuesCheckedCursors is sampled after the blocks were applied, so no block of format version 3 gets a plain cursor.
+	// issuesCheckedCursors is sampled after the blocks were applied, so none of format version 3 gets a plain cursor.
 	issuesCheckedCursors bool
 }
 

@@ -16,7 +16,8 @@ func TestCheckedCursorsAscendAboveEveryPlainCursor(t *testing.T) {
 		for _, hash := range []uint64{0, math.MaxUint64} {
 			cursor := NewChecked(sequence, hash)
 			if !IsChecked(cursor) || GetSequence(cursor) != sequence || cursor <= previous || cursor > math.MaxInt64 {
-				t.Errorf("block %d has the cursor %d with sequence %d, after %d", sequence, cursor, GetSequence(cursor), previous)
+				t.Errorf("block %d has the cursor %d with sequence %d, after %d",
+					sequence, cursor, GetSequence(cursor), previous)
 			}
 			previous = cursor
 		}

@@ -103,5 +103,6 @@ func (c *NameChecker) findName(ctx context.Context, group int, name objectName) 
 }
 
 func newUnknownNameError(kind, name string) error {
-	return validation.NewError(kind, "no deployment declares a %s %q, and no key has a value under that name", kind, name)
+	return validation.NewError(kind,
+		"no deployment declares a %s %q, and no key has a value under that name", kind, name)
 }

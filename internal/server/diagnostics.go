@@ -60,7 +60,8 @@ func (c *caller) filterWriteResults(results []*reprisev1.WriteResult) []*reprise
 	}
 	for index, result := range results {
 		if err := result.GetError(); err != nil {
-			filtered := &reprisev1.Error{Code: err.Code, Message: removeDiagnostic(err.Message), LeaderSlot: err.LeaderSlot}
+			message := removeDiagnostic(err.Message)
+			filtered := &reprisev1.Error{Code: err.Code, Message: message, LeaderSlot: err.LeaderSlot}
 			results[index] = &reprisev1.WriteResult{Error: filtered}
 		}
 	}

@@ -33,7 +33,8 @@ func (h *harness) requireStreamedDeposits(cursor uint64, accounts ...string) (ne
 
 func (h *harness) requireCursorRefusal(cursor uint64, expectedText string) {
 	h.Helper()
-	err := h.client.WatchOutcomes(h.ctx, client.WatchOptions{Cursors: []uint64{cursor}}, func(client.OutcomeBatch) error {
+	options := client.WatchOptions{Cursors: []uint64{cursor}}
+	err := h.client.WatchOutcomes(h.ctx, options, func(client.OutcomeBatch) error {
 		return errors.New("the cursor was accepted")
 	})
 	h.requireErrorCode(err, client.ErrFailedPrecondition, expectedText)

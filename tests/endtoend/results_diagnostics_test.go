@@ -17,14 +17,16 @@ func TestOnlyAdministratorsReceiveDiagnostics(t *testing.T) {
 	h := startCluster(t, localcluster.Config{Secure: true})
 	h.deployResultPrograms("")
 	administratorToken, _ := h.createToken("operator", "--scope=administer")
-	serviceToken, _ := h.createToken("service", "--scope=read", "--scope=start", "--scope=send:sender=*", "--scope=metrics")
+	serviceToken, _ := h.createToken("service",
+		"--scope=read", "--scope=start", "--scope=send:sender=*", "--scope=metrics")
 	// One node leads, and the others forward under their own certificates.
 	requireWithheld := func(method, body string, expectedStatus int) {
 		t.Helper()
 		for _, node := range h.cluster.GetTopology().ListNodeIDs() {
 			h.requireAnswer(node, administratorToken, servicePath+method, body, expectedStatus, confidentialText)
 			status, answer := h.callWithToken(node, serviceToken, servicePath+method, body)
-			if status != expectedStatus || strings.Contains(answer, confidentialText) || strings.Contains(answer, "main.go") {
+			hasDiagnostic := strings.Contains(answer, confidentialText) || strings.Contains(answer, "main.go")
+			if status != expectedStatus || hasDiagnostic {
 				t.Errorf("node %v answers %s %s with %d %s, expected no diagnostic", node, method, body, status, answer)
 			}
 		}
@@ -54,7 +56,8 @@ func TestOnlyAdministratorsReceiveDiagnostics(t *testing.T) {
 		h.startTransaction(kind, "fail", plannedFailure{kind})
 	}
 	for id, code := range map[string]string{
-		"hold": "cancelled", "deadline": "deadline", "panic": "panic", "crash": "worker_crash", "mismatch": "replay_mismatch",
+		"hold": "cancelled", "deadline": "deadline", "panic": "panic",
+		"crash": "worker_crash", "mismatch": "replay_mismatch",
 	} {
 		h.requireOutcome(id, code)
 		requireWithheld("Wait", fmt.Sprintf(`{"id":%q}`, id), http.StatusOK)

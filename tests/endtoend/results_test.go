@@ -35,7 +35,8 @@ type (
 func (h *harness) deployResultPrograms(namePrefix string) client.Deployment {
 	h.Helper()
 	path, linkerFlags := filepath.Join(h.TempDir(), "results"), "-ldflags=-s -X main.namePrefix="+namePrefix
-	output, err := exec.CommandContext(h.ctx, "go", "build", linkerFlags, "-o", path, "./testdata/results").CombinedOutput()
+	command := exec.CommandContext(h.ctx, "go", "build", linkerFlags, "-o", path, "./testdata/results")
+	output, err := command.CombinedOutput()
 	if err != nil {
 		h.Fatalf("go build: %v\n%s", err, output)
 	}
@@ -85,9 +86,9 @@ func TestExpiredOutcomeIsMarkedInEveryInterface(t *testing.T) {
 	h.waitUntil("the outcomes have expired", func() bool {
 		lastID, fillerCount = fmt.Sprint("filler-", fillerCount), fillerCount+1
 		h.commitAwards(lastID)
-		found, err := h.client.LookupWithAudit(h.ctx, "failed")
+		found, err := h.client.Lookup(h.ctx, "failed")
 		h.requireNoError(err)
-		return found[0].Audit == nil
+		return found[0].ErrorMessage != "the lane is closed"
 	})
 
 	found, err := h.client.Lookup(h.ctx, "paid", "failed", lastID)
@@ -141,7 +142,8 @@ func TestUnknownNameAndEmptyKeyAreRefused(t *testing.T) {
 	_, err := h.client.RemoveDeployment(h.ctx, removed.ID)
 	h.requireNoError(err)
 
-	for _, key := range []client.ReadKey{{Counter: "pionts"}, {Counter: "notes"}, {Map: "points"}, {Counter: "old-unused"}} {
+	unknownKeys := []client.ReadKey{{Counter: "pionts"}, {Counter: "notes"}, {Map: "points"}, {Counter: "old-unused"}}
+	for _, key := range unknownKeys {
 		key.Key = "carrier"
 		_, err := h.client.Read(h.ctx, client.ReadKey{Counter: "points", Key: "carrier"}, key)
 		h.requireErrorCode(err, client.ErrInvalidArgument, fmt.Sprintf("%q", key.Counter+key.Map))
