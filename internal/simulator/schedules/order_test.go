@@ -31,11 +31,15 @@ func (s *scenario) requireReceiptCount(id string, expected int) {
 	s.require(len(receipts) == expected, "%s has received %v, expected %d messages", id, receipts, expected)
 }
 
-// The home group is down when the timeouts pass, so only the owner's clock can refuse what follows.
+// The home group is down when the timeouts pass, and then hears from the owner before it has fired earlier timers.
 func TestLateMessageAndLockLoseWhileHomeIsDown(t *testing.T) {
+	const timerBacklog = 2000
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		sources := []script.Source{{Key: s.newName("channel", 1)}, {IsTopic: true, Key: s.newName("topic", 1)}}
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: waitTimeout}
+		for range timerBacklog {
+			s.startScript(0, newSelect(waitTimeout/2))
+		}
 		holder := s.startSuspended(1, update, newSelect(2*waitTimeout))
 		receiver, waiter := s.startSuspended(0, newSelect(waitTimeout, sources...)), s.startSuspended(0, update)
 		stopNodes(s.GetGroup(0)...)
