@@ -110,7 +110,9 @@ func TestExportConservesTheSumUnderCrossGroupTransfers(t *testing.T) {
 		})
 	}
 	requireExport(settlement.AccountsCounter, roundCount, func(int) {})
-	requireExport("point", 0, func(int) {})
+	// A prefix of a counter's name is an unknown name.
+	_, _, prefixErr := c.exportPoints("point", func(int) {})
+	h.requireErrorCode(prefixErr, client.ErrInvalidArgument, `no deployment declares a counter "point"`)
 
 	// An export that loses a leader fails instead of mixing two timestamps.
 	if _, _, err := c.exportPoints("points", func(number int) {
