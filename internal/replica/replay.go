@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,12 @@ const (
 	dissentAlarmDuration = 10 * time.Minute
 )
 
+// abstentionCodes are the failures that are no evidence of another path. A step that was near a resource limit on the
+// leader may exceed it here.
+var abstentionCodes = []string{
+	abortcode.CPULimit, abortcode.MemoryLimit, taskqueue.CodeDeploymentRemoved, taskqueue.CodeMachineFault,
+}
+
 // replayer executes finished transactions again from their committed records, and attests the result to the
 // leader. Apply never waits for it.
 type replayer struct {
@@ -38,7 +45,10 @@ type entryReplay struct {
 	unfinishedCount int
 }
 
-func (p *replayer) attachReplica(r *Replica) { p.Replica, p.tasks = r, r.newTaskQueue(0) }
+func (p *replayer) attachReplica(r *Replica) {
+	p.Replica, p.tasks = r, r.newTaskQueue(0)
+	p.tasks.EnableDropping()
+}
 
 func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*engine.Transaction) {
 	taskCount, byteCount := p.tasks.GetBacklog()
@@ -55,9 +65,7 @@ func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*e
 			if step.UnmarshalVTUnsafe(result.Step) != nil {
 				step.Reset()
 			}
-			// A step that was near a resource limit on the leader may exceed it here. That is no evidence
-			// of another path, so the replica abstains.
-			if result.FailureCode != abortcode.CPULimit && result.FailureCode != abortcode.MemoryLimit && result.FailureCode != taskqueue.CodeDeploymentRemoved {
+			if !slices.Contains(abstentionCodes, result.FailureCode) {
 				hash := engine.HashTransaction(executionHash, step.Completion)
 				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
 				if xxh3.Hash(step.Completion) != loggedHash {

@@ -14,8 +14,8 @@ var (
 	fatalMarkers = []string{"fatal error: ", "panic: ", "runtime/cgo: ", quitMarker, "SIGABRT: ", "SIGILL: ", "SIGSYS: "}
 	// shortageTexts occur in a fatal error after the kernel has refused memory, a thread or a descriptor.
 	shortageTexts = []string{
-		"out of memory", "cannot allocate", "cannot map pages", "failed to reserve", "newosproc", "pthread_create failed",
-		"netpollinit failed", "eventfd failed",
+		"out of memory", "cannot allocate", "cannot map pages", "failed to reserve", "newosproc",
+		"pthread_create failed", "netpollinit failed", "eventfd failed",
 	}
 )
 

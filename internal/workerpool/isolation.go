@@ -64,7 +64,8 @@ func (p *Pool) judgeSuspectLocked(j *job, exit exitReport) {
 	}
 	j.attemptCount++
 	if j.attemptCount == maxAloneAttempts {
-		p.failIsolatedJobLocked(j, fmt.Errorf("%d workers in a row ended for a reason outside their task, the last with: %s",
+		p.failIsolatedJobLocked(j, fmt.Errorf(
+			"%d workers in a row ended for a reason outside their task, the last with: %s",
 			j.attemptCount, exit.description))
 		return
 	}

@@ -35,7 +35,8 @@ func TestShortageOfMemoryFailsOnlyTasksAboveTheLimit(t *testing.T) {
 	for _, arguments := range []string{addressSpaceLimit, dataLimit} {
 		result, err := h.executeUnderUlimit(arguments, h.newTask("allocate", faultyInput{Text: "480"}))
 		if !errors.Is(err, platform.ErrMachineFault) || !strings.Contains(err.Error(), " memory") {
-			t.Errorf("ulimit %s: 480 MiB give the result %v and the error %v, expected a machine fault", arguments, result, err)
+			t.Errorf("ulimit %s: 480 MiB give the result %v and the error %v, expected a machine fault",
+				arguments, result, err)
 		}
 	}
 	result, err := h.executeUnderUlimit(addressSpaceLimit, h.newTask("allocate", faultyInput{Text: "600"}))

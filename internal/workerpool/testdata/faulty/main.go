@@ -100,7 +100,8 @@ var behaviors = map[string]func(input) string{
 	"fault-pages": func(in input) string {
 		duration, _ := time.ParseDuration(in.Text)
 		for start := getCPUTime(); getCPUTime()-start < duration; {
-			pages, _ := syscall.Mmap(-1, 0, 1<<20, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+			pages, _ := syscall.Mmap(-1, 0, 1<<20,
+				syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 			for offset := 0; offset < len(pages); offset += os.Getpagesize() {
 				pages[offset] = 1
 			}
