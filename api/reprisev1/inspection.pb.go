@@ -736,8 +736,10 @@ type TransactionWait struct {
 	UnmatchedMessages        []*UnmatchedMessage `protobuf:"bytes,10,rep,name=unmatched_messages,json=unmatchedMessages,proto3" json:"unmatched_messages,omitempty"`
 	HasMoreUnmatchedMessages bool                `protobuf:"varint,11,opt,name=has_more_unmatched_messages,json=hasMoreUnmatchedMessages,proto3" json:"has_more_unmatched_messages,omitempty"`
 	Fetch                    *FetchProgress      `protobuf:"bytes,12,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Set once the timeout has passed: the owners of keys that have yet to confirm that they have no earlier match.
+	UnconfirmedGroups []uint32 `protobuf:"varint,13,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TransactionWait) Reset() {
@@ -854,6 +856,13 @@ func (x *TransactionWait) GetFetch() *FetchProgress {
 	return nil
 }
 
+func (x *TransactionWait) GetUnconfirmedGroups() []uint32 {
+	if x != nil {
+		return x.UnconfirmedGroups
+	}
+	return nil
+}
+
 type BlockingTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if its home group is unreachable or the transaction has just ended.
@@ -933,7 +942,11 @@ type UnmatchedMessage struct {
 	Payload          *Payload   `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	ExpiryTimeMicros int64      `protobuf:"varint,4,opt,name=expiry_time_micros,json=expiryTimeMicros,proto3" json:"expiry_time_micros,omitempty"`
 	// Why the waiting operation does not receive it.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The operation in which the transaction has received and rejected it.
+	RejectedOperation *uint32 `protobuf:"varint,6,opt,name=rejected_operation,json=rejectedOperation,proto3,oneof" json:"rejected_operation,omitempty"`
+	// The sender chose no TTL, so it outlasts expiry_time_micros while its key names an open transaction.
+	HasDefaultTtl bool `protobuf:"varint,7,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1014,20 @@ func (x *UnmatchedMessage) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *UnmatchedMessage) GetRejectedOperation() uint32 {
+	if x != nil && x.RejectedOperation != nil {
+		return *x.RejectedOperation
+	}
+	return 0
+}
+
+func (x *UnmatchedMessage) GetHasDefaultTtl() bool {
+	if x != nil {
+		return x.HasDefaultTtl
+	}
+	return false
 }
 
 // FetchProgress covers the present leader's attempts. It contains no URL, header or other secret.
@@ -1101,7 +1128,8 @@ func (x *FetchProgress) GetQueuedCount() uint32 {
 type RecordedChoice struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	// "reserve", "select", "fetch", "lock", "read", "now" or "random".
+	// "reserve", "select", "fetch", "lock", "read", "now" or "random". An entry of the kind "rejection", with the
+	// status "rejected", says that the program has refused the message which that operation received.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// "ok", "insufficient_funds", "timeout", "outcome_unknown", "invalid_signature" or "fetch_failed".
 	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
@@ -1112,9 +1140,11 @@ type RecordedChoice struct {
 	MessageId string   `protobuf:"bytes,6,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	Sender    string   `protobuf:"bytes,7,opt,name=sender,proto3" json:"sender,omitempty"`
 	// The time that a "now" choice returned. Other choices have no recorded time.
-	TimeMicros    int64 `protobuf:"varint,8,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMicros int64 `protobuf:"varint,8,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
+	// In a rejection: why the message does not decode, or the error of its Validate method.
+	RejectionReason string `protobuf:"bytes,9,opt,name=rejection_reason,json=rejectionReason,proto3" json:"rejection_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecordedChoice) Reset() {
@@ -1201,6 +1231,13 @@ func (x *RecordedChoice) GetTimeMicros() int64 {
 		return x.TimeMicros
 	}
 	return 0
+}
+
+func (x *RecordedChoice) GetRejectionReason() string {
+	if x != nil {
+		return x.RejectionReason
+	}
+	return ""
 }
 
 type ParticipantDescription struct {
@@ -2209,7 +2246,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"attributes\"<\n" +
 	"\x10MessageAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xe0\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x8f\x05\n" +
 	"\x0fTransactionWait\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.reprise.v1.WaitKindR\x04kind\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12!\n" +
@@ -2223,20 +2260,24 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"\x12unmatched_messages\x18\n" +
 	" \x03(\v2\x1c.reprise.v1.UnmatchedMessageR\x11unmatchedMessages\x12=\n" +
 	"\x1bhas_more_unmatched_messages\x18\v \x01(\bR\x18hasMoreUnmatchedMessages\x12/\n" +
-	"\x05fetch\x18\f \x01(\v2\x19.reprise.v1.FetchProgressR\x05fetchB\f\n" +
+	"\x05fetch\x18\f \x01(\v2\x19.reprise.v1.FetchProgressR\x05fetch\x12-\n" +
+	"\x12unconfirmed_groups\x18\r \x03(\rR\x11unconfirmedGroupsB\f\n" +
 	"\n" +
 	"_operation\"g\n" +
 	"\x13BlockingTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04mode\x18\x04 \x01(\tR\x04mode\"\xc0\x01\n" +
+	"\x04mode\x18\x04 \x01(\tR\x04mode\"\xb3\x02\n" +
 	"\x10UnmatchedMessage\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.reprise.v1.ObjectKeyR\x03key\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12-\n" +
 	"\apayload\x18\x03 \x01(\v2\x13.reprise.v1.PayloadR\apayload\x12,\n" +
 	"\x12expiry_time_micros\x18\x04 \x01(\x03R\x10expiryTimeMicros\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x90\x02\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x122\n" +
+	"\x12rejected_operation\x18\x06 \x01(\rH\x00R\x11rejectedOperation\x88\x01\x01\x12&\n" +
+	"\x0fhas_default_ttl\x18\a \x01(\bR\rhasDefaultTtlB\x15\n" +
+	"\x13_rejected_operation\"\x90\x02\n" +
 	"\rFetchProgress\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\tR\x04body\x120\n" +
@@ -2245,7 +2286,7 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"last_error\x18\x04 \x01(\tR\tlastError\x123\n" +
 	"\x16last_error_time_micros\x18\x05 \x01(\x03R\x13lastErrorTimeMicros\x12&\n" +
 	"\x0fin_flight_count\x18\x06 \x01(\rR\rinFlightCount\x12!\n" +
-	"\fqueued_count\x18\a \x01(\rR\vqueuedCount\"\xff\x01\n" +
+	"\fqueued_count\x18\a \x01(\rR\vqueuedCount\"\xaa\x02\n" +
 	"\x0eRecordedChoice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2256,7 +2297,8 @@ const file_reprise_v1_inspection_proto_rawDesc = "" +
 	"message_id\x18\x06 \x01(\tR\tmessageId\x12\x16\n" +
 	"\x06sender\x18\a \x01(\tR\x06sender\x12\x1f\n" +
 	"\vtime_micros\x18\b \x01(\x03R\n" +
-	"timeMicros\"\xa0\x01\n" +
+	"timeMicros\x12)\n" +
+	"\x10rejection_reason\x18\t \x01(\tR\x0frejectionReason\"\xa0\x01\n" +
 	"\x16ParticipantDescription\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12-\n" +
@@ -2457,6 +2499,7 @@ func file_reprise_v1_inspection_proto_init() {
 	}
 	file_reprise_v1_api_proto_init()
 	file_reprise_v1_inspection_proto_msgTypes[5].OneofWrappers = []any{}
+	file_reprise_v1_inspection_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -131,6 +131,7 @@ func formatElement(elements []string, index int) string {
 var clusterAbortCodes = []string{
 	abortcode.Deadline, abortcode.Cancelled, abortcode.Overflow, abortcode.ReplayMismatch, abortcode.InvalidArgument,
 	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.MemoryLimit, abortcode.StackOverflow, abortcode.WorkerCrash,
+	abortcode.StartConflict,
 }
 
 func (v *verification) checkOutcome() {
@@ -151,7 +152,9 @@ func (v *verification) checkOutcome() {
 // suspended execution reports its requests.
 func (v *verification) checkReplay(execute Executor) error {
 	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
+	var prefix []byte
 	for choiceCount := 0; ; choiceCount++ {
+		task.Record = appendRejections(slices.Clip(prefix), v.record.Choices[choiceCount:])
 		result, err := execute(task)
 		if err != nil {
 			return err
@@ -179,15 +182,26 @@ func (v *verification) checkReplay(execute Executor) error {
 				task.KnownOperationCount += uint32(len(step.Operations))
 				task.KnownCancellationCount += uint32(len(step.CancelledOperations))
 			}
-			task.Record = protocol.AppendElement(task.Record, v.record.Choices[choiceCount])
+			prefix = protocol.AppendElement(prefix, v.record.Choices[choiceCount])
 			continue
 		}
 		return nil
 	}
 }
 
+// appendRejections appends the markers among laterChoices to record. A marker follows the choice that it concerns.
+// Without it, a deployment to which the transaction migrated later might accept the message.
+func appendRejections(record []byte, laterChoices []*programpb.Choice) []byte {
+	for _, choice := range laterChoices {
+		if choice.Rejection != nil {
+			record = protocol.AppendElement(record, choice)
+		}
+	}
+	return record
+}
+
 func (v *verification) findOperation(choice *programpb.Choice) *programpb.Operation {
-	if int64(choice.Operation) >= int64(len(v.operations)) {
+	if choice.Rejection != nil || int64(choice.Operation) >= int64(len(v.operations)) {
 		return nil
 	}
 	return v.operations[choice.Operation]

@@ -35,7 +35,13 @@ func (c Coordinator) DescribeTransaction(ctx context.Context, request *reprisev1
 	d.askParticipants(ctx, home.Number)
 	d.mergeShares(ctx, request)
 	d.resolveBlockers(ctx)
+	d.addRejectionReasons()
 	for _, wait := range d.Waits {
+		// The home group confirms last, so it is the cause of a delay only if no other group remains.
+		if len(wait.UnconfirmedGroups) > 1 {
+			isHome := func(group uint32) bool { return group == d.Summary.Group }
+			wait.UnconfirmedGroups = slices.DeleteFunc(wait.UnconfirmedGroups, isHome)
+		}
 		completeWaitDescription(wait)
 	}
 	d.Timeline = buildTimeline(d.TransactionDescription)
@@ -127,6 +133,23 @@ func (d *description) resolveBlockers(ctx context.Context) {
 	calls.Wait()
 }
 
+// addRejectionReasons completes the participants' reports of rejected messages. Only the record has the reasons.
+func (d *description) addRejectionReasons() {
+	reasons := map[uint32]string{}
+	for _, choice := range d.Choices {
+		if choice.RejectionReason != "" {
+			reasons[choice.Operation] = ": " + choice.RejectionReason
+		}
+	}
+	for _, wait := range d.Waits {
+		for _, message := range wait.UnmatchedMessages {
+			if message.RejectedOperation != nil {
+				message.Reason += reasons[*message.RejectedOperation]
+			}
+		}
+	}
+}
+
 func completeWaitDescription(wait *reprisev1.TransactionWait) {
 	var blockers []string
 	for _, blocker := range wait.Blockers {
@@ -147,7 +170,11 @@ func completeWaitDescription(wait *reprisev1.TransactionWait) {
 	if len(wait.UnreachableGroups) > 0 {
 		wait.Description += "; unreachable: " + programtext.FormatGroups(wait.UnreachableGroups)
 	}
-	if wait.TimeoutTimeMicros != 0 {
+	if len(wait.UnconfirmedGroups) > 0 {
+		wait.Description += fmt.Sprintf(
+			"; the timeout of %s fires after a confirmation from %s that nothing matched earlier",
+			programtext.FormatTime(wait.TimeoutTimeMicros), programtext.FormatGroups(wait.UnconfirmedGroups))
+	} else if wait.TimeoutTimeMicros != 0 {
 		wait.Description += "; until " + programtext.FormatTime(wait.TimeoutTimeMicros)
 	}
 }

@@ -51,7 +51,7 @@ func buildTimeline(d *reprisev1.TransactionDescription) (events []*reprisev1.Tim
 
 	pastCount := len(events)
 	for _, wait := range d.Waits {
-		if wait.TimeoutTimeMicros != 0 {
+		if wait.TimeoutTimeMicros != 0 && len(wait.UnconfirmedGroups) == 0 {
 			addEvent("timeout", wait.TimeoutTimeMicros, "the %s wait times out", programtext.FormatEnum(wait.Kind))
 		}
 	}

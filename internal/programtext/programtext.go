@@ -149,8 +149,12 @@ func formatEffectAt(completion *programpb.Completion, index int) string {
 	return fmt.Sprintf("has effect %d: %s", index, FormatEffect(completion.Effects[index]))
 }
 
-// FormatChoice describes a recorded answer.
+// FormatChoice describes a recorded answer, or the marker of a rejection.
 func FormatChoice(choice *programpb.Choice) string {
+	if rejection := choice.Rejection; rejection != nil {
+		return fmt.Sprintf("operation %d (rejection): the message is invalid and was not consumed: %s",
+			rejection.Operation, rejection.Reason)
+	}
 	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatEnum(choice.Kind), FormatEnum(choice.Status))
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
 		return text

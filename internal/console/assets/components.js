@@ -9,7 +9,7 @@ import { formatJSON } from "./format.js";
 const TONE_BY_STATE = new Map(
   Object.entries({
     good: ["healthy", "committed", "attested", "active", "ok"],
-    warning: ["degraded", "held", "paused", "partial", "abstained", "candidate", "learner", "waiting", "starting"],
+    warning: ["degraded", "held", "paused", "partial", "abstained", "candidate", "learner", "waiting", "starting", "rejected"],
     bad: ["unavailable", "unreachable", "aborted", "dissented"],
     accent: ["leader", "open", "draining"],
   }).flatMap(([tone, states]) => states.map((state) => /** @type {const} */ ([state, tone]))),

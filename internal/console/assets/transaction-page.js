@@ -39,7 +39,7 @@ function renderFetch(fetch) {
 }
 
 /** @param {TransactionWait["unmatched_messages"][number]} message */
-function renderUnmatchedMessage({ id, key, reason, payload, expiry_time_micros }) {
+function renderUnmatchedMessage({ id, key, reason, payload, expiry_time_micros, has_default_ttl }) {
   return createElement(
     "div",
     { class: "message" },
@@ -51,7 +51,10 @@ function renderUnmatchedMessage({ id, key, reason, payload, expiry_time_micros }
         key.attributes.length > 0 &&
         key.attributes.map(({ name, value }) => createElement("div", {}, renderName(name), " = ", renderName(value))),
       Payload: renderPayload(payload),
-      Expires: renderTimeWithAge(expiry_time_micros),
+      Expires: [
+        renderTimeWithAge(expiry_time_micros),
+        has_default_ttl && renderMuted(", or later while its key names an open transaction"),
+      ],
     }),
   );
 }
@@ -64,6 +67,7 @@ function renderWait(wait) {
     wait.unreachable_groups.length > 0 && renderNotice("warning", `Groups that did not answer: ${wait.unreachable_groups.join(", ")}.`),
     renderFields({
       Timeout: renderTimeWithAge(wait.timeout_time_micros),
+      "Timeout awaits": wait.unconfirmed_groups.length > 0 && wait.unconfirmed_groups.map((group) => [renderGroupLink(group), " "]),
       "Earlier waiters": wait.preceding_waiter_count > 0 && formatInteger(wait.preceding_waiter_count),
       "Blocked by":
         wait.blockers.length > 0 &&

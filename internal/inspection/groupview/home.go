@@ -81,6 +81,10 @@ func describeChoice(choice *programpb.Choice) *reprisev1.RecordedChoice {
 		Operation: choice.Operation, Kind: programtext.FormatEnum(choice.Kind), Status: programtext.FormatEnum(choice.Status),
 		Description: programtext.FormatChoice(choice), MessageId: choice.MessageId, Sender: choice.Sender,
 	}
+	if choice.Rejection != nil {
+		described.Operation, described.Kind, described.Status = choice.Rejection.Operation, "rejection", "rejected"
+		described.RejectionReason = toValidText(choice.Rejection.Reason)
+	}
 	if choice.Detail != "" {
 		described.Description += " (" + choice.Detail + ")"
 	}
@@ -135,6 +139,7 @@ func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *
 	wait := &reprisev1.TransactionWait{Kind: kind}
 	if pending != nil {
 		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(pending.Id), pending.Groups, pending.TimeoutTime
+		wait.UnconfirmedGroups = pending.UnconfirmedGroups
 	}
 	switch ending := home.Open.Ending; kind {
 	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:

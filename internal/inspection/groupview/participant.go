@@ -3,13 +3,10 @@ package groupview
 import (
 	"bytes"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/programtext"
 )
@@ -23,6 +20,9 @@ func DescribeParticipant(group int, participation engine.ParticipationCopy, hold
 		Participant: &reprisev1.ParticipantDescription{Group: uint32(group), PrepareTimestamp: participation.PrepareTimestamp},
 	}
 	for _, hold := range participation.Holds {
+		if hold.IsRejected {
+			continue // It holds nothing, and only keeps its message from being granted again.
+		}
 		if hold.Position == 0 {
 			response.Participant.Holds = append(response.Participant.Holds, describeGrant(hold))
 			continue
@@ -42,11 +42,8 @@ func DescribeParticipant(group int, participation engine.ParticipationCopy, hold
 			}
 		}
 		for _, message := range hold.Listed {
-			content := message.Content
-			wait.UnmatchedMessages = append(wait.UnmatchedMessages, &reprisev1.UnmatchedMessage{
-				Key: newObjectKey(content.Address, content.Sender, content.Attributes), Id: content.Id, Payload: apipayload.New(content.Payload),
-				ExpiryTimeMicros: message.ExpiryTime, Reason: explainMismatch(participation, message),
-			})
+			wait.UnmatchedMessages = append(wait.UnmatchedMessages,
+				describeUnmatchedMessage(participation, hold, message))
 		}
 		response.Waits = append(response.Waits, wait)
 	}
@@ -118,29 +115,4 @@ func newObjectKey(address []byte, sender string, attributes []*programpb.Attribu
 		key.Attributes = append(key.Attributes, &reprisev1.MessageAttribute{Name: attribute.Name, Value: attribute.Value})
 	}
 	return key
-}
-
-func explainMismatch(participation engine.ParticipationCopy, message engine.ListedMessage) string {
-	var reasons []string
-	content := message.Content
-	if expected := message.Case.Sender; expected != "" && expected != content.Sender {
-		reasons = append(reasons, fmt.Sprintf("its sender is %q, expected %q", content.Sender, expected))
-	}
-	for _, expected := range message.Case.Attributes {
-		index := slices.IndexFunc(content.Attributes, func(attribute *programpb.Attribute) bool { return attribute.Name == expected.Name })
-		if index < 0 {
-			reasons = append(reasons, fmt.Sprintf("it has no attribute %q, expected %q", expected.Name, expected.Value))
-		} else if actual := content.Attributes[index].Value; actual != expected.Value {
-			reasons = append(reasons, fmt.Sprintf("its attribute %q is %q, expected %q", expected.Name, actual, expected.Value))
-		}
-	}
-	switch {
-	case len(reasons) > 0:
-		return strings.Join(reasons, "; ")
-	case slices.ContainsFunc(participation.Holds, func(hold engine.HoldCopy) bool { return hold.Message == message.Number }):
-		return "the transaction has already received it"
-	case participation.Time >= message.ExpiryTime:
-		return "it has expired"
-	}
-	return "it matches, and its wake-up has not reached the transaction yet"
 }
