@@ -22,3 +22,13 @@ The first keyboard test typed `/` into the field that the key focuses, because c
 
 The first screenshot under load had no p99 for two of four groups at 500 commits/s each. The node's latency sample was selected by the same low
 bits of the ID's hash as the home group. With a sampling period of four, one group reported 16,000 observations for 4,000 transactions, and the others none.
+
+## Unknown is not zero
+
+The serving node added each node's increase whenever its next report arrived. What a leader had committed just before a pause was
+therefore dated to its return, and an idle cluster showed hundreds of commits per second. Starting a new `activity_epoch` on every
+return would blank the plots of all groups for one follower. Instead a node that was missing from a status starts from a new
+baseline, and the browser leaves a gap for a group whose leaders have not reported at both ends of an interval.
+
+A group without a leader has no transaction counts, because a reachable minority may be arbitrarily far behind. Blanking the
+cluster's totals for one such group of 48 would hide them when they matter most, so they are shown as lower bounds.

@@ -283,9 +283,10 @@ type GroupReport struct {
 	// The highest values among the reachable replicas.
 	Term        uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	// The counts of the replica that has applied the most.
-	OpenTransactionCount uint64 `protobuf:"varint,7,opt,name=open_transaction_count,json=openTransactionCount,proto3" json:"open_transaction_count,omitempty"`
-	HeldTransactionCount uint64 `protobuf:"varint,8,opt,name=held_transaction_count,json=heldTransactionCount,proto3" json:"held_transaction_count,omitempty"`
+	// The counts of the replica that has applied the most. Absent without a leader, because the replicas that answer
+	// may then be arbitrarily far behind.
+	OpenTransactionCount *uint64 `protobuf:"varint,7,opt,name=open_transaction_count,json=openTransactionCount,proto3,oneof" json:"open_transaction_count,omitempty"`
+	HeldTransactionCount *uint64 `protobuf:"varint,8,opt,name=held_transaction_count,json=heldTransactionCount,proto3,oneof" json:"held_transaction_count,omitempty"`
 	// The log index of each replica's state_hash: the latest one for which the most replicas have a hash.
 	StateHashIndex uint64    `protobuf:"varint,9,opt,name=state_hash_index,json=stateHashIndex,proto3" json:"state_hash_index,omitempty"`
 	Activity       *Activity `protobuf:"bytes,10,opt,name=activity,proto3" json:"activity,omitempty"`
@@ -368,15 +369,15 @@ func (x *GroupReport) GetCommitIndex() uint64 {
 }
 
 func (x *GroupReport) GetOpenTransactionCount() uint64 {
-	if x != nil {
-		return x.OpenTransactionCount
+	if x != nil && x.OpenTransactionCount != nil {
+		return *x.OpenTransactionCount
 	}
 	return 0
 }
 
 func (x *GroupReport) GetHeldTransactionCount() uint64 {
-	if x != nil {
-		return x.HeldTransactionCount
+	if x != nil && x.HeldTransactionCount != nil {
+		return *x.HeldTransactionCount
 	}
 	return 0
 }
@@ -1239,7 +1240,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x0eactivity_epoch\x18\x04 \x01(\x03R\ractivityEpoch\x120\n" +
 	"\bactivity\x18\x05 \x01(\v2\x14.reprise.v1.ActivityR\bactivity\x120\n" +
 	"\x14bucket_bounds_micros\x18\x06 \x03(\x04R\x12bucketBoundsMicros\x12/\n" +
-	"\x06groups\x18\a \x03(\v2\x17.reprise.v1.GroupReportR\x06groups\"\xd7\x03\n" +
+	"\x06groups\x18\a \x03(\v2\x17.reprise.v1.GroupReportR\x06groups\"\x97\x04\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x06health\x18\x02 \x01(\x0e2\x12.reprise.v1.HealthR\x06health\x12\x1a\n" +
@@ -1247,14 +1248,16 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\vleader_slot\x18\x04 \x01(\rH\x00R\n" +
 	"leaderSlot\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x124\n" +
-	"\x16open_transaction_count\x18\a \x01(\x04R\x14openTransactionCount\x124\n" +
-	"\x16held_transaction_count\x18\b \x01(\x04R\x14heldTransactionCount\x12(\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x129\n" +
+	"\x16open_transaction_count\x18\a \x01(\x04H\x01R\x14openTransactionCount\x88\x01\x01\x129\n" +
+	"\x16held_transaction_count\x18\b \x01(\x04H\x02R\x14heldTransactionCount\x88\x01\x01\x12(\n" +
 	"\x10state_hash_index\x18\t \x01(\x04R\x0estateHashIndex\x120\n" +
 	"\bactivity\x18\n" +
 	" \x01(\v2\x14.reprise.v1.ActivityR\bactivity\x125\n" +
 	"\breplicas\x18\v \x03(\v2\x19.reprise.v1.ReplicaReportR\breplicasB\x0e\n" +
-	"\f_leader_slot\"\x8c\x02\n" +
+	"\f_leader_slotB\x19\n" +
+	"\x17_open_transaction_countB\x19\n" +
+	"\x17_held_transaction_count\"\x8c\x02\n" +
 	"\rReplicaReport\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -206,13 +206,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.HeldTransactionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldTransactionCount))
+	if m.HeldTransactionCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HeldTransactionCount))
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.OpenTransactionCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenTransactionCount))
+	if m.OpenTransactionCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OpenTransactionCount))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1062,11 +1062,11 @@ func (m *GroupReport) SizeVT() (n int) {
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
-	if m.OpenTransactionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenTransactionCount))
+	if m.OpenTransactionCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OpenTransactionCount))
 	}
-	if m.HeldTransactionCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldTransactionCount))
+	if m.HeldTransactionCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HeldTransactionCount))
 	}
 	if m.StateHashIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateHashIndex))
@@ -1878,7 +1878,7 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenTransactionCount", wireType)
 			}
-			m.OpenTransactionCount = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1888,16 +1888,17 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OpenTransactionCount |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OpenTransactionCount = &v
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldTransactionCount", wireType)
 			}
-			m.HeldTransactionCount = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1907,11 +1908,12 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeldTransactionCount |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HeldTransactionCount = &v
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateHashIndex", wireType)
@@ -4459,7 +4461,7 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenTransactionCount", wireType)
 			}
-			m.OpenTransactionCount = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4469,16 +4471,17 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OpenTransactionCount |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.OpenTransactionCount = &v
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldTransactionCount", wireType)
 			}
-			m.HeldTransactionCount = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4488,11 +4491,12 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.HeldTransactionCount |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.HeldTransactionCount = &v
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateHashIndex", wireType)

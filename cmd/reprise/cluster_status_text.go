@@ -84,8 +84,23 @@ func printGroupRow(table io.Writer, group *reprisev1.GroupReport) {
 	} else if hashCount > 0 {
 		hash = fmt.Sprintf("%s at %d on %d/%d", hashes[0], group.StateHashIndex, hashCount, len(group.Replicas))
 	}
-	fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d/%d\t%d\t%d\t%d\t%d\t%s\n", group.Group, programtext.FormatEnum(group.Health), leader, group.Term,
-		countReadyNodes(group), len(group.Replicas), group.CommitIndex, maxLag, group.OpenTransactionCount, group.HeldTransactionCount, hash)
+	// Only a leader knows the end of the log, and with it the lag and the present counts.
+	leaderColumns := "-\t-\t-"
+	if group.LeaderSlot != nil {
+		leaderColumns = fmt.Sprintf("%d\t%d\t%d",
+			maxLag, group.GetOpenTransactionCount(), group.GetHeldTransactionCount())
+	}
+	fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d/%d\t%s\t%s\t%s\n", group.Group, programtext.FormatEnum(group.Health), leader,
+		formatLogPosition(group.Term), countReadyNodes(group), len(group.Replicas), formatLogPosition(group.CommitIndex),
+		leaderColumns, hash)
+}
+
+// formatLogPosition formats a term or an index. They begin at 1, so 0 means that no replica has reported one.
+func formatLogPosition(position uint64) string {
+	if position == 0 {
+		return "-"
+	}
+	return fmt.Sprint(position)
 }
 
 func printNodeRows(table io.Writer, group *reprisev1.GroupReport) {

@@ -35,8 +35,8 @@ interface GroupReport {
   leader_slot?: number;
   term: Int64;
   commit_index: Int64;
-  open_transaction_count: Int64;
-  held_transaction_count: Int64;
+  open_transaction_count?: Int64;
+  held_transaction_count?: Int64;
   state_hash_index: Int64;
   activity?: Activity;
   replicas: ReplicaReport[];
@@ -49,6 +49,7 @@ interface ReplicaReport {
   lag: Int64;
   state_hash?: string;
   safe_to_stop: boolean;
+  skipped?: { reason: string; detail?: string };
 }
 interface ReplicaState {
   version?: string;
@@ -118,9 +119,17 @@ interface TransactionWait {
   description: string;
   timeout_time_micros: Int64;
   unreachable_groups: number[];
+  unconfirmed_groups: number[];
   blockers: { id?: string; group: number; number: Int64; mode: string }[];
   preceding_waiter_count: number;
-  unmatched_messages: { key: ObjectKey; id?: string; payload?: unknown; expiry_time_micros: Int64; reason?: string }[];
+  unmatched_messages: {
+    key: ObjectKey;
+    id?: string;
+    payload?: unknown;
+    expiry_time_micros: Int64;
+    has_default_ttl: boolean;
+    reason?: string;
+  }[];
   has_more_unmatched_messages: boolean;
   fetch?: FetchProgress;
 }

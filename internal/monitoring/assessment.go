@@ -36,7 +36,10 @@ func assessGroup(index int, addresses []string, answers [platform.GroupSize]node
 			mostApplied = state
 		}
 	}
-	group.OpenTransactionCount, group.HeldTransactionCount = mostApplied.GetOpenTransactionCount(), mostApplied.GetHeldTransactionCount()
+	if group.LeaderSlot != nil {
+		group.OpenTransactionCount = new(mostApplied.GetOpenTransactionCount())
+		group.HeldTransactionCount = new(mostApplied.GetHeldTransactionCount())
+	}
 	for slot, replica := range group.Replicas {
 		if replica.State != nil {
 			replica.Lag = group.CommitIndex - min(group.CommitIndex, replica.State.AppliedIndex)

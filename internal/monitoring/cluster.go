@@ -44,7 +44,8 @@ type groupMonitor struct {
 	nodes   [platform.GroupSize]probe[nodeAnswer]
 
 	mutex sync.Mutex
-	// total is the sum of the increases between consecutive reports of each node. counted holds the latest ones.
+	// total is the sum of the increases between consecutive reports of each node. counted holds the latest ones,
+	// and nil for a node that the last status lacked.
 	total   *reprisev1.Activity
 	counted [platform.GroupSize]*reprisev1.NodeReport
 }
@@ -121,6 +122,12 @@ func (g *groupMonitor) getReport() *reprisev1.GroupReport {
 	report := assessGroup(g.group, g.cluster.getTopology().Groups[g.group].Addresses, answers)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	for slot, answer := range answers {
+		if answer.report == nil {
+			// What the node has done since its last report would otherwise be dated to the moment of its return.
+			g.counted[slot] = nil
+		}
+	}
 	report.Activity = activity.Clone(g.total)
 	return report
 }

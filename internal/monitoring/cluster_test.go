@@ -149,3 +149,33 @@ func TestActivityNeverDecreases(t *testing.T) {
 		}
 	}
 }
+
+func TestReturningNodeAddsNoEarlierActivity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, group := newFakeCluster()
+		cluster.getStatus()
+		group.setReport(0, nil)
+		cluster.getStatus()
+		time.Sleep(2 * nodeTimeout)
+		for _, step := range []struct{ commitCount, expectedTotal uint64 }{{393, 0}, {400, 7}} {
+			report := newHealthyAnswers()[0].report
+			report.Activity.CommitCount = step.commitCount
+			group.setReport(0, report)
+			total := cluster.getStatus().Activity.CommitCount
+			if total != step.expectedTotal {
+				t.Errorf("after %+v the status has %d commits", step, total)
+			}
+		}
+	})
+}
+
+func TestGroupWithoutLeaderHasNoTransactionCounts(t *testing.T) {
+	for _, hasLeader := range []bool{false, true} {
+		answers := newHealthyAnswers()
+		answers[0].report.State.Serving = hasLeader
+		group := assessGroup(0, make([]string, platform.GroupSize), answers)
+		if (group.OpenTransactionCount != nil) != hasLeader || (group.HeldTransactionCount != nil) != hasLeader {
+			t.Errorf("hasLeader is %t, and the report is %v", hasLeader, group)
+		}
+	}
+}

@@ -1,7 +1,7 @@
 // Rates and latency quantiles, from the differences of consecutive cluster statuses.
 
 /** @typedef {"starts" | "commits" | "aborts" | "overloads" | "outcomeP50" | "outcomeP99" | "logP50" | "logP99"} Metric */
-/** Rates are per second, and latencies in microseconds. @typedef {{[Name in Metric]?: number | undefined}} Metrics */
+/** Rates are per second, and latencies in microseconds. Partial metrics lack some groups. @typedef {{[Name in Metric]?: number | undefined} & {isPartial?: boolean}} Metrics */
 /** A sample without metrics is a gap in the plots. @typedef {{timeMicros: number, cluster: Metrics, groups: Metrics[]}} Sample */
 
 const MAX_SAMPLE_COUNT = 600;
@@ -41,6 +41,16 @@ function computeMetrics(later, earlier, bounds, seconds) {
   };
 }
 
+/**
+ * Only a leader counts transactions, so an interval's activity is known only if the leaders at both ends have reported at both ends.
+ * @param {GroupReport} later @param {GroupReport | undefined} earlier
+ */
+function isActivityKnown(later, earlier) {
+  return [later.leader_slot, earlier?.leader_slot].every(
+    (slot) => slot !== undefined && later.replicas[slot]?.state && earlier?.replicas[slot]?.state,
+  );
+}
+
 /** The latest status, and the samples in strictly increasing order of time. */
 export class ClusterHistory {
   /** @type {ClusterStatus | undefined} */
@@ -58,9 +68,11 @@ export class ClusterHistory {
     const sample = { timeMicros, cluster: {}, groups: [] };
     if (status.activity_epoch === previous.activity_epoch && seconds > 0 && seconds <= MAX_INTERVAL_SECONDS) {
       const bounds = status.bucket_bounds_micros;
-      sample.cluster = computeMetrics(status.activity, previous.activity, bounds, seconds);
+      const isKnown = status.groups.map((group, index) => isActivityKnown(group, previous.groups[index]));
+      if (isKnown.includes(true))
+        sample.cluster = { ...computeMetrics(status.activity, previous.activity, bounds, seconds), isPartial: isKnown.includes(false) };
       sample.groups = status.groups.map((group, index) =>
-        computeMetrics(group.activity, previous.groups[index]?.activity, bounds, seconds),
+        isKnown[index] ? computeMetrics(group.activity, previous.groups[index]?.activity, bounds, seconds) : {},
       );
     }
     // The node's clock can step backwards.

@@ -12,7 +12,7 @@ import {
   renderTable,
 } from "./components.js";
 import { createElement, updateContent } from "./dom.js";
-import { formatBytes, formatDuration, formatInteger, formatLatency, formatRounded, sumIntegers } from "./format.js";
+import { formatBytes, formatDuration, formatInteger, formatLatency, formatRate, markLowerBound, sumIntegers } from "./format.js";
 import { Plot } from "./plot.js";
 
 /** @import { Metrics, Sample } from "./activity.js" */
@@ -23,9 +23,27 @@ import { Plot } from "./plot.js";
 const MAX_EXPANDED_GROUP_COUNT = 2;
 const MAX_OVERVIEW_PROBLEM_COUNT = 8;
 
+/** @typedef {"open_transaction_count" | "held_transaction_count"} CountField */
+
+/** @param {GroupReport} group */
+const hasLeader = (group) => group.leader_slot !== undefined;
+
+/** Without a leader, the replicas that answer may be arbitrarily far behind. @param {GroupReport[]} groups @param {CountField} field */
+function formatTransactionCount(groups, field) {
+  const counts = groups.filter(hasLeader).flatMap((group) => group[field] ?? []);
+  return counts.length > 0 ? markLowerBound(formatInteger(sumIntegers(counts)), counts.length < groups.length) : "–";
+}
+
+/** Only a leader knows the end of the log. @param {GroupReport} group @param {Int64} lag @param {boolean} isPartial */
+const formatLag = (group, lag, isPartial) => (hasLeader(group) ? markLowerBound(formatInteger(lag), isPartial) : "–");
+
+/** Terms and indexes begin at 1, so 0 means that no replica has reported one. @param {Int64} position */
+const formatLogPosition = (position) => (position ? formatInteger(position) : "–");
+
 /** @param {ReplicaReport} replica */
-function listReplicaProblems({ error, state }) {
-  return [error, state?.unready_cause, ...(state?.alarms ?? []).map((alarm) => `Alarm (${alarm.kind}): ${alarm.text}`)].filter(
+function listReplicaProblems({ error, state, skipped }) {
+  const skipText = skipped && `Commits do not wait for its replay (${skipped.reason.replace("_", " ")}): ${skipped.detail ?? ""}`;
+  return [error, state?.unready_cause, skipText, ...(state?.alarms ?? []).map((alarm) => `Alarm (${alarm.kind}): ${alarm.text}`)].filter(
     (text) => text !== undefined,
   );
 }
@@ -33,16 +51,20 @@ function listReplicaProblems({ error, state }) {
 /** @param {GroupReport[]} groups @param {Metrics} metrics */
 function renderTotals(groups, metrics) {
   const replicas = groups.flatMap((group) => group.replicas);
-  /** @type {(status: string, count: bigint) => Content} */
-  const renderCount = (status, count) =>
-    renderLink("transactions", { status, group: groups.length === 1 ? String(groups[0]?.group) : "" }, formatInteger(count));
+  /** @type {(status: string, field: CountField) => Content} */
+  const renderCount = (status, field) =>
+    renderLink(
+      "transactions",
+      { status, group: groups.length === 1 ? String(groups[0]?.group) : "" },
+      formatTransactionCount(groups, field),
+    );
   /** @type {Record<string, Content>} */
   const totals = {
-    "Groups with a leader": `${groups.filter((group) => group.leader_slot !== undefined).length} / ${groups.length}`,
+    "Groups with a leader": `${groups.filter(hasLeader).length} / ${groups.length}`,
     "Replicas ready": `${replicas.filter(({ state }) => state && !state.unready_cause).length} / ${replicas.length}`,
-    "Open transactions": renderCount("open", sumIntegers(groups.map((group) => group.open_transaction_count))),
-    "Held transactions": renderCount("held", sumIntegers(groups.map((group) => group.held_transaction_count))),
-    "Commits per second": formatRounded(metrics.commits),
+    "Open transactions": renderCount("open", "open_transaction_count"),
+    "Held transactions": renderCount("held", "held_transaction_count"),
+    "Commits per second": formatRate(metrics.commits, metrics.isPartial),
     "Outcome latency, p99": formatLatency(metrics.outcomeP99),
   };
   return createElement(
@@ -99,10 +121,19 @@ function renderGroups(groups, sample) {
       ["Health", (group) => renderBadge(group.health)],
       ["Replicas", (group) => group.replicas.map((replica) => renderSlot(group, replica))],
       ["State hash", renderHashAgreement],
-      ["Term", (group) => formatInteger(group.term), "number"],
-      ["Highest lag", (group) => formatInteger(Math.max(...group.replicas.map(({ lag }) => Number(lag)))), "number"],
-      ["Open", (group) => formatInteger(group.open_transaction_count), "number"],
-      ["Commits/s", (group) => formatRounded(sample?.groups[group.group]?.commits), "number"],
+      ["Term", (group) => formatLogPosition(group.term), "number"],
+      [
+        "Highest lag",
+        (group) =>
+          formatLag(
+            group,
+            Math.max(...group.replicas.map(({ lag }) => Number(lag))),
+            group.replicas.some(({ state }) => !state),
+          ),
+        "number",
+      ],
+      ["Open", (group) => formatTransactionCount([group], "open_transaction_count"), "number"],
+      ["Commits/s", (group) => formatRate(sample?.groups[group.group]?.commits), "number"],
       ["p99", (group) => formatLatency(sample?.groups[group.group]?.outcomeP99), "number"],
     ]),
   );
@@ -110,18 +141,22 @@ function renderGroups(groups, sample) {
 
 /** @param {GroupReport} group @param {ClusterStatus} status */
 function renderReplicas(group, status) {
-  const indexes = `term ${formatInteger(group.term)} · commit index ${formatInteger(group.commit_index)} · hashes at index ${formatInteger(group.state_hash_index)}`;
+  const indexes = `term ${formatLogPosition(group.term)} · commit index ${formatLogPosition(group.commit_index)} · hashes at index ${formatLogPosition(group.state_hash_index)}`;
   return renderCard(
     [renderGroupLink(group.group), " ", renderBadge(group.health), " ", renderMuted(indexes)],
     renderTable(group.replicas, [
       ["Slot", ({ slot }) => String(slot)],
       ["Address", ({ address }) => createElement("code", {}, address)],
       ["Role", ({ state }) => renderBadge(state?.role ?? "unreachable")],
-      ["Lag", ({ state, lag }) => state && formatInteger(lag), "number"],
+      ["Lag", ({ state, lag }) => state && formatLag(group, lag, false), "number"],
       ["State hash", (replica) => renderHash(replica.state_hash)],
-      ["State size", ({ state }) => state && formatBytes(state.state_bytes), "number"],
+      ["State size", ({ state }) => state && (state.applied_index ? formatBytes(state.state_bytes) : "–"), "number"],
       ["Disk free", ({ state }) => state?.disk && formatBytes(state.disk.available_bytes), "number"],
-      ["Uptime", ({ state }) => state && formatDuration(Number(status.time_micros) - Number(state.start_time_micros)), "number"],
+      [
+        "Uptime",
+        ({ state }) => !!state?.start_time_micros && formatDuration(Number(status.time_micros) - Number(state.start_time_micros)),
+        "number",
+      ],
       ["Version", ({ state }) => createElement("span", { class: "version", title: state?.version }, state?.version)],
       ["Safe to stop", (replica) => (replica.safe_to_stop ? "yes" : "no")],
       ["Alarms", (replica) => listReplicaProblems(replica).map((text) => createElement("div", { class: "problem" }, text)), "text"],
@@ -140,7 +175,7 @@ function showActivity({ container, signal, watchCluster }, groupNumber) {
         ["Aborts", "aborts", "bad"],
         ["Refused", "overloads", "warning"],
       ],
-      formatRounded,
+      formatRate,
       signal,
     ),
     new Plot(

@@ -13,6 +13,12 @@ export const formatInteger = (value) => INTEGER_FORMAT.format(value);
 /** Keeps all integer digits, and at least three significant digits. @param {number | undefined} value */
 export const formatRounded = (value) => (value === undefined ? "–" : ROUNDED_FORMAT.format(value));
 
+/** A sum that lacks some groups is a lower bound. @param {string} text @param {boolean | undefined} isPartial */
+export const markLowerBound = (text, isPartial) => (isPartial ? `≥ ${text}` : text);
+
+/** @param {number | undefined} rate @param {boolean} [isPartial] */
+export const formatRate = (rate, isPartial) => markLowerBound(formatRounded(rate), isPartial);
+
 /** @param {number | undefined} micros */
 export function formatLatency(micros) {
   if (micros === undefined) return "–";

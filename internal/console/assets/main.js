@@ -106,7 +106,7 @@ async function refreshStatus(signal) {
   return true;
 }
 
-/** Keeps the last content below an error. @param {Parameters<PageContext["loadContent"]>[0]} load @param {AbortSignal} signal */
+/** Keeps the last content, in gray, below an error. @param {Parameters<PageContext["loadContent"]>[0]} load @param {AbortSignal} signal */
 function loadContent(load, signal) {
   const [errorArea, contentArea] = [
     createElement("div", { role: "alert" }),
@@ -118,10 +118,12 @@ function loadContent(load, signal) {
       const { content, isFinal } = await load();
       updateContent(errorArea);
       updateContent(contentArea, content);
+      contentArea.classList.remove("stale");
       return !isFinal;
     } catch (error) {
       if (signal.aborted || handleRefusal(error)) return false;
       updateContent(errorArea, renderError(error));
+      contentArea.classList.add("stale");
       if (contentArea.hasAttribute("aria-busy")) updateContent(contentArea);
       return error instanceof CallError && error.code !== "invalid_argument";
     } finally {

@@ -26,7 +26,7 @@ export class Plot {
   #image = createElement("svg", { class: "plot", height: HEIGHT, tabindex: 0, role: "img" });
   #legend = createElement("div", { class: "legend" });
 
-  /** @param {string} title @param {[label: string, metric: Metric, color: string][]} series @param {(value: number | undefined) => string} formatValue @param {AbortSignal} signal */
+  /** @param {string} title @param {[label: string, metric: Metric, color: string][]} series @param {(value: number | undefined, isPartial?: boolean) => string} formatValue @param {AbortSignal} signal */
   constructor(title, series, formatValue, signal) {
     this.series = series;
     this.formatValue = formatValue;
@@ -102,7 +102,13 @@ export class Plot {
     updateContent(
       this.#legend,
       this.series.map(([label, metric, color]) =>
-        createElement("span", { class: color }, label, " ", createElement("b", {}, this.formatValue(selected?.metrics[metric]))),
+        createElement(
+          "span",
+          { class: color },
+          label,
+          " ",
+          createElement("b", {}, this.formatValue(selected?.metrics[metric], selected?.metrics.isPartial)),
+        ),
       ),
       !!cursorTime && createElement("time", {}, `${formatClock(cursorTime)} UTC`),
     );
