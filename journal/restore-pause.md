@@ -32,6 +32,20 @@ production, and a cluster whose ID has more than 102 bytes cannot be backed up.
 A pause alone would only postpone the aborts. So there is a state in between, in which programs run and timers are
 held: clients repeat their lost proofs, and overdue contracts commit.
 
+## Timeouts
+
+The first version counted only deadlines. A contract with `Select(proof, After(48h))` and a deadline of a week showed as not
+overdue, `resume` asked for no decision, and the manual had clients repeat their writes afterwards. The timeout fired first, and
+a contract that the source had paid expired with a payout of 0.
+
+The status now counts every transaction with an overdue operation timer. Sleeps count too: a sleep in one branch is a timeout for
+a receive in another, and the engine cannot tell. Overdue TTLs are counted but need no decision, because only a transaction that
+runs while the timers are held can still want such a message, and it then gets it.
+
+Under format version 2 an acknowledged message can still be on its way to the home group when the timers start. Waiting for empty
+outboxes in the command would not cover wake-ups in progress, and `Apply` of version 2 is frozen. So `resume` refuses to let overdue
+timeouts fire until the cluster has been raised to version 3, which works during the pause.
+
 ## What the pause lets through
 
 Chunks, verdicts and commits continue. Holding them was the first idea, but a read waits for the prepared transactions

@@ -788,8 +788,16 @@ type RestoreStatus struct {
 	OverdueTransactionIds   []string `protobuf:"bytes,8,rep,name=overdue_transaction_ids,json=overdueTransactionIds,proto3" json:"overdue_transaction_ids,omitempty"`
 	// The endpoints of this node's topology that are not idempotent.
 	NonIdempotentEndpoints []string `protobuf:"bytes,9,rep,name=non_idempotent_endpoints,json=nonIdempotentEndpoints,proto3" json:"non_idempotent_endpoints,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// While holds_timers is set: the other open transactions in which an After, a sleep, a lock timeout or the time limit
+	// of a fetch has passed, and the IDs of the first few.
+	OverdueTimeoutCount uint64   `protobuf:"varint,10,opt,name=overdue_timeout_count,json=overdueTimeoutCount,proto3" json:"overdue_timeout_count,omitempty"`
+	OverdueTimeoutIds   []string `protobuf:"bytes,11,rep,name=overdue_timeout_ids,json=overdueTimeoutIds,proto3" json:"overdue_timeout_ids,omitempty"`
+	// While holds_timers is set: the messages and publications whose TTL has passed.
+	OverdueMessageCount uint64 `protobuf:"varint,12,opt,name=overdue_message_count,json=overdueMessageCount,proto3" json:"overdue_message_count,omitempty"`
+	// The group's active format version, which is the backup's until it is raised.
+	FormatVersion uint32 `protobuf:"varint,13,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -883,6 +891,34 @@ func (x *RestoreStatus) GetNonIdempotentEndpoints() []string {
 		return x.NonIdempotentEndpoints
 	}
 	return nil
+}
+
+func (x *RestoreStatus) GetOverdueTimeoutCount() uint64 {
+	if x != nil {
+		return x.OverdueTimeoutCount
+	}
+	return 0
+}
+
+func (x *RestoreStatus) GetOverdueTimeoutIds() []string {
+	if x != nil {
+		return x.OverdueTimeoutIds
+	}
+	return nil
+}
+
+func (x *RestoreStatus) GetOverdueMessageCount() uint64 {
+	if x != nil {
+		return x.OverdueMessageCount
+	}
+	return 0
+}
+
+func (x *RestoreStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type ResumeRestoreRequest struct {
@@ -1033,7 +1069,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\x94\x03\n" +
+	"\x17GetRestoreStatusRequest\"\xd3\x04\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1043,7 +1079,12 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x16open_transaction_count\x18\x06 \x01(\x04R\x14openTransactionCount\x12:\n" +
 	"\x19overdue_transaction_count\x18\a \x01(\x04R\x17overdueTransactionCount\x126\n" +
 	"\x17overdue_transaction_ids\x18\b \x03(\tR\x15overdueTransactionIds\x128\n" +
-	"\x18non_idempotent_endpoints\x18\t \x03(\tR\x16nonIdempotentEndpoints\"`\n" +
+	"\x18non_idempotent_endpoints\x18\t \x03(\tR\x16nonIdempotentEndpoints\x122\n" +
+	"\x15overdue_timeout_count\x18\n" +
+	" \x01(\x04R\x13overdueTimeoutCount\x12.\n" +
+	"\x13overdue_timeout_ids\x18\v \x03(\tR\x11overdueTimeoutIds\x122\n" +
+	"\x15overdue_message_count\x18\f \x01(\x04R\x13overdueMessageCount\x12%\n" +
+	"\x0eformat_version\x18\r \x01(\rR\rformatVersion\"`\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 type restoreStatusOutput struct {
 	BackupID                string          `json:"backup_id"`
 	OverdueTransactionCount uint64          `json:"overdue_transaction_count"`
+	OverdueTimeoutCount     uint64          `json:"overdue_timeout_count"`
+	OverdueMessageCount     uint64          `json:"overdue_message_count"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
 	Groups                  []restoredGroup `json:"groups"`
 }
@@ -46,6 +50,10 @@ type restoredGroup struct {
 	OpenTransactionCount    uint64    `json:"open_transaction_count"`
 	OverdueTransactionCount uint64    `json:"overdue_transaction_count"`
 	OverdueTransactionIDs   []string  `json:"overdue_transaction_ids"`
+	OverdueTimeoutCount     uint64    `json:"overdue_timeout_count"`
+	OverdueTimeoutIDs       []string  `json:"overdue_timeout_ids"`
+	OverdueMessageCount     uint64    `json:"overdue_message_count"`
+	FormatVersion           uint32    `json:"format_version"`
 }
 
 // checkRestored returns an error unless every group was restored.
@@ -75,6 +83,9 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		group := restoredGroup{
 			Group: status.Group, State: stateRunning, BackupTime: time.UnixMicro(status.BackupTimeMicros).UTC(), OpenTransactionCount: status.OpenTransactionCount,
 			OverdueTransactionCount: status.OverdueTransactionCount, OverdueTransactionIDs: append([]string{}, status.OverdueTransactionIds...),
+			OverdueTimeoutCount: status.OverdueTimeoutCount,
+			OverdueTimeoutIDs:   append([]string{}, status.OverdueTimeoutIds...),
+			OverdueMessageCount: status.OverdueMessageCount, FormatVersion: status.FormatVersion,
 		}
 		if status.IsPaused {
 			group.State = statePaused
@@ -83,6 +94,8 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		}
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
+		output.OverdueTimeoutCount += status.OverdueTimeoutCount
+		output.OverdueMessageCount += status.OverdueMessageCount
 		output.NonIdempotentEndpoints = append(output.NonIdempotentEndpoints, status.NonIdempotentEndpoints...)
 	}
 	slices.Sort(output.NonIdempotentEndpoints)
@@ -99,23 +112,42 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 		return printJSON(command, status)
 	}
 	table := newTable(command.OutOrStdout())
-	fmt.Fprintf(table, "Restored from backup %s.\n\nGROUP\tSTATE\tBACKUP TIME\tOPEN\tOVERDUE\n", status.BackupID)
-	var overdueIDs []string
+	fmt.Fprintf(table, "Restored from backup %s.\n\n", status.BackupID)
+	fmt.Fprintln(table, "GROUP\tSTATE\tBACKUP TIME\tOPEN\tPAST DEADLINE\tPAST TIMEOUT\tPAST TTL")
 	for _, group := range status.Groups {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\n", group.Group, group.State, group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount, group.OverdueTransactionCount)
-		overdueIDs = append(overdueIDs, group.OverdueTransactionIDs...)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\n", group.Group, group.State,
+			group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount,
+			group.OverdueTransactionCount, group.OverdueTimeoutCount, group.OverdueMessageCount)
 	}
-	if len(overdueIDs) > 0 {
-		fmt.Fprintf(table, "\nTransactions past their deadline: %d, among them %q. They abort when the timers run.\n",
-			status.OverdueTransactionCount, overdueIDs[:min(len(overdueIDs), maxPrintedOverdueIDs)])
-	}
+	explainOverdueTimers(table, status)
 	return table.Flush()
+}
+
+func explainOverdueTimers(output io.Writer, status restoreStatusOutput) {
+	var deadlineIDs, timeoutIDs []string
+	for _, group := range status.Groups {
+		deadlineIDs = append(deadlineIDs, group.OverdueTransactionIDs...)
+		timeoutIDs = append(timeoutIDs, group.OverdueTimeoutIDs...)
+	}
+	if len(deadlineIDs) > 0 {
+		fmt.Fprintf(output, "\nTransactions past their deadline: %d, among them %q. They abort when the timers run.\n",
+			status.OverdueTransactionCount, deadlineIDs[:min(len(deadlineIDs), maxPrintedOverdueIDs)])
+	}
+	if len(timeoutIDs) > 0 {
+		fmt.Fprintf(output, "\nTransactions past a timeout or sleep: %d, among them %q. "+
+			"It fires when the timers run, unless their message is repeated before.\n",
+			status.OverdueTimeoutCount, timeoutIDs[:min(len(timeoutIDs), maxPrintedOverdueIDs)])
+	}
+	if status.OverdueMessageCount > 0 {
+		fmt.Fprintf(output, "\nMessages past their TTL: %d. Transactions can receive them until the timers run.\n",
+			status.OverdueMessageCount)
+	}
 }
 
 func newRestoreStatusCommand() *cobra.Command {
 	var flags clusterFlags
 	command := &cobra.Command{
-		Use: "status", Short: "Show the pause of a restored cluster, and the deadlines that have passed", Args: cobra.NoArgs,
+		Use: "status", Short: "Show the pause of a restored cluster, and its overdue timers", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				if err := printRestoreStatus(ctx, command, cluster, flags.printsJSON); err != nil {
@@ -144,7 +176,8 @@ func newRestoreResumeCommand() *cobra.Command {
 		Long: `End the pause of a restored cluster: programs run, requests are sent and starts are accepted.
 
 With --hold-timers no deadline, timeout or TTL ends until the command is run again without it. In between,
-clients can repeat the writes that followed the backup, so that overdue transactions can still commit.`,
+let the clients repeat the writes that followed the backup. Their messages then precede every overdue timeout, and
+overdue transactions can still commit.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.nonIdempotentRequests = strings.ToLower(options.nonIdempotentRequests); !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
@@ -171,7 +204,8 @@ clients can repeat the writes that followed the backup, so that overdue transact
 	options.registerFlags(flags, defaultRestoreTimeout)
 	flags.BoolVar(&options.isSourceStopped, "source-stopped", false, "confirm that the cluster from which the backup was taken no longer runs")
 	flags.BoolVar(&options.holdsTimers, "hold-timers", false, "run programs, but let no deadline, timeout or TTL end yet")
-	flags.BoolVar(&options.abortsOverdue, "abort-overdue", false, "confirm that transactions whose deadline has passed are aborted")
+	flags.BoolVar(&options.abortsOverdue, "abort-overdue", false,
+		"confirm that clients have repeated their writes, so that overdue deadlines and timeouts may fire")
 	flags.StringVar(&options.nonIdempotentRequests, "non-idempotent-requests", "",
 		"`POLICY` for requests that the source cluster may have sent after the backup: unknown (the program gets ErrOutcomeUnknown) or send")
 	command.MarkFlagsMutuallyExclusive("hold-timers", "abort-overdue")
@@ -189,9 +223,26 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if status.OverdueTransactionCount > 0 && !f.holdsTimers && !f.abortsOverdue {
 		err = errors.Join(err, fmt.Errorf("- %d transactions are past their deadline; pass --abort-overdue, or --hold-timers to let them finish first", status.OverdueTransactionCount))
 	}
+	if status.OverdueTimeoutCount > 0 && !f.holdsTimers {
+		err = errors.Join(err, f.checkOverdueTimeouts(status))
+	}
 	if len(status.NonIdempotentEndpoints) > 0 && f.nonIdempotentRequests == "" {
 		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none of them again, or =%s",
 			status.NonIdempotentEndpoints, requestsUnknown, requestsSend))
+	}
+	return err
+}
+
+// checkOverdueTimeouts returns the reasons why the overdue timeouts must not fire yet.
+func (f *resumeFlags) checkOverdueTimeouts(status restoreStatusOutput) (err error) {
+	if !f.abortsOverdue {
+		err = fmt.Errorf("- %d transactions are past a timeout; pass --hold-timers and let the clients "+
+			"repeat their writes, or --abort-overdue if they have", status.OverdueTimeoutCount)
+	}
+	lacksOrdering := func(group restoredGroup) bool { return group.FormatVersion < formatversion.Ordering }
+	if slices.ContainsFunc(status.Groups, lacksOrdering) {
+		err = errors.Join(err, fmt.Errorf("- under the backup's format version an overdue timeout can "+
+			"overtake a repeated message; run 'reprise cluster upgrade --to %d'", formatversion.Ordering))
 	}
 	return err
 }

@@ -2,18 +2,14 @@ package replica
 
 import (
 	"path/filepath"
-	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
 
-const (
-	// overdueTimersPerEvent bounds the time for which GetRestoreStatus occupies the loop.
-	overdueTimersPerEvent = 1024
-	maxOverdueIDCount     = 20
-)
+// overdueTimersPerEvent bounds the time for which GetRestoreStatus occupies the loop.
+const overdueTimersPerEvent = 1024
 
 // LoadedCheckpoint is the state of a backup's checkpoint outside a running replica. Its methods block.
 type LoadedCheckpoint struct {
@@ -52,26 +48,28 @@ func (r *Replica) GetRestoreStatus(done func(*reprisev1.RestoreStatus, *reprisev
 		status := &reprisev1.RestoreStatus{
 			Group: uint32(r.config.Self.Group), BackupId: restoration.GetBackupId(), BackupTimeMicros: restoration.GetBackupTime(),
 			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(), OpenTransactionCount: uint64(r.state.GetUsage().OpenTransactionCount),
+			FormatVersion: r.state.GetFormatVersion(),
 		}
 		if !status.HoldsTimers {
 			done(status, nil)
 			return
 		}
-		r.countOverdueTransactions(r.state.BeginOverdueScan(r.clock.GetTime()), status, done)
+		r.countOverdueTimers(r.state.BeginOverdueScan(r.clock.GetTime()), status, done)
 	})
 }
 
-func (r *Replica) countOverdueTransactions(scan *engine.OverdueScan, status *reprisev1.RestoreStatus, done func(*reprisev1.RestoreStatus, *reprisev1.Error)) {
-	isComplete := r.state.ContinueOverdueScan(scan, overdueTimersPerEvent, func(t *engine.Transaction) {
-		if status.OverdueTransactionCount++; len(status.OverdueTransactionIds) < maxOverdueIDCount {
-			status.OverdueTransactionIds = append(status.OverdueTransactionIds, strings.Clone(t.Id))
-		}
-	})
-	if isComplete {
-		done(status, nil)
-	} else {
-		r.config.Loop.After(0, func() { r.countOverdueTransactions(scan, status, done) })
+func (r *Replica) countOverdueTimers(
+	scan *engine.OverdueScan, status *reprisev1.RestoreStatus, done func(*reprisev1.RestoreStatus, *reprisev1.Error),
+) {
+	isComplete := r.state.ContinueOverdueScan(scan, overdueTimersPerEvent)
+	if !isComplete {
+		r.config.Loop.After(0, func() { r.countOverdueTimers(scan, status, done) })
+		return
 	}
+	status.OverdueTransactionCount, status.OverdueTransactionIds = scan.PastDeadline.Count, scan.PastDeadline.IDs
+	status.OverdueTimeoutCount, status.OverdueTimeoutIds = scan.PastTimeout.Count, scan.PastTimeout.IDs
+	status.OverdueMessageCount = scan.MessageCount
+	done(status, nil)
 }
 
 // ResumeRestore ends the pause of a restored group. It has no effect once the timers are running.

@@ -1,0 +1,72 @@
+package endtoend
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/client"
+)
+
+func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
+	t.Parallel()
+	t.Run("this release", func(t *testing.T) {
+		t.Parallel()
+		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(false)
+	})
+	t.Run("previous release", func(t *testing.T) {
+		t.Parallel()
+		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+backdatingFlag)
+		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
+		startOrderingCluster(t, node, program).checkOverdueTimeouts(true)
+	})
+}
+
+// checkOverdueTimeouts takes a backup of a backdated cluster, and restores it with this release at the present date.
+func (h orderingHarness) checkOverdueTimeouts(needsUpgrade bool) {
+	t := h.T
+	var delivered []client.StartRequest
+	var proofs []client.Message
+	for index, name := range []string{"paused-local", "paused-remote", "held-local", "held-remote"} {
+		key := h.findName(name, index%2)
+		delivered = append(delivered, newWaiter(h.findName(name, 0), "receive", time.Hour, key))
+		proofs = append(proofs, newProofFrom("carrier", key))
+	}
+	undelivered := newWaiter("undelivered", "receive", time.Hour, "unused")
+	pastDeadline := newWaiter("past-deadline", "receive", time.Hour, "unused")
+	pastDeadline.Deadline = 2 * time.Hour
+	holder, blocked := newWaiter("holder", "lock", time.Hour, "x", "y"), newWaiter("blocked", "lock", time.Hour, "x")
+	h.programs.startAll(delivered...)
+	h.programs.startAll(undelivered, pastDeadline, holder, newWaiter("not-due", "receive", 20*24*time.Hour, "unused"))
+	h.waitForDescription(holder.ID, "proofs")
+	h.programs.startAll(blocked)
+	buffered := newProofFrom("buffered", "buffered")
+	buffered.TTL = time.Hour
+	h.programs.sendAll(buffered)
+	backupDirectory, directory := t.TempDir(), t.TempDir()
+	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
+	h.cluster.Stop()
+
+	requireCommand(t, true, "Restored", "restore", "dev", backupDirectory, "--data-dir", directory)
+	h = openOrderingCluster(t, getNodeExecutable(), directory)
+	h.requireOutput(0, []string{"restore", "status"},
+		"past their deadline: 1,", "past a timeout or sleep: 6,", `"blocked"`, `"undelivered"`, "past their TTL: 1.")
+	h.requireCommand(false, "6 transactions are past a timeout", "restore", "resume", "--source-stopped")
+	h.programs.sendAll(proofs[:2]...)
+	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers")
+	repeated := newWaiter("repeated", "receive", 0, "buffered")
+	h.programs.startAll(repeated)
+	h.programs.sendAll(newProofFrom("release", holder.ID))
+	h.requireResults("buffered", repeated)
+	h.requireResults("locked", holder, blocked)
+	h.programs.sendAll(proofs[2:]...)
+
+	resumeArguments := []string{"restore", "resume", "--source-stopped", "--abort-overdue"}
+	if needsUpgrade {
+		h.requireCommand(false, "run 'reprise cluster upgrade --to 3'", resumeArguments...)
+		h.requireCommand(true, "", "cluster", "upgrade", "--to", "3")
+	}
+	h.requireCommand(true, "running", resumeArguments...)
+	h.requireResults("carrier", delivered...)
+	h.requireResults("timeout", undelivered)
+	h.requireResults("deadline", pastDeadline)
+}
