@@ -127,7 +127,7 @@ func (w *workload) contendForTransactionID() {
 			Kind: script.KindStart, Key: id, Duration: newChildDeadline(time.Hour),
 			Child: &script.Script{Instructions: []script.Instruction{credit}},
 		}
-		if w.drawChance(0.15) && w.Checker.HasFormatVersion(formatversion.StartReservations+1) {
+		if w.drawChance(0.15) && w.Checker.HasFormatVersion(formatversion.StartReservations) {
 			start.Destination = "unknown"
 		}
 		w.Schedule(drawElement(w.random, 0, w.drawDelay()), func() {

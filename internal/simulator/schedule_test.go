@@ -20,6 +20,8 @@ var requiredEvents = []string{
 	"abort before release", "cancellation disabled", "timeout of OPERATION_KIND_LOCK", "timeout of OPERATION_KIND_SELECT",
 	"deadlock", "rejected message", "message precedes an overdue timeout", "timeout precedes an accepted message",
 	"message precedes a timeout after a restore", "log: raised the format version",
+	"abort with start_conflict", "abort with invalid_argument", "identical start by a transaction",
+	"write refused with ERROR_CODE_CONFLICT",
 	"voided step", "mispredicted step", "wake-up spans entries", "repeated replay", "exclusion",
 	"repeated fetch", "fetch with unknown outcome", "write with unknown outcome", "duplicate write",
 	"write refused with ERROR_CODE_OVERLOADED", "replica discards its data", "recovered from data loss", "operator vouches",

@@ -73,7 +73,7 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 		addAttempt(writeKey{id: cancellation.Id, isCancellation: true})
 		wasStarted[cancellation.Id] = c.getTransaction(cancellation.Id).start != nil
 	}
-	detectsConflicts := c.HasFormatVersion(formatversion.StartReservations + 1)
+	detectsConflicts := c.HasFormatVersion(formatversion.StartReservations)
 	return func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 		results := ListResults(response, err, len(writes))
 		if detectsConflicts {
@@ -134,7 +134,7 @@ func (c *Checker) checkCancellationResult(t *transaction, result *reprisev1.Writ
 		isValid = t.start != nil && (t.disablesCancellation() || isCommitted)
 	case result.Error != nil:
 	case result.Duplicate:
-		isValid = t.start != nil
+		isValid = t.start != nil && !isCommitted
 	default:
 		isValid = t.isCancelled
 	}

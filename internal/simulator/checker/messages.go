@@ -85,7 +85,7 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 		}
 	}
 	added := c.addMessage(content, accepted.Ttl, accepted.Consumers)
-	added.isComparable = c.HasFormatVersion(formatversion.StartReservations + 1)
+	added.isComparable = c.HasFormatVersion(formatversion.StartReservations)
 	added.timerStart, added.ttl = timerStart, cmp.Or(accepted.Ttl, limits.DefaultMessageTTL.Microseconds())
 }
 

@@ -136,7 +136,7 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
 	t.groupTimes, t.timerStart = c.listGroupTimes(), timerStart
-	t.reservesStarts = c.HasFormatVersion(formatversion.StartReservations + 1)
+	t.reservesStarts = c.HasFormatVersion(formatversion.StartReservations)
 	t.bindContent(startContent{start.Program, start.Input})
 	c.addOperations(t, start.Step, timerStart)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
@@ -317,7 +317,7 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 		isJustified = t.hasExhaustedWorker
 	case abortcode.Overflow:
 		isJustified = t.hasLargeCredit()
-	case "start_conflict":
+	case abortcode.StartConflict:
 		isJustified = slices.ContainsFunc(listStartEffects(t.decodeCompletion()), c.isConflictingStart)
 	case abortcode.InvalidArgument:
 		if !slices.ContainsFunc(listStartEffects(t.decodeCompletion()), isInvalidStart) {

@@ -76,7 +76,7 @@ func TestTwoLostDisksAreRebuiltAndCarryTheGroup(t *testing.T) {
 				return slices.Contains(damaged, s.FindLeader(0))
 			})
 			for _, id := range ids {
-				s.require(s.WaitForResult(s.Start(id, script.ProgramName, newScript(), 0)).Duplicate, "%s starts again", id)
+				s.require(s.WaitForResult(s.Start(id, script.ProgramName, newScript(s.newTallyCredit(0)), 0)).Duplicate, "%s starts again", id)
 			}
 			s.Send(newMessage(script.JobsChannel, "key", "proof"))
 			s.requireOutcome(suspended, committed)

@@ -111,7 +111,7 @@ func TestPauseSurvivesFailover(t *testing.T) {
 		stopNodes(leader)
 		successor := s.waitForSuccessor(leader)
 		s.requireOutcome(expiring, abortcode.Deadline)
-		results := s.waitForResults(s.submitOnce(successor, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart("new", 0), newStart(ids[0], 0)}}))
+		results := s.waitForResults(s.submitOnce(successor, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart("new", 0), newStart(ids[0], 0, newSelect(0, script.Source{IsTopic: true, Key: "key"}))}}))
 		s.require(strings.Contains(results[0].Error.GetMessage(), "is paused") && results[1].Duplicate, "the starts have the results %v", results)
 		s.require(!slices.ContainsFunc(ids, func(id string) bool { return !s.findOpen(0, id).IsRunnable() }), "a transaction has taken a step")
 

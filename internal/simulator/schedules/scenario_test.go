@@ -205,11 +205,15 @@ func (s *scenario) startSuspended(home int, instructions ...script.Instruction) 
 	return id
 }
 
+func (s *scenario) newTallyCredit(owner int) script.Instruction {
+	return script.Instruction{Kind: script.KindAddTally, Key: s.FindTransactionID("tally", owner), Amount: 1}
+}
+
 // commitTransactions commits count transactions one after the other.
 func (s *scenario) commitTransactions(home, count int) (ids []string) {
 	s.t.Helper()
 	for range count {
-		ids = append(ids, s.startScript(home, script.Instruction{Kind: script.KindAddTally, Key: s.FindTransactionID("tally", home), Amount: 1}))
+		ids = append(ids, s.startScript(home, s.newTallyCredit(home)))
 		s.requireOutcome(ids[len(ids)-1], committed)
 	}
 	return ids

@@ -37,8 +37,11 @@ var bugs = []bug{
 	{"timeout-fails-sent-fetch", "engine/fetch.go", " || state.FirstSendTime != 0 || ", " || "},
 	{"commit-with-two-attestations", "leader/verdicts.go", "matching.getCount() < platform.Majority {", "matching.getCount() < 2 {"},
 	{"ignore-attested-hashes", "leader/verdicts.go", "hash == r.candidates[position].hash {", "hash != (engine.Digest{}) {"},
-	{"skip-history-lookup", "leader/admission.go", "w.isDuplicate = exists[i]", "w.isDuplicate = exists[i] && w.start == nil"},
-	{"skip-message-deduplication", "leader/admission.go", "w.isDuplicate = exists[i]", "w.isDuplicate = exists[i] && w.message == nil"},
+	{"skip-history-lookup", "leader/duplicates.go", "if exists[i] {", "if exists[i] && w.start == nil {"},
+	{"skip-message-deduplication", "leader/duplicates.go",
+		"if receipts[i].Exists {", "if receipts[i].Exists && w.message == nil {"},
+	{"ignore-id-reservation", "leader/child_starts.go",
+		"case reservation == nil:", "case reservation == nil || w.start != nil:"},
 	{"no-chunk-deduplication", "leader/streams.go",
 		"if chunk.Sequence <= position.LastReceived {", "if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\nchunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
 			"entry := &m.proposer.reserveBytes(0).entry\nentry.Chunks = append(entry.Chunks, chunk)"},
