@@ -4,6 +4,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise"
@@ -14,6 +15,7 @@ type payment struct {
 	From, To string
 	Amount   int64
 	// FaultyNode is a part of the data directory's path on the node where the program takes another path.
+	// Spaces separate those of several nodes.
 	FaultyNode string
 	// Fault is "request" for a different reservation, and "effect" for a different transfer.
 	Fault string
@@ -21,7 +23,8 @@ type payment struct {
 
 func pay(tx *reprise.Tx, p payment) (int64, error) {
 	reserved, transferred := p.Amount, p.Amount
-	if path, _ := os.Executable(); p.FaultyNode != "" && strings.Contains(path, p.FaultyNode) {
+	path, _ := os.Executable()
+	if slices.ContainsFunc(strings.Fields(p.FaultyNode), func(part string) bool { return strings.Contains(path, part) }) {
 		if p.Fault == "request" {
 			reserved++
 		}

@@ -1,0 +1,28 @@
+package datastore
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
+	address := getAddress(0)
+	for name, useValue := range map[string]func(*Store){
+		"Get":        func(s *Store) { s.Get(address) },
+		"Put":        func(s *Store) { s.Put(address, []byte{7}) },
+		"Peek":       func(s *Store) { s.Peek([][]byte{address}, func([][]byte, error) {}) },
+		"Checkpoint": func(s *Store) { s.Checkpoint("/node/checkpoint", func(error) {}) },
+	} {
+		f := newFixture(t, 1, false)
+		f.store.Put(address, []byte{100})
+		f.store.Get(address)[0]++
+		f.machine.Post(0, func() { useValue(f.store) })
+		f.world.RunUntil(func() bool { return f.machine.GetLastError() != nil }, time.Second)
+		if cause := f.machine.GetLastError(); !errors.Is(cause, platform.ErrDamagedMemory) {
+			t.Errorf("%s: the replica has stopped with %v, expected ErrDamagedMemory", name, cause)
+		}
+	}
+}
