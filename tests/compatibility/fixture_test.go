@@ -48,6 +48,8 @@ type manifest struct {
 	AuditHash     string `json:"audit_hash"`
 	ClusterChecks []step `json:"cluster_checks"`
 	BackupChecks  []step `json:"backup_checks"`
+	// WorkerProtocol is the version of the deployed worker. The fixtures of version 1 omit it.
+	WorkerProtocol uint32 `json:"worker_protocol"`
 }
 
 func getFixturePath(name string) string { return filepath.Join("testdata", "fixtures", name+".zip") }
@@ -80,7 +82,7 @@ func TestFixturesOfEveryRelease(t *testing.T) {
 
 func verifyFixture(t *testing.T, path string) {
 	directory, stored := extractFixture(t, path)
-	w := newWorkspace(t, directory, time.Until(stored.CreationTime.Add(fixtureAge)))
+	w := newWorkspace(t, directory, time.Until(stored.CreationTime.Add(fixtureAge)), max(stored.WorkerProtocol, 1))
 	t.Run("data_directories", func(t *testing.T) { verifyDataDirectories(w.bindTest(t), &stored) })
 	t.Run("backup", func(t *testing.T) { verifyBackup(w.bindTest(t), &stored) })
 	t.Run("audit_file", func(t *testing.T) { verifyAuditFile(w.bindTest(t), &stored) })

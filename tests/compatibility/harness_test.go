@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/previousrelease"
 	"github.com/gendry-freight/reprise/internal/signing"
 	"github.com/gendry-freight/reprise/internal/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -30,6 +31,7 @@ const (
 	priceAtWriting, priceAtOpening = 150, 170
 	// workerName is the file that a launcher looks for.
 	workerName      = "compatibility-worker"
+	workerPackage   = "tests/compatibility/testdata/program"
 	wallClockOffset = "github.com/gendry-freight/reprise/internal/eventloop.wallClockOffsetText"
 )
 
@@ -59,18 +61,27 @@ type workspace struct {
 	directory string
 }
 
-// newWorkspace builds the worker, and a reprise executable whose replicas add clockOffset to the date.
-func newWorkspace(t *testing.T, directory string, clockOffset time.Duration) *workspace {
+// newWorkspace builds a worker of workerProtocol, and a reprise executable whose replicas add clockOffset to the date.
+func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, workerProtocol uint32) *workspace {
 	w := &workspace{directory: directory}
-	for _, arguments := range [][]string{
-		{"-o", w.getPath(workerName), "-trimpath", "./testdata/program"},
-		{"-o", w.getPath("reprise"), fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset), "../../cmd/reprise"},
-	} {
-		if output, err := exec.Command("go", append([]string{"build", "-buildvcs=false"}, arguments...)...).CombinedOutput(); err != nil {
-			t.Fatalf("go build %q: %v\n%s", arguments, err, output)
-		}
+	buildWorker := buildPresent
+	if workerProtocol == 1 {
+		buildWorker = previousrelease.Build
 	}
+	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)
+	testkit.RequireNoError(t, buildWorker(t.Context(), w.getPath(workerName), workerPackage, "-trimpath"))
+	testkit.RequireNoError(t, buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise", linkerFlags))
 	return w.bindTest(t)
+}
+
+// buildPresent is previousrelease.Build for this source tree.
+func buildPresent(ctx context.Context, outputPath, packagePath string, flags ...string) error {
+	arguments := append([]string{"build", "-buildvcs=false", "-o", outputPath}, flags...)
+	output, err := exec.CommandContext(ctx, "go", append(arguments, "../../"+packagePath)...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("go build %s: %w\n%s", packagePath, err, output)
+	}
+	return nil
 }
 
 // bindTest returns the same directory for a subtest, with a timeout of its own.
@@ -138,11 +149,16 @@ func (w *workspace) startCluster(directory string, price int) *runningCluster {
 		_, _ = writer.Write(reply)
 	}))
 	w.Cleanup(endpoint.Close)
-	nodes, err := localcluster.Start(w.ctx, localcluster.Config{
+	return w.startNodes(localcluster.Config{
 		Binary: w.getPath("reprise"), Directory: w.getPath(directory), GroupCount: groupCount,
 		Endpoints: map[string]topology.Endpoint{"prices": {URL: endpoint.URL, Idempotent: true, PublicKeys: []string{getEndpointPublicKey()}}},
 		Settings:  topology.Settings{Retention: topology.Duration(limits.MaxDuration), SnapshotLogBytes: snapshotLogBytes},
 	})
+}
+
+func (w *workspace) startNodes(config localcluster.Config) *runningCluster {
+	w.Helper()
+	nodes, err := localcluster.Start(w.ctx, config)
 	w.requireNoError(err)
 	w.Cleanup(func() {
 		for _, exit := range nodes.GetUnexpectedExits() {

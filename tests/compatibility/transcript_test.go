@@ -15,8 +15,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/wire"
 	"github.com/gendry-freight/reprise/internal/worker/protocol"
 	"github.com/gendry-freight/reprise/internal/workerpool"
 )
@@ -27,6 +29,9 @@ const (
 	requestsName  = "requests"
 	responsesName = "responses"
 )
+
+// presentWorkerName is the worker with the present SDK.
+const presentWorkerName = "present-worker"
 
 // recorderScript takes the worker's place while a fixture is written, and copies what it exchanges with its node.
 const recorderScript = `#!/bin/sh
@@ -137,6 +142,7 @@ func requireEqualResults(w *workspace, actual, expected []*programpb.TaskResult)
 func verifyTranscripts(w *workspace) {
 	directories, err := filepath.Glob(w.getPath(transcriptsName, "*"))
 	w.requireNoError(err)
+	w.requireNoError(buildPresent(w.ctx, w.getPath(presentWorkerName), workerPackage, "-trimpath"))
 	taskCounts := map[programpb.TaskKind]int{}
 	for _, directory := range directories {
 		recorded := readTranscript(w, filepath.Join(transcriptsName, filepath.Base(directory)))
@@ -176,7 +182,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 	output, err := os.Create(w.getPath(responsesName))
 	w.requireNoError(err)
 	defer output.Close()
-	command := exec.CommandContext(w.ctx, w.getPath(workerName), recorded.arguments...)
+	command := exec.CommandContext(w.ctx, w.getPath(presentWorkerName), recorded.arguments...)
 	command.Env, command.ExtraFiles = []string{}, []*os.File{requests, output}
 	if text, err := command.CombinedOutput(); err != nil {
 		w.Fatalf("the worker of %s: %v\n%s", recorded.name, err, text)
@@ -190,7 +196,26 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 			}
 		}
 	}
+	if expected.manifest.ProtocolVersion == 1 {
+		for _, result := range actual.results {
+			result.Step = convertStepToProtocol1(w, result.Step)
+		}
+	}
 	requireEqualResults(w, actual.results, expected.results)
+}
+
+// convertStepToProtocol1 removes the readings, and reduces each payload to its CBOR part.
+func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
+	var step programpb.Step
+	var completion programpb.Completion
+	w.requireNoError(proto.Unmarshal(encoded, &step))
+	w.requireNoError(proto.Unmarshal(step.Completion, &completion))
+	completion.Result = payload.Split(completion.Result).CBOR
+	for _, effect := range completion.Effects {
+		effect.Value = payload.Split(effect.Value).CBOR
+	}
+	step.Readings, step.Completion = nil, wire.Encode(&completion)
+	return wire.Encode(&step)
 }
 
 func listDeclarations(manifest *programpb.Manifest) [][]string {

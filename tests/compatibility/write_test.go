@@ -25,6 +25,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/worker/protocol"
 )
 
 const (
@@ -49,7 +50,7 @@ func TestWriteFixture(t *testing.T) {
 			t.Fatalf("%s exists, and a fixture is never overwritten", path)
 		}
 	}
-	w := newWorkspace(t, t.TempDir(), 0)
+	w := newWorkspace(t, t.TempDir(), 0, protocol.Version)
 	w.requireNoError(os.Rename(w.getPath(workerName), w.getPath(workerName+".recorded")))
 	w.requireNoError(os.WriteFile(w.getPath(workerName), []byte(recorderScript), 0o700))
 	archive := archiveFixture(w, populateCluster(w))
@@ -72,7 +73,7 @@ func TestWriteFixture(t *testing.T) {
 // unacknowledged message to group 1 in each.
 func populateCluster(w *workspace) *manifest {
 	c := w.startCluster(clusterName, priceAtWriting)
-	stored := &manifest{Version: manifestVersion, CreationTime: time.Now().UTC(), ClusterID: c.nodes.GetTopology().ClusterID}
+	stored := &manifest{Version: manifestVersion, WorkerProtocol: protocol.Version, CreationTime: time.Now().UTC(), ClusterID: c.nodes.GetTopology().ClusterID}
 	launcher := newLauncher("")
 	w.requireNoError(os.WriteFile(w.getPath(launcherName), launcher, 0o700))
 	_, err := c.client.Deploy(w.ctx, launcher)

@@ -1,0 +1,179 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/previousrelease"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// The builds of testdata/upgraded, each a worker and a client.
+const (
+	oldBuild, oldRenamedBuild = "old", "old-renamed"
+	newBuild, newRenamedBuild = "new", "new-renamed"
+)
+
+// The client's order, by the rules of worker protocol 1 and by those of encoding/json.
+const (
+	oldOrder = "7 [1 2] 2027-01-08T00:00:00Z 2 int64(3)"
+	newOrder = "7 [1 2] 2027-01-08T09:00:00+09:00 2 float64(3)"
+)
+
+// nodeLinkName is the symbolic link through which the nodes start.
+const nodeLinkName = "node"
+
+func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T) {
+	c := startPreviousRelease(t)
+	c.deployBuild(oldBuild)
+	c.runClient(oldBuild, "store", "old-store")
+	for _, id := range []string{"pinned", "migrated", "slot-0", "slot-1", "slot-2", "slot-3", "slot-4"} {
+		c.runClient(oldBuild, "settle", id)
+	}
+	const lostSurcharge = `field "surcharge" was read, and would be ignored`
+	c.requireMigration(oldRenamedBuild, 0, 7, lostSurcharge)
+
+	// Below format version 3, every client gets the rules of protocol 1 from the nodes of both releases.
+	c.requireNoError(errors.Join(os.Remove(c.getPath(nodeLinkName)), os.Symlink("reprise", c.getPath(nodeLinkName))))
+	for slot := range platform.GroupSize {
+		for group := range groupCount {
+			c.requireNoError(c.nodes.Restart(platform.NodeID{Group: group, Slot: slot}))
+		}
+		c.requireNoError(c.nodes.WaitUntilReady(c.ctx))
+		c.requireReceipt(newBuild, fmt.Sprint("slot-", slot), oldOrder, oldOrder, oldOrder, oldOrder)
+		c.runClient(newBuild, "settle", fmt.Sprint("mixed-", slot))
+		c.requireReceipt(oldBuild, fmt.Sprint("mixed-", slot), oldOrder, oldOrder, oldOrder, oldOrder)
+	}
+	_, err := c.client.Stage(c.ctx, c.readFile(newBuild))
+	if err == nil || !strings.Contains(err.Error(), "requires format version 3") {
+		t.Fatalf("staging the new SDK at format version 2 ends with %v, expected a refusal", err)
+	}
+	c.pollUntilNoError(func() error { return c.client.RaiseFormatVersion(c.ctx, 3) })
+
+	// The log now has the exact values, and the old worker still gets its own encoding.
+	c.runClient(oldBuild, "settle", "pinned")
+	c.runClient(newBuild, "settle", "exact-input")
+	input := json.RawMessage(`{"rate":19.90,"extra":2.0}`)
+	_, err = c.client.Start(c.ctx, client.StartRequest{ID: "json-input", Program: "settle", Input: input})
+	c.requireNoError(err)
+	c.deployBuild(newBuild)
+	c.runClient(newBuild, "settle", "old-map-value")
+	c.requireReceipt(newBuild, "old-map-value", newOrder, newOrder, oldOrder, newOrder)
+	c.runClient(newBuild, "store", "new-store")
+	c.requireReceipt(newBuild, "pinned", oldOrder, oldOrder, oldOrder, oldOrder)
+	const jsonOrder = "0 [0 0] 0001-01-01T00:00:00Z 19.9 float64(2)"
+	c.requireReceipt(oldBuild, "json-input", jsonOrder, oldOrder, oldOrder, jsonOrder)
+	c.runClient(newBuild, "settle", "old-client")
+	c.requireReceipt(oldBuild, "old-client", newOrder, oldOrder, newOrder, oldOrder)
+
+	// The new SDK would read another offset and another type of number from this input.
+	c.requireMigration(newBuild, 1, 1, `reads the input differently: field "Due"`)
+	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, oldOrder, oldOrder)
+	c.requireMigration(newRenamedBuild, 0, 1, `"surcharge" was read, and would be ignored`)
+	address := "--address=" + c.nodes.GetClientAddresses()[0]
+	c.runReprise("deploy", newBuild, "--migrate", address)
+	c.requireMigration(newRenamedBuild, 0, 1, lostSurcharge)
+	c.requireMigration(oldRenamedBuild, 0, 1, lostSurcharge)
+	c.requireMigration(oldBuild, 1, 0, "")
+	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, strings.Replace(oldOrder, "int64", "float64", 1))
+
+	for id, build := range map[string]string{"pinned": oldBuild, "json-input": oldBuild, "migrated": newBuild} {
+		c.runReprise("export", id, "--output", id+".json", address)
+		c.runReprise("verify", id+".json", "--executable", build)
+	}
+	c.verifyNodesKeptTheirData()
+}
+
+func startPreviousRelease(t *testing.T) *runningCluster {
+	w := (&workspace{directory: t.TempDir()}).bindTest(t)
+	const packagePath, renamed = "tests/compatibility/testdata/upgraded", "-ldflags=-s -X main.variant=renamed"
+	var builds errgroup.Group
+	builds.Go(func() error { return previousrelease.Build(t.Context(), w.getPath("previous"), "cmd/reprise") })
+	builds.Go(func() error {
+		return previousrelease.Build(t.Context(), w.getPath(oldBuild), packagePath, "-ldflags=-s")
+	})
+	builds.Go(func() error {
+		return previousrelease.Build(t.Context(), w.getPath(oldRenamedBuild), packagePath, renamed)
+	})
+	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise") })
+	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newBuild), packagePath, "-ldflags=-s") })
+	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newRenamedBuild), packagePath, renamed) })
+	w.requireNoError(errors.Join(builds.Wait(), os.Symlink("previous", w.getPath(nodeLinkName))))
+
+	endpoint := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		// No program reads the currency, which must not prevent a migration.
+		_, _ = io.WriteString(writer, `{"base":98000,"surcharge":14700,"currency":"EUR"}`)
+	}))
+	t.Cleanup(endpoint.Close)
+	return w.bindTest(t).startNodes(localcluster.Config{
+		Binary: w.getPath(nodeLinkName), Directory: w.getPath(clusterName), GroupCount: groupCount,
+		Endpoints: map[string]topology.Endpoint{"quotes": {URL: endpoint.URL, Idempotent: true}},
+	})
+}
+
+func (c *runningCluster) deployBuild(build string) {
+	c.Helper()
+	_, err := c.client.Deploy(c.ctx, c.readFile(build))
+	c.requireNoError(err)
+}
+
+// runClient returns the client's output. After the action "settle", it waits until the reply is recorded.
+func (c *runningCluster) runClient(build, action, id string) string {
+	c.Helper()
+	addresses := strings.Join(c.nodes.GetClientAddresses(), ",")
+	output, err := exec.CommandContext(c.ctx, c.getPath(build), "client", addresses, action, id).CombinedOutput()
+	if err != nil {
+		c.Fatalf("the %s client's action %s on %q: %v\n%s", build, action, id, err, output)
+	}
+	if action == "settle" {
+		c.pollUntilNoError(func() error {
+			description, err := c.client.DescribeTransaction(c.ctx, id)
+			if err == nil && !strings.Contains(description.String(), "deliveries") {
+				return fmt.Errorf("%q does not wait for its delivery: %v", id, description)
+			}
+			return err
+		})
+	}
+	return string(output)
+}
+
+// requireReceipt ends a transaction with the client of build. The first three orders are what the program has read,
+// and result is what the client has read.
+func (c *runningCluster) requireReceipt(build, id, input, message, mapValue, result string) {
+	c.Helper()
+	actual := c.runClient(build, "deliver", id)
+	if expected := strings.Join([]string{"112700", input, message, mapValue, result}, "; "); actual != expected {
+		c.Fatalf("the %s client has read the receipt of %q as\n%s, expected\n%s", build, id, actual, expected)
+	}
+}
+
+// requireMigration checks the dry run of a migration to build.
+func (c *runningCluster) requireMigration(build string, migratedCount, failedCount uint64, expectedReason string) {
+	c.Helper()
+	target, err := c.client.Stage(c.ctx, c.readFile(build))
+	c.requireNoError(err)
+	report, err := c.client.Migrate(c.ctx, target.ID, client.MigrateOptions{DryRun: true})
+	c.requireNoError(err)
+	if report.MigratedCount != migratedCount || report.FailedCount != failedCount {
+		c.Fatalf("the migration to %s reports %+v, expected %d migrated and %d failed",
+			build, report, migratedCount, failedCount)
+	}
+	for _, failure := range report.Failures {
+		if !strings.Contains(failure.Reason, expectedReason) {
+			c.Fatalf("the migration to %s reports %v, expected the reason %q", build, failure, expectedReason)
+		}
+	}
+}
