@@ -81,10 +81,11 @@ type messageSource[T any] struct {
 
 func declareSource[T any](kind keyspace.Kind, name string) messageSource[T] {
 	execution.DeclareMessageType[T](kind, name)
-	return messageSource[T]{kind: kind, name: name, checkValue: func(_ *execution.Execution, choice *programpb.Choice) error {
+	checkValue := func(_ *execution.Execution, choice *programpb.Choice) error {
 		_, err := execution.DecodeMessage[T](choice.Value)
 		return err
-	}}
+	}
+	return messageSource[T]{kind: kind, name: name, checkValue: checkValue}
 }
 
 func (s messageSource[T]) newReceiver(keyParts []string) Receiver[T] {

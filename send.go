@@ -20,7 +20,7 @@ func (k TopicKey[T]) Publish(tx *Tx, value T, options ...MessageOption) {
 	emitMessage(tx, k.pattern, value, options)
 }
 
-func emitMessage(tx *Tx, key execution.Case, value any, options []MessageOption) {
+func emitMessage[T any](tx *Tx, key execution.Case, value T, options []MessageOption) {
 	e := tx.execution
 	e.Require(key.Err)
 	effect := &programpb.Effect{

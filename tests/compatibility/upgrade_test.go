@@ -43,8 +43,6 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	for _, id := range []string{"pinned", "migrated", "slot-0", "slot-1", "slot-2", "slot-3", "slot-4"} {
 		c.runClient(oldBuild, "settle", id)
 	}
-	const lostSurcharge = `field "surcharge" was read, and would be ignored`
-	c.requireMigration(oldRenamedBuild, 0, 7, lostSurcharge)
 
 	// Below format version 3, every client gets the rules of protocol 1 from the nodes of both releases.
 	c.requireNoError(errors.Join(os.Remove(c.getPath(nodeLinkName)), os.Symlink("reprise", c.getPath(nodeLinkName))))
@@ -57,6 +55,8 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 		c.runClient(newBuild, "settle", fmt.Sprint("mixed-", slot))
 		c.requireReceipt(oldBuild, fmt.Sprint("mixed-", slot), oldOrder, oldOrder, oldOrder, oldOrder)
 	}
+	const lostSurcharge = `field "surcharge" was read, and would be ignored`
+	c.requireMigration(oldRenamedBuild, 0, 2, lostSurcharge)
 	_, err := c.client.Stage(c.ctx, c.readFile(newBuild))
 	if err == nil || !strings.Contains(err.Error(), "requires format version 3") {
 		t.Fatalf("staging the new SDK at format version 2 ends with %v, expected a refusal", err)

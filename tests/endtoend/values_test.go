@@ -49,7 +49,7 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 		h.postJSON("Start", start, http.StatusOK)
 		h.postJSON("Send", fmt.Sprintf(`{"id":"m","name":%q,"key":%q,"payload":%s}`, channel, jsonID, text), http.StatusOK)
 		h.requireCommand(true, "", "tx", "start", "store", commandID, "--input", text)
-		h.requireCommand(true, "", "send", channel, commandID, "--id", "m", "--payload", text)
+		h.requireCommand(true, "", "tx", "send", channel, commandID, "--id", "m", "--payload", text)
 		h.startTransaction(goID, "store", expected)
 		_, err := h.client.Send(h.ctx, client.Message{ID: "m", Name: channel, Key: []string{goID}, Payload: expected})
 		h.requireNoError(err)
