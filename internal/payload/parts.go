@@ -84,6 +84,8 @@ func (p Parts) Validate() error {
 	switch {
 	case p.Encoding < EncodingProtocol1 || p.Encoding > EncodingCBOR:
 		return fmt.Errorf("encoding %d is unknown", p.Encoding)
+	case len(p.CBOR) >= len(headerStart) && string(p.CBOR[:len(headerStart)]) == headerStart:
+		return errors.New("the CBOR tags 0xE500 to 0xE5FF are reserved")
 	case len(p.JSON) == 0:
 		return validateCBOR(p.CBOR)
 	case p.Encoding != EncodingJSON || len(p.CBOR) == 0:

@@ -89,15 +89,17 @@ func unmarshalValue(data []byte, target any, strict bool) error {
 		pointer.Elem().SetZero()
 		return nil
 	}
-	parts, traits := Split(data), getTraits(pointer.Type())
+	parts, traits := Split(data), getTraits(pointer.Type().Elem())
 	if parts.Encoding == EncodingProtocol1 || parts.Encoding == EncodingCBOR && traits.customizesCBOR {
 		return unmarshalCBOR(parts.CBOR, target, strict)
 	}
-	if traits.isPlain && len(parts.JSON) == 0 && pointer.Elem().IsZero() {
+	if traits.isPlain && len(parts.JSON) == 0 && (!traits.hasReferences || pointer.Elem().IsZero()) {
 		if plainDecodeMode.Unmarshal(parts.CBOR, target) == nil {
 			return nil
 		}
-		pointer.Elem().SetZero()
+		if traits.hasReferences {
+			pointer.Elem().SetZero()
+		}
 	}
 	root, err := parts.parseValue()
 	if err != nil {

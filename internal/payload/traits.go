@@ -18,6 +18,8 @@ type typeTraits struct {
 	// isPlain means that the CBOR library maps the type exactly as encoding/json does, so that no JSON text is
 	// needed: booleans, integers and strings in pointers, slices, maps with string keys and simple structs.
 	isPlain bool
+	// hasReferences means a pointer, slice or map, whose previous content the two libraries reuse differently.
+	hasReferences bool
 	// customizesCBOR means a cbor struct tag or a method UnmarshalCBOR.
 	customizesCBOR bool
 }
@@ -58,7 +60,9 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 		valueType == reflect.TypeFor[json.Number]() {
 		t.isPlain = false
 	}
-	switch kind := valueType.Kind(); kind {
+	kind := valueType.Kind()
+	t.hasReferences = t.hasReferences || kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map
+	switch kind {
 	case reflect.Struct:
 		t.visitFields(valueType, isEnclosing)
 	case reflect.Pointer:

@@ -31,6 +31,8 @@ const (
 const (
 	oldOrder = "7 [1 2] 2027-01-08T00:00:00Z 2 int64(3)"
 	newOrder = "7 [1 2] 2027-01-08T09:00:00+09:00 2 float64(3)"
+	// mixedOrder has passed through both, in either order.
+	mixedOrder = "7 [1 2] 2027-01-08T00:00:00Z 2 float64(3)"
 )
 
 // nodeLinkName is the symbolic link through which the nodes start.
@@ -73,22 +75,22 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c.runClient(newBuild, "settle", "old-map-value")
 	c.requireReceipt(newBuild, "old-map-value", newOrder, newOrder, oldOrder, newOrder)
 	c.runClient(newBuild, "store", "new-store")
-	c.requireReceipt(newBuild, "pinned", oldOrder, oldOrder, oldOrder, oldOrder)
+	c.requireReceipt(newBuild, "pinned", oldOrder, oldOrder, mixedOrder, oldOrder)
 	const jsonOrder = "0 [0 0] 0001-01-01T00:00:00Z 19.9 float64(2)"
-	c.requireReceipt(oldBuild, "json-input", jsonOrder, oldOrder, oldOrder, jsonOrder)
+	c.requireReceipt(oldBuild, "json-input", jsonOrder, oldOrder, mixedOrder, jsonOrder)
 	c.runClient(newBuild, "settle", "old-client")
-	c.requireReceipt(oldBuild, "old-client", newOrder, oldOrder, newOrder, oldOrder)
+	c.requireReceipt(oldBuild, "old-client", newOrder, oldOrder, newOrder, mixedOrder)
 
 	// The new SDK would read another offset and another type of number from this input.
 	c.requireMigration(newBuild, 1, 1, `reads the input differently: field "Due"`)
-	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, oldOrder, oldOrder)
+	c.requireReceipt(newBuild, "exact-input", oldOrder, oldOrder, mixedOrder, oldOrder)
 	c.requireMigration(newRenamedBuild, 0, 1, `"surcharge" was read, and would be ignored`)
 	address := "--address=" + c.nodes.GetClientAddresses()[0]
 	c.runReprise("deploy", newBuild, "--migrate", address)
 	c.requireMigration(newRenamedBuild, 0, 1, lostSurcharge)
 	c.requireMigration(oldRenamedBuild, 0, 1, lostSurcharge)
 	c.requireMigration(oldBuild, 1, 0, "")
-	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, strings.Replace(oldOrder, "int64", "float64", 1))
+	c.requireReceipt(newBuild, "migrated", oldOrder, newOrder, newOrder, mixedOrder)
 
 	for id, build := range map[string]string{"pinned": oldBuild, "json-input": oldBuild, "migrated": newBuild} {
 		c.runReprise("export", id, "--output", id+".json", address)

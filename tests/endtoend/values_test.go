@@ -66,6 +66,10 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 func (h *harness) requireRelayedValue(id string, expected payloadtest.Sample) {
 	h.Helper()
 	h.requireOutcome(id, "")
+	h.waitUntil("the start of "+id+" has reached its home group", func() bool {
+		_, err := h.client.DescribeTransaction(h.ctx, id+relay.ReportSuffix)
+		return err == nil
+	})
 	var fromGo relay.Report
 	h.requireNoError(h.requireOutcome(id+relay.ReportSuffix, "").Result.Decode(&fromGo))
 
