@@ -1,30 +1,58 @@
-# One payload from JSON and from Go
+# A value means what encoding/json says
 
 ## Problem
 
-Payloads are CBOR, and a node converts JSON to CBOR without knowing the program's types. JSON has no byte strings or
-integer keys, and does not separate `2.0` from `2`. The CBOR library refuses those mismatches, and its errors do not
-locate them: an unknown field is reported as "map element index 3".
+Under worker protocol 1, Go values went through the CBOR library, and a node converted JSON to CBOR without knowing the
+program's types. The two paths disagreed with each other and with `encoding/json`: a decimal lost digits as a `float64`, a
+type with both JSON and text methods was written by one and read by the other, and a number became a time. Suspended
+transactions keep their executables, so those rules must also survive, in both directions.
 
 ## Options
 
 | Option | Assessment |
 |---|---|
-| Encode Go values in JSON's data model | Loses the compact form of bytes, and leaves the errors as they are. Not built. |
-| Write a decoder | A second reflection decoder on the hot path. Not built. |
-| **Decode with the library; after a failure, walk the item with the Go type** | The walk converts what is exact, or names the path and the cause. Success costs nothing extra. |
+| Store JSON text | A contract takes 9-11 µs to decode through JSON text and the strict decoder, against 0.9 µs, and is decoded in every step. Old workers cannot read `"5"` for the tag option `string`. |
+| Put a CBOR tag on each number that a `float64` would change | By the library's source, an old worker gets a `cbor.Tag` in an `any`. Python writes `2.0`, so this is common. Not built. |
+| No header: try `encoding/json`, then the old rules | Whatever the first refuses, the second accepts again, and an `any` in an old record changes its type. Not built. |
+| **A header that names the rules, the old CBOR, and the JSON text if the CBOR does not convert to it** | Three bytes for most values. Old readers get the CBOR part. |
 
-For a contract of seven fields, `go test ./internal/payload -bench Contract` gave 0.45-0.69 µs to decode, 0.55-0.63 µs to
-encode and 0.16-0.20 µs to validate, in three runs on a shared machine.
+- The API has the three parts as separate fields, so old clients and nodes need no negotiation.
+- A leader below format version 3 logs only the CBOR part. The worker pool removes the rest for a worker of protocol 1.
+- A value without a header is decoded by the unchanged old rules, so old records replay.
+- CBOR from a client without an encoding gets the rules of `encoding/json`. If those refuse it, the old rules apply only
+  if the old encoder writes the same items again. That admits an old Go client, and refuses a number as a time.
+- Types made only of booleans, integers and strings skip the JSON text. Floats do not: a `float32` 0.1 widens to another
+  `float64` than the text `0.1`. The differential test requires 1,000 valid and invalid cases on each path.
 
-## Details that the library's source forced
+## Cost
 
-- It encodes strings with invalid UTF-8 and values of any depth, and then refuses to decode them. So `Marshal` validates its
-  output; otherwise a program could store a value that nobody can read.
-- Times are encoded in UTC. With their offset, `time.Unix` would encode differently on replicas in different time zones.
-- Floats keep their width. With the shortest form, `ToJSON` could not tell a `float32` 0.1 from a `float64`.
-- A type with both `MarshalText` and `MarshalJSON` is encoded by the first and decoded by `UnmarshalJSON`, so that method
-  must accept the text form. This is a known difference from `encoding/json`.
+The hand-written codec for flat structs was deleted with this change. Three alternating runs of
+`go test ./internal/payload -bench Contract`, on a machine at a load of about 30 on 32 cores:
 
-JSON is tokenized by `jsontext`, the module form of `encoding/json/jsontext`. `encoding/json` accepts duplicate keys and
-replaces invalid UTF-8 silently.
+| Contract of seven fields | Before | After |
+|---|---|---|
+| Encode | 411, 422, 409 ns | 820, 800, 728 ns |
+| Decode | 523, 794, 520 ns | 843, 879, 925 ns |
+
+INPROCESS
+
+## Details
+
+- The CBOR library encodes invalid UTF-8 and any depth, and then refuses to decode them; `encoding/json` replaces invalid
+  UTF-8 silently. `Marshal` refuses both. JSON is tokenized by `jsontext`, which also refuses duplicate keys.
+- `Marshal` encodes through a pointer. Otherwise `encoding/json` writes a `big.Int` field as `{}`.
+- Members are sorted, so two names for one field are refused instead of the later one winning.
+- A time keeps its offset. Replicas still agree, because `Serve` sets `time.Local` to UTC.
+- Neither library's errors have array indexes and values. After a failure, a walk of the item with the Go type finds them.
+
+## Unknown fields of map values
+
+`Set` merges three values: the stored one, that value decoded and encoded again, and the update. What the second lacks is
+unknown to the type. Unlike a list of struct fields, this covers types with their own `UnmarshalJSON`. Such a method may read
+a former name that it never writes, so a field is kept only if it does not change what the type decodes.
+
+Matching slice elements by index would move a field to another element after a removal. They are matched by their known
+part, and a changed element with unknown fields is an error.
+
+A node cannot do this for a worker of protocol 1: without the type, a missing field may also be one that the program has
+cleared, under `omitempty` or as a key of a Go map.

@@ -32,11 +32,6 @@ func (s *State) BeginScan() ScanCursor {
 // ContinueScan advances cursor over at most timerLimit timers, and calls visit for each transaction until it
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
-	return s.scanDeadlines(cursor, 0, timerLimit, visit)
-}
-
-// scanDeadlines is ContinueScan for the timers with the given flag, which is zero or monotonicRankFlag.
-func (s *State) scanDeadlines(cursor *ScanCursor, rankFlag uint64, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
 	for range timerLimit {
 		timer, exists := s.timers.Seek(cursor.Next)
 		if !exists || timer.Key > cursor.LastTime {
@@ -44,7 +39,7 @@ func (s *State) scanDeadlines(cursor *ScanCursor, rankFlag uint64, timerLimit in
 		}
 		cursor.Next = timer
 		cursor.Next.Value++
-		if timerKind((timer.Rank^rankFlag)>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
+		if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
 			break
 		}
 	}

@@ -94,7 +94,7 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 
 	for id, build := range map[string]string{"pinned": oldBuild, "json-input": oldBuild, "migrated": newBuild} {
 		c.runReprise("export", id, "--output", id+".json", address)
-		c.runReprise("verify", id+".json", "--executable", build)
+		c.runReprise("verify", id+".json", "--executable", build, "--unsigned", "quotes")
 	}
 	c.verifyNodesKeptTheirData()
 }
