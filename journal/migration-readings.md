@@ -22,7 +22,7 @@ because that may be the panic that the migration repairs.
 They report nothing, so the leader replays a copy of the record in which the fields in question cannot be decoded: `[1e999]`
 in JSON, a malformed time in CBOR. If the step changes, the worker reads one of them. A second probe invalidates the whole
 value. If even that changes nothing, the program ignores the error, the first probe proves nothing, and the migration is refused.
-Probes run one at a time, at most 1,024 for a transaction.
+Probes run one at a time, at most 512 for a transaction.
 
 A protocol 1 worker also gets only the CBOR part of a newer value. The other worker replays both forms to show a difference.
 

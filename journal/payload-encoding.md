@@ -34,8 +34,6 @@ The hand-written codec for flat structs was deleted with this change. Three alte
 | Encode | 411, 422, 409 ns | 820, 800, 728 ns |
 | Decode | 523, 794, 520 ns | 843, 879, 925 ns |
 
-INPROCESS
-
 ## Details
 
 - The CBOR library encodes invalid UTF-8 and any depth, and then refuses to decode them; `encoding/json` replaces invalid

@@ -12,7 +12,7 @@ import (
 )
 
 // maxProbes bounds the probes of one transaction, each of which replays the whole record.
-const maxProbes = 1024
+const maxProbes = 512
 
 var wholeValue = []string{""}
 
@@ -21,8 +21,6 @@ func (c *check) probeValues(values []payload.Recorded) {
 	for index, value := range values {
 		next := func() { c.probeValues(values[index+1:]) }
 		switch {
-		case index == 0:
-			// Every worker refuses an input with a field that it does not read.
 		case c.target.reportsReadings():
 			if subject, paths := listUnreadPaths(c.target.step, value); len(paths) > 0 {
 				c.probeSource(subject, value, paths, next)

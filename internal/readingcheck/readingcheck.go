@@ -85,7 +85,8 @@ func (c *check) compareDeployments() {
 		c.done(c.compareReadings(source.step, target.step))
 		return
 	}
-	values := protocol.ListValues(c.task)
+	// The input needs no probe, because every worker refuses one with a field that it does not read.
+	values := protocol.ListValues(c.task)[1:]
 	if !source.reportsReadings() && !target.reportsReadings() {
 		c.probeValues(values)
 		return

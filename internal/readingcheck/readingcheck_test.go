@@ -63,7 +63,7 @@ func TestSourceOfProtocol1IsProbed(t *testing.T) {
 		"another field":   {newRuntime[price](true), newRuntime[netPrice](true), 1, `"price" or "rebate" was read`},
 		"invalid reply":   {newRuntime[price](true), newRuntime[string](false), 1, "the value was read"},
 		"ignored errors":  {newRuntime[price](false), newRuntime[netPrice](false), 1, "a replay does not show"},
-		"too many probes": {newRuntime[price](true), newRuntime[price](true), maxProbes/2 + 1, "more than 1024 replays"},
+		"too many probes": {newRuntime[price](true), newRuntime[price](true), maxProbes/2 + 1, "more than 512 replays"},
 	} {
 		x := executiontest.Start(t, test.source, "t", "fetch", test.replyCount)
 		for number := range test.replyCount {
