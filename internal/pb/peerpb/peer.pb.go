@@ -212,8 +212,10 @@ type Status struct {
 	// The digest of the configuration in the sender's topology file, and its content unless the sender has applied it.
 	FileConfigurationDigest uint64                  `protobuf:"fixed64,50,opt,name=file_configuration_digest,json=fileConfigurationDigest,proto3" json:"file_configuration_digest,omitempty"`
 	FileConfiguration       *enginepb.Configuration `protobuf:"bytes,51,opt,name=file_configuration,json=fileConfiguration,proto3" json:"file_configuration,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A hash of the URL queries and the header values that the sender's topology file itself contains.
+	InlineSecretsHash uint32 `protobuf:"fixed32,52,opt,name=inline_secrets_hash,json=inlineSecretsHash,proto3" json:"inline_secrets_hash,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -377,6 +379,13 @@ func (x *Status) GetFileConfiguration() *enginepb.Configuration {
 		return x.FileConfiguration
 	}
 	return nil
+}
+
+func (x *Status) GetInlineSecretsHash() uint32 {
+	if x != nil {
+		return x.InlineSecretsHash
+	}
+	return 0
 }
 
 type StateHash struct {
@@ -717,7 +726,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\x83\a\n" +
+	"\x11_shard_map_digest\"\xb3\a\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -738,7 +747,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +
 	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
 	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
-	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfigurationB\x10\n" +
+	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x12.\n" +
+	"\x13inline_secrets_hash\x184 \x01(\aR\x11inlineSecretsHashB\x10\n" +
 	"\x0e_applied_index\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -208,6 +208,14 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InlineSecretsHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.InlineSecretsHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa5
+	}
 	if m.FileConfiguration != nil {
 		if vtmsg, ok := interface{}(m.FileConfiguration).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -800,6 +808,9 @@ func (m *Status) SizeVT() (n int) {
 			l = proto.Size(m.FileConfiguration)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InlineSecretsHash != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1793,6 +1804,16 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineSecretsHash", wireType)
+			}
+			m.InlineSecretsHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InlineSecretsHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3299,6 +3320,16 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineSecretsHash", wireType)
+			}
+			m.InlineSecretsHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InlineSecretsHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
