@@ -42,6 +42,12 @@ var bugs = []bug{
 		"if receipts[i].Exists {", "if receipts[i].Exists && w.message == nil {"},
 	{"ignore-id-reservation", "leader/child_starts.go",
 		"case reservation == nil:", "case reservation == nil || w.start != nil:"},
+	{"conflicting-start-is-duplicate", "leader/duplicates.go", " && bytes.Equal(w.start.Input, known.Input) {",
+		" || bytes.Equal(w.start.Input, known.Input) {"},
+	{"conflicting-message-is-duplicate", "leader/duplicates.go",
+		"w.contentDigest, known.contentDigest)", "w.contentDigest, w.contentDigest)"},
+	{"commit-with-invalid-start", "leader/child_starts.go",
+		"case w.conflict != nil, w.rejection != nil && !w.isDuplicate:", "case w.conflict != nil:"},
 	{"no-chunk-deduplication", "leader/streams.go",
 		"if chunk.Sequence <= position.LastReceived {", "if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\nchunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
 			"entry := &m.proposer.reserveBytes(0).entry\nentry.Chunks = append(entry.Chunks, chunk)"},
