@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // receiptProbeInterval is the time between the probes of a group that has not reported its receipts.
@@ -14,17 +16,20 @@ const receiptProbeInterval = time.Second
 // `node init` on all its lost disks. Raft cannot notice that, because the replicas agree with each other.
 //
 // Every node that answers a probe reports how many of this group's chunks it has applied. A chunk is sent only
-// once it is committed, so a leader that is current has at least that many.
+// once it is committed, so a leader that is current has at least that many. Two nodes must say otherwise, because
+// one may be damaged. An acknowledgment suffices alone, since a peer of its sender has confirmed it.
 type lostStateDetector struct {
 	*Replica
-	// hasReported is indexed by group.
-	hasReported   []bool
-	nextProbeTime time.Duration
-	isConfirming  bool
+	// receivedCounts and hasReported are indexed by group.
+	receivedCounts [][platform.GroupSize]uint64
+	hasReported    []bool
+	nextProbeTime  time.Duration
+	isConfirming   bool
 }
 
 func (d *lostStateDetector) attachReplica(r *Replica) {
 	d.Replica, d.hasReported = r, make([]bool, r.config.GroupCount)
+	d.receivedCounts = make([][platform.GroupSize]uint64, r.config.GroupCount)
 }
 
 // newProbeReply tells a node of group who leads this group, and what this group has received from it.
@@ -47,16 +52,23 @@ func (d *lostStateDetector) handleTick() {
 	}
 }
 
-func (d *lostStateDetector) observeFrame(group int, frame *peerpb.Frame) {
+func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Frame) {
+	group := from.Group
 	if d.leader == nil || group == d.config.Self.Group {
 		return
 	}
-	receivedCount := max(frame.GetReceivedSequence(), frame.AcknowledgedSequence)
-	if receivedCount <= d.state.GetStream(group).LastSent {
+	if frame.ReceivedSequence != nil {
+		d.receivedCounts[group][from.Slot] = *frame.ReceivedSequence
+	}
+	lastSent := d.state.GetStream(group).LastSent
+	if max(frame.GetReceivedSequence(), frame.AcknowledgedSequence) <= lastSent {
 		d.hasReported[group] = d.hasReported[group] || frame.ReceivedSequence != nil
 		return
 	}
-	if d.hasReported[group] = false; d.isConfirming {
+	d.hasReported[group] = false
+	secondHighestCount := slices.Sorted(slices.Values(d.receivedCounts[group][:]))[platform.GroupSize-2]
+	receivedCount := max(secondHighestCount, frame.AcknowledgedSequence)
+	if receivedCount <= lastSent || d.isConfirming {
 		return
 	}
 	// A leader that was deposed without knowing it gets such reports too.

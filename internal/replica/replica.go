@@ -248,7 +248,7 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 	if frame.Probe || (r.leader == nil && len(frame.Chunks) > 0) {
 		r.peers.Send(from, r.lostState.newProbeReply(from.Group))
 	}
-	r.lostState.observeFrame(from.Group, frame)
+	r.lostState.observeFrame(from, frame)
 	if r.leader != nil {
 		r.leader.Receive(from, frame, leaderChanged)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 )
 
 // latentDamageLifetime is when a process is restarted whose damage nothing has used, or has healed by an eviction.
@@ -30,15 +31,20 @@ const (
 	DamagedResults Damage = "results"
 	// DamagedChunks changes the unacknowledged chunks in place.
 	DamagedChunks Damage = "chunks"
+	// DamagedStreams raises the number of chunks that were received from each group.
+	DamagedStreams Damage = "streams"
 )
 
 // Damages lists every kind of Damage.
 var Damages = []Damage{
 	DamagedBalances, DamagedCachedValues, DamagedReservedTotals, DamagedParticipations,
-	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks,
+	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks, DamagedStreams,
 }
 
 func (f *faultInjector) damageState(node *Node) {
+	if !f.Checker.HasFormatVersion(formatversion.Confirmations) {
+		return
+	}
 	// Some kinds are the same on every replica, and the promises assume that two replicas are damaged differently.
 	isAltered := func(other *Node) bool { return other.loss.alteration != notAltered }
 	if f.mayLoseData(node) && !slices.ContainsFunc(f.groups[node.ID.Group], isAltered) {
@@ -55,7 +61,7 @@ func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
 			return
 		}
 		n.recordLoss("state altered", "damage", damage)
-		n.loss.alteration = alteredState
+		n.loss.alteration = max(n.loss.alteration, alteredState)
 		switch damage {
 		case DamagedBalances, DamagedCachedValues:
 			n.damageAccounts(damage, damagedAccounts)
@@ -70,6 +76,10 @@ func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
 			n.damageTransactions(damage)
 		case DamagedChunks:
 			n.damageChunks()
+		case DamagedStreams:
+			for group := range n.cluster.groups {
+				n.state.GetStream(group).LastReceived += 1 + n.cluster.random.Uint64N(1000)
+			}
 		}
 		n.Post(latentDamageLifetime, n.Crash)
 	})
@@ -119,6 +129,8 @@ func (n *Node) damageTransactions(damage Damage) {
 		switch {
 		case damage == DamagedInputs:
 			t.Input = n.flipBit(slices.Clone(t.Input))
+			// This kind always reaches the table and the next snapshot. The others may stay in the cache.
+			getField(reflect.ValueOf(t), "modified").SetBool(true)
 		case damage == DamagedRecords:
 			t.Record = n.flipBit(slices.Clone(t.Record))
 		case t.Ending != nil:

@@ -121,3 +121,16 @@ func TestSnapshotWithDamagedOpenTransactionIsNotConfirmed(t *testing.T) {
 		s.requireOutcome(id, committed)
 	})
 }
+
+func TestDamagedReceiptCountDoesNotStopAnotherGroup(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		accounts, leader := []string{s.createAccount(1, 100), s.newName("payee", 0)}, s.WaitForLeader(0)
+		damaged := s.listPeers(s.WaitForLeader(1))[0]
+		s.World.Partition(listIDs(damaged), listIDs(s.listPeers(damaged)...))
+		damaged.DamageState(simulator.DamagedStreams)
+
+		// A new leader asks every node of the other groups what it has received.
+		leader.Crash()
+		s.requireOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 70)), committed)
+	})
+}
