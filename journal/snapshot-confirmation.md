@@ -20,6 +20,8 @@ One peer suffices because no unconfirmed state is ever copied or reloaded, so tw
 ## Details
 
 - The index must be above the snapshot's. The hash at the same index is taken earlier, and 3 of 10,000 schedules altered the state in between.
+- Only the hash of a full audit counts. The other 49 of 50 omit the open transactions, and confirmed a snapshot with a damaged
+  input in 8 of 8 scripted schedules. A waiting replica asks for a full audit in its status, instead of waiting up to 5 s.
 - Hashes are taken every 100 ms instead of 500 ms, which shortens the wait. An idle group has an entry every second.
 - A follower that needs the leader's snapshot applies nothing, so its own is never confirmed, and consensus loads no snapshot while it
   writes one. The follower therefore abandons its own as soon as the leader's arrives. A first version guessed that from 1.5 s

@@ -1,0 +1,55 @@
+# A leader's outputs wait for a peer's state hash
+
+## Problem
+
+Attestations certify a transaction in its home group, but a participant's answers were trusted as they came. A leader with a
+damaged balance granted a reservation that its followers refused. The other group committed, and the sound followers then
+panicked on that commit after every restart. Reads and outcomes were as exposed until the next comparison of hashes.
+
+## Options
+
+| Option | Objection |
+|---|---|
+| Checksums alone | They miss a wrong value that was stored with a right checksum, and decoded records in the cache. |
+| Confirmations alone | The hashes are incremental, so a chunk or a balance that changes in place keeps its hash. |
+| Two replicas send each chunk, and the receiver compares | It doubles the traffic between groups, and covers no read, outcome or fetch. Not built. |
+| A majority confirms | Slower, and no safer if replicas are damaged independently. Not built. |
+| **One peer confirms, and checksums** | Each output waits for one more exchange within the group. |
+
+The chain over each entry's results is part of the replicated root. A confirmation therefore covers all earlier entries, a
+lost one needs no repair, and a follower that has just loaded a snapshot can confirm. That needs format version 3.
+
+Each part is needed. Of the 99 schedules of `TestDamagedReplicaMovesNoMoneyAndStopsNoOther`, 23 fail without the confirmation,
+4 without the checksums of records, 2 without those of cached values, and 4 without the hash of the input in a step.
+
+## A panic in Apply
+
+A replica cannot tell damage from a bug, which would hit all five. It stops applying but keeps its vote, and is rebuilt only
+once a majority has passed the entry. Otherwise it restarts from its disk after 3 s, which discards nothing. A wrong checksum
+is certain to be local and only in memory, so it leads to that restart at once.
+
+## What the simulator found in the first version
+
+| Damage | Effect | Change |
+|---|---|---|
+| A balance, between two entries | A read was released under the earlier, confirmed hash. | The gate compares the data hash, and waits for the next entry. |
+| A transaction's result | No hash covered the copy that the outcome used. | The outcome takes the result from the attested completion. |
+| A transaction's input on the leader | Every replica accepted the wrong step. | A step names the hash of its input. |
+| A follower's count of received chunks | Another group concluded that it had lost state, and stopped for good. | Two nodes must report that. |
+
+The last two were found by reading, and then reproduced.
+
+## Cost
+
+`freight bench --rate 2000 --suspended 2000 --duration 5s`, two groups, three alternating runs on a shared 32-core machine with
+a load average of 20 to 45. Times are from proof to commit.
+
+| Build | p50, ms | p99, ms | CPU per contract, ms |
+|---|---|---|---|
+| Before | 33.7, 29.9, 35.1 | 47, 42, 63 | 2.70, 2.61, 2.30 |
+| Confirmations | 44.6, 44.2, 43.4 | 60, 57, 62 | 2.73, 2.70, 2.30 |
+| **Confirmations, commit index sent at once** | 33.0, 41.8, 27.3 | 78, 66, 37 | 2.94, 2.31, 2.37 |
+
+A leader used to let the next entry carry the commit index of a small one. Four outputs lie between a proof and its commit,
+and each then waited for part of a batch interval. The third row's remaining cost is within the noise. Six such rounds at
+10,000/s gave no usable result: the p50 of the unchanged build alone ranged from 40 to 171 ms.
