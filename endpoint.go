@@ -2,7 +2,6 @@ package reprise
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/payload"
 	"github.com/gendry-freight/reprise/internal/httpstatus"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
 )
@@ -51,7 +51,7 @@ func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Re
 // Only [ErrFetchFailed] means that the request had no effect.
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
 	e := tx.execution
-	body, err := json.Marshal(request)
+	body, err := payload.MarshalJSON(request)
 	if err != nil {
 		e.Require(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
@@ -87,7 +87,7 @@ func decodeReply[Reply any](choice *programpb.Choice) (zero Reply, err error) {
 	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
 		return zero, fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
 	}
-	return execution.Decode[Reply](body, json.Unmarshal)
+	return execution.Decode[Reply](body, payload.UnmarshalJSON)
 }
 
 var nullableKinds = []reflect.Kind{reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice}

@@ -19,6 +19,11 @@ const typicalCBORBytes = 128 - headerBytes
 // Marshal encodes value as json.Marshal encodes a pointer to it, but refuses invalid UTF-8. Equal values have equal
 // encodings, and the result passes Validate. The caller checks GetSize of the result.
 func Marshal(value any) ([]byte, error) {
+	if source, flat := findFlatStruct(value); flat != nil {
+		if data, ok := flat.encodePayload(source); ok {
+			return data, nil
+		}
+	}
 	if value == nil || getTraits(reflect.TypeOf(value)).isPlain {
 		return appendCBOR(newHeader(EncodingJSON, typicalCBORBytes), value)
 	}
@@ -89,7 +94,14 @@ func unmarshalValue(data []byte, target any, strict bool) error {
 		pointer.Elem().SetZero()
 		return nil
 	}
-	parts, traits := Split(data), getTraits(pointer.Type().Elem())
+	parts := Split(data)
+	if value, flat := findFlatStruct(target); flat != nil && len(parts.JSON) == 0 {
+		isDecoded := flat.decodeCBOR(parts.CBOR, value)
+		if isDecoded {
+			return nil
+		}
+	}
+	traits := getTraits(pointer.Type().Elem())
 	if parts.Encoding == EncodingProtocol1 || parts.Encoding == EncodingCBOR && traits.customizesCBOR {
 		return unmarshalCBOR(parts.CBOR, target, strict)
 	}

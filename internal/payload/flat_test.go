@@ -1,0 +1,101 @@
+package payload
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+type flatSample struct {
+	Name    string `json:"name"`
+	Note    string `json:"n,omitempty"`
+	Amount  int64  `json:"amount"`
+	Small   int8   `json:",omitempty"`
+	IsFinal bool
+}
+
+type selfMarshaling struct{ Name string }
+
+func (*selfMarshaling) UnmarshalText([]byte) error { return nil }
+
+func TestOnlyPlainStructsAreFlat(t *testing.T) {
+	for _, value := range []any{
+		selfMarshaling{}, time.Time{}, (*flatSample)(nil), nil, 1,
+		struct{ A time.Duration }{}, struct{ A *int }{}, struct{ a int }{a: 1}, struct{ flatSample }{},
+		struct {
+			A int `json:"-"`
+		}{},
+		struct {
+			A int `json:",string"`
+		}{},
+		struct {
+			A int `cbor:"b"`
+		}{},
+		struct {
+			A int `json:"B"`
+			B int
+		}{},
+	} {
+		if _, flat := findFlatStruct(value); flat != nil {
+			t.Errorf("%T is flat", value)
+		}
+	}
+	sample := flatSample{"a", "b", -300, 5, true}
+	source, flat := findFlatStruct(&sample)
+	encoded, _ := flat.encodePayload(source)
+	encodedCBOR := Split(encoded).CBOR
+	encodedJSON, _ := flat.encodeJSON(source)
+	if !flat.decodeCBOR(encodedCBOR, source) || !flat.decodeJSON(string(encodedJSON), source) {
+		t.Errorf("%x or %s needs the library", encodedCBOR, encodedJSON)
+	}
+}
+
+func FuzzFlatEncodingEqualsLibrary(f *testing.F) {
+	for _, text := range []string{"", "a", "<\"é\n", "\xff", strings.Repeat("x", 300)} {
+		for _, number := range []int64{0, -1, 24, -129, math.MinInt64, math.MaxInt64} {
+			f.Add(text, number)
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string, number int64) {
+		sample := flatSample{text, text[len(text)/2:], number, int8(number), number%2 == 0}
+		expected, _ := encodeMode.Marshal(sample)
+		actual, err := Marshal(sample)
+		if (err == nil) != (Validate(expected) == nil) || err == nil && !bytes.Equal(Split(actual).CBOR, expected) {
+			t.Errorf("CBOR is %x, %v; expected %x", actual, err, expected)
+		}
+		expected, _ = json.Marshal(sample)
+		if actual, _ := MarshalJSON(&sample); !bytes.Equal(actual, expected) {
+			t.Errorf("JSON is %s; expected %s", actual, expected)
+		}
+	})
+}
+
+func FuzzFlatDecodingEqualsLibrary(f *testing.F) {
+	for _, text := range []string{
+		`{"name":"a","n":"b","amount":-9223372036854775808,"Small":-128,"IsFinal":true}`, `{"Small":128}`, `{"amount":9223372036854775808}`,
+		`{"amount":01}`, `{"amount":+1}`, `{"amount":-}`, `{"amount":1.0}`, `{"amount":1,}`, `{"amount":1}x`, `{"NAME":"a"}`, `{"name":"\n"}`,
+		`{"name":null}`, `{}`, `}`, "\xa2\x61n\x61a\x61n\x61b", "\xa1\x61n\x61\xff", "\xa1\x61n\x78", "\xbf\xff", "\xa0\x00",
+	} {
+		f.Add([]byte(text))
+		if converted, err := convertToCBOR([]byte(text)); err == nil {
+			f.Add(converted)
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var actual, expected flatSample
+		if err := json.Unmarshal(data, &expected); (UnmarshalJSON(data, &actual) == nil) != (err == nil) || err == nil && actual != expected {
+			t.Errorf("JSON %q gives %+v; expected %+v, %v", data, actual, expected, err)
+		}
+		actual, expected = flatSample{}, flatSample{}
+		_, flat := findFlatStruct(actual)
+		if flat.decodeCBOR(data, reflect.ValueOf(&actual).Elem()) {
+			if err := strictDecodeMode.Unmarshal(data, &expected); err != nil || actual != expected {
+				t.Errorf("CBOR %x gives %+v; expected %+v, %v", data, actual, expected, err)
+			}
+		}
+	})
+}
