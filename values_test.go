@@ -132,15 +132,18 @@ func TestMigrationComparesWhatBothProgramsRead(t *testing.T) {
 	type withoutDiscount struct{ Base, Surcharge, Tax int }
 	type partial struct{ Base, Surcharge int }
 	type invalid struct{ Base string }
-	for _, source := range []string{"the input", "a message on quotes", "a value of the map quotes", "a reply of quotes"} {
+	sources := []string{"the input", "a message on quotes", "a value of the map quotes", "a reply of quotes"}
+	for _, source := range sources {
 		requireReason := func(err error, expected string) {
 			t.Helper()
-			if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), source+" differently: "+expected) {
+			if (err == nil) != (expected == "") ||
+				err != nil && !strings.Contains(err.Error(), source+" differently: "+expected) {
 				t.Errorf("%s: the migration ends with %v, expected %q", source, err, expected)
 			}
 		}
 		requireReason(migrateQuoteReader[quote, renamedInGo](t, source, false), "")
-		requireReason(migrateQuoteReader[quote, swapped](t, source, false), `field "Base": it was "98000", and would be "14700"`)
+		requireReason(migrateQuoteReader[quote, swapped](t, source, false),
+			`field "Base": it was "98000", and would be "14700"`)
 		if source == "the input" {
 			continue // An input has no ignored fields.
 		}

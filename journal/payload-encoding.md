@@ -26,13 +26,17 @@ transactions keep their executables, so those rules must also survive, in both d
 
 ## Cost
 
-The hand-written codec for flat structs was deleted with this change. Three alternating runs of
-`go test ./internal/payload -bench Contract`, on a machine at a load of about 30 on 32 cores:
+I first deleted the codec for flat structs ([step-function.md](step-function.md)), expecting no measurable loss. That was
+wrong, so it is back. The runs alternated on a machine at a load of 15 to 40 on 32 cores.
 
-| Contract of seven fields | Before | After |
-|---|---|---|
-| Encode | 411, 422, 409 ns | 820, 800, 728 ns |
-| Decode | 523, 794, 520 ns | 843, 879, 925 ns |
+| | Protocol 1 | Without the flat codec | With it |
+|---|---|---|---|
+| Encode a contract, ns (`-bench Contract` in `internal/payload`) | 383, 348, 380 | 820, 800, 728 | 384, 355, 343 |
+| Decode it, ns | 460, 471, 341 | 843, 879, 925 | 469, 467, 442 |
+| One contract in process, µs (`-bench InProcess/contract`): median and range of 15 | 35 (24-44) | 48 (27-58) | 40 (26-44) |
+
+The middle column's first two rows come from an earlier series, in which protocol 1 took 409-422 and 520-794 ns. The last cell
+also includes the other changes of protocol 2 to the SDK; I did not separate them.
 
 ## Details
 

@@ -41,10 +41,10 @@ func CheckRequiredText(field, text string) error {
 
 // CheckPayloadSize checks the size of an encoded value.
 func CheckPayloadSize(field string, data []byte) error {
-	size := payload.GetSize(data)
-	if size <= limits.MaxPayloadBytes {
+	if len(data) <= limits.MaxPayloadBytes {
 		return nil
 	}
+	size := payload.GetSize(data)
 	return CheckLimit("size of the "+field+" in bytes", size, "MaxPayloadBytes", limits.MaxPayloadBytes)
 }
 

@@ -55,7 +55,8 @@ func compareWithEncodingJSON(t *testing.T, valueType reflect.Type, text []byte) 
 	data = require(Marshal(value))
 	requireEqual("Validate", Validate(data), nil)
 	requireEqual("Marshal and ToJSON", decodeWithExactNumbers(require(ToJSON(data))), decodeWithExactNumbers(text))
-	requireEqual("Marshal and Unmarshal", decodeAs(valueType, Unmarshal, data), decodeAs(valueType, json.Unmarshal, text))
+	requireEqual("Marshal and Unmarshal", decodeAs(valueType, Unmarshal, data),
+		decodeAs(valueType, json.Unmarshal, text))
 	if previous := decodeAs(valueType, Unmarshal, require(appendCBOR(nil, value))); previous != nil {
 		requireEqual("Marshal for protocol 1", decodeAs(valueType, Unmarshal, Split(data).CBOR), previous)
 	}

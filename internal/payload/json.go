@@ -167,7 +167,8 @@ func (c *jsonConverter) appendNumber(output []byte, literal string) ([]byte, err
 	return appendInteger(output, value), nil
 }
 
-func (c *jsonConverter) appendArray(output []byte, decoder *jsontext.Decoder, remainingDepth int) (_ []byte, err error) {
+func (c *jsonConverter) appendArray(output []byte, decoder *jsontext.Decoder, remainingDepth int) ([]byte, error) {
+	var err error
 	start, count := len(output), 0
 	for ; decoder.PeekKind() != ']'; count++ {
 		if output, err = c.appendValue(output, decoder, remainingDepth); err != nil {

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-var errAmbiguousElement = errors.New("the stored array has a changed element with fields that the type does not declare")
+var errAmbiguousElement = errors.New("a changed element has stored fields that the type does not declare")
 
 // KeepUnknownFields returns updated, an encoded T, with the fields of stored that T does not declare, at any depth.
 // A stored value that does not decode as T contributes nothing.
@@ -150,9 +150,10 @@ func (m merger) mergeArrays(path string, stored, known, updated item) (item, err
 			continue
 		}
 		// Of several elements with the same known part, it is unknown which one has been removed.
-		isOneOfSeveral := index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, func(other int) bool {
+		isDifferent := func(other int) bool {
 			return !bytes.Equal(stored.children[other].encoded, stored.children[index].encoded)
-		})
+		}
+		isOneOfSeveral := index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, isDifferent)
 		if isOneOfSeveral || hasNewElement && appendUnknownPaths(nil, "", stored.children[index], element) != nil {
 			return item{}, WithIndex(errAmbiguousElement, index)
 		}

@@ -29,13 +29,15 @@ func TestKeepUnknownFields(t *testing.T) {
 	require := requireBytes(t)
 	// An empty expected text stands for errAmbiguousElement.
 	for name, test := range map[string]struct{ stored, updated, expected string }{
-		"top level":         {`{"count":1,"x":19.90}`, `{"count":2}`, `{"x":19.90,"count":2}`},
-		"cleared field":     {`{"count":1,"x":true}`, `{}`, `{"x":true}`},
-		"letter case":       {`{"Count":1,"x":1}`, `{"count":2}`, `{"x":1,"count":2}`},
-		"former name":       {`{"former_count":1,"x":1}`, `{"count":2}`, `{"x":1,"count":2}`},
-		"nested struct":     {`{"owner":` + a2 + `}`, `{"owner":` + b + `}`, `{"owner":` + b2 + `}`},
-		"removed struct":    {`{"owner":` + a2 + `}`, `{}`, `{}`},
-		"map entries":       {`{"by":{"k":` + a2 + `,"l":` + a1 + `}}`, `{"by":{"k":` + b + `}}`, `{"by":{"k":` + b2 + `}}`},
+		"top level":      {`{"count":1,"x":19.90}`, `{"count":2}`, `{"x":19.90,"count":2}`},
+		"cleared field":  {`{"count":1,"x":true}`, `{}`, `{"x":true}`},
+		"letter case":    {`{"Count":1,"x":1}`, `{"count":2}`, `{"x":1,"count":2}`},
+		"former name":    {`{"former_count":1,"x":1}`, `{"count":2}`, `{"x":1,"count":2}`},
+		"nested struct":  {`{"owner":` + a2 + `}`, `{"owner":` + b + `}`, `{"owner":` + b2 + `}`},
+		"removed struct": {`{"owner":` + a2 + `}`, `{}`, `{}`},
+		"map entries": {
+			`{"by":{"k":` + a2 + `,"l":` + a1 + `}}`, `{"by":{"k":` + b + `}}`, `{"by":{"k":` + b2 + `}}`,
+		},
 		"moved elements":    {newLegs(a1, b2), newLegs(b, c, a), newLegs(b2, c, a1)},
 		"removed element":   {newLegs(a1, b2), newLegs(b), newLegs(b2)},
 		"equal known parts": {newLegs(a1, a2), newLegs(a, a), newLegs(a1, a2)},

@@ -109,7 +109,7 @@ func (c *check) probeTarget(subject string, value payload.Recorded, paths []stri
 func (c *check) runProbe(original replay, value payload.Recorded, paths []string, done func(isChanged bool)) {
 	c.probeCount++
 	if c.probeCount > maxProbes {
-		c.done(fmt.Sprintf("comparing its values on a deployment of worker protocol 1 needs more than %d replays", maxProbes))
+		c.done(fmt.Sprintf("comparing its values under worker protocol 1 needs more than %d replays", maxProbes))
 		return
 	}
 	task, invalid := copyTask(c.task), value.InvalidatePaths(paths)

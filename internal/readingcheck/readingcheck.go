@@ -105,9 +105,13 @@ func (c *check) compareDeployments() {
 	case converted.SizeVT() == c.task.SizeVT() && target.reportsReadings():
 		compareAndProbe(target.step, target.step)
 	case target.reportsReadings():
-		target.Execute(converted, func(result *programpb.TaskResult) { compareAndProbe(decodeStep(result), target.step) })
+		target.Execute(converted, func(result *programpb.TaskResult) {
+			compareAndProbe(decodeStep(result), target.step)
+		})
 	default:
-		source.Execute(converted, func(result *programpb.TaskResult) { compareAndProbe(source.step, decodeStep(result)) })
+		source.Execute(converted, func(result *programpb.TaskResult) {
+			compareAndProbe(source.step, decodeStep(result))
+		})
 	}
 }
 

@@ -47,7 +47,8 @@ func TestValuesMeanWhatEncodingJSONSays(t *testing.T) {
 		}
 		validCount++
 		h.postJSON("Start", start, http.StatusOK)
-		h.postJSON("Send", fmt.Sprintf(`{"id":"m","name":%q,"key":%q,"payload":%s}`, channel, jsonID, text), http.StatusOK)
+		h.postJSON("Send", fmt.Sprintf(`{"id":"m","name":%q,"key":%q,"payload":%s}`, channel, jsonID, text),
+			http.StatusOK)
 		h.requireCommand(true, "", "tx", "start", "store", commandID, "--input", text)
 		h.requireCommand(true, "", "tx", "send", channel, commandID, "--id", "m", "--payload", text)
 		h.startTransaction(goID, "store", expected)

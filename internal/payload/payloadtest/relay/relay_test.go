@@ -14,7 +14,9 @@ func TestEveryPathOfReprisetestAgreesWithEncodingJSON(t *testing.T) {
 		text, expected, expectedErr := payloadtest.NewSample(seed)
 		c := reprisetest.New(t, Programs...)
 		c.SetReplayCount(1)
-		reprisetest.MockEndpoint(c, Echo, func(request payloadtest.Sample) (payloadtest.Sample, error) { return request, nil })
+		reprisetest.MockEndpoint(c, Echo, func(request payloadtest.Sample) (payloadtest.Sample, error) {
+			return request, nil
+		})
 		_, err := c.TryStart("json", "store", json.RawMessage(text))
 		if (err == nil) != (expectedErr == nil) {
 			t.Fatalf("seed %d: the start with %s has the error %v, expected %v", seed, text, err, expectedErr)

@@ -61,7 +61,8 @@ func settleOrder(tx *reprise.Tx, input order) (receipt, error) {
 	}
 	message := deliveries.Key(tx.ID()).Receive(tx).Value
 	stored, _, err := orders.Get(tx, "latest")
-	return receipt{reply.Base + reply.Surcharge, input, []string{input.String(), message.String(), stored.String()}}, err
+	read := []string{input.String(), message.String(), stored.String()}
+	return receipt{reply.Base + reply.Surcharge, input, read}, err
 }
 
 func fetchQuote(tx *reprise.Tx, serial int64) (quote, error) {
