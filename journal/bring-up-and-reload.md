@@ -18,7 +18,7 @@ other groups have committed against. `node init` is one line in an installation 
 
 A file that an editor or `scp` has written in part can be valid TOML without its `[endpoints]`. A watcher would apply it, and each
 fetch would then fail its transaction. A signal says that the file is complete. The risk of a forgotten node is covered by the hash of
-the endpoints in `cluster status`. The fetch client swaps its endpoints on the loop, so the test of `idempotent` and the request
+the endpoints in `cluster status`, and a file counts only as [one vote](replicated-configuration.md). The fetch client swaps its endpoints on the loop, so the test of `idempotent` and the request
 see one configuration.
 
 ## Shutdown

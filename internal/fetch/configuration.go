@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
@@ -100,7 +99,7 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 	}
 	location, err := url.Parse(declared.Url)
 	localLocation, localErr := url.Parse(local.URL)
-	if err == nil && localErr == nil && hasSameOrigin(location, localLocation) {
+	if err == nil && localErr == nil && topology.HasSameOrigin(declared.Url, local.URL) {
 		settings.Headers = local.Headers
 		for name, value := range local.headers {
 			isDeclared := takeName(http.CanonicalHeaderKey(name))
@@ -120,8 +119,4 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 			missingNames, declared.Name)
 	}
 	return settings
-}
-
-func hasSameOrigin(first, second *url.URL) bool {
-	return first.Scheme == second.Scheme && strings.EqualFold(getAddress(first), getAddress(second))
 }

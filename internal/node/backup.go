@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"io"
-	"maps"
 	"os"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -101,11 +99,18 @@ func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.D
 }
 
 func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
-	status, err := callReplica(ctx, s.node, notLeader, (*replica.Replica).GetRestoreStatus)
-	if endpoints := s.configuration.Load().endpoints; err == nil {
-		status.NonIdempotentEndpoints = slices.DeleteFunc(slices.Sorted(maps.Keys(endpoints)), func(name string) bool { return endpoints[name].Idempotent })
-	}
-	return server.EncodeResult(status, err)
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, getRestoreStatus))
+}
+
+func getRestoreStatus(r *replica.Replica, done func(*reprisev1.RestoreStatus, *reprisev1.Error)) {
+	r.GetRestoreStatus(func(status *reprisev1.RestoreStatus, err *reprisev1.Error) {
+		for _, declaration := range r.GetConfiguration().Endpoints {
+			if err == nil && !declaration.Idempotent {
+				status.NonIdempotentEndpoints = append(status.NonIdempotentEndpoints, declaration.Name)
+			}
+		}
+		done(status, err)
+	})
 }
 
 func (s backupService) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) (*reprisev1.ResumeRestoreResponse, error) {

@@ -105,7 +105,7 @@ func (n *node) followConfiguration(
 		// The node votes for a declaration only once it has the secrets for it.
 		target.loop.Post(func() {
 			activate()
-			target.replica.SetFileConfiguration(topology.DeclareEndpoints(next.endpoints), next.settings)
+			target.replica.SetFileConfiguration(next.endpoints, next.settings)
 		})
 	}
 }

@@ -40,6 +40,10 @@ func (s groupInspectionService) readReservations(ctx context.Context, request *r
 		addresses[index] = keyspace.NewAddress(keyspace.Counter, request.Counter, key)
 	}
 	counters, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func([]replica.CounterCopy, *reprisev1.Error)) {
+		if err := inspector.CheckOwner(addresses); err != nil {
+			done(nil, err)
+			return
+		}
 		inspector.CopyCounters(addresses, done)
 	})
 	return &reprisev1.ListReservationsResponse{Keys: groupview.AppendReservations(nil, s.getGroup(), counters)}, err

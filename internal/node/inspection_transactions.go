@@ -49,6 +49,10 @@ func copyState[T any](ctx context.Context, n *node, confirmsLeadership bool, mak
 
 func (s groupInspectionService) InspectHome(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (response *reprisev1.InspectHomeResponse, err error) {
 	home, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func(*replica.HomeCopy, *reprisev1.Error)) {
+		if err := inspector.CheckHome(request.Id); err != nil {
+			done(nil, err)
+			return
+		}
 		inspector.CopyHome(request.Id, done)
 	})
 	if err == nil {

@@ -69,7 +69,8 @@ func (n *node) runInstance(ctx context.Context) error {
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
-		StoreShardMap: n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
+		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
+		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
 		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,

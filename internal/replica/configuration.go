@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/history"
+	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -15,7 +16,9 @@ import (
 
 // newFileConfiguration returns the parts of a topology file that affect results. The other settings only decide when
 // a node works and when it refuses a write that may be repeated.
-func newFileConfiguration(endpoints []*enginepb.EndpointDeclaration, settings topology.Settings) *enginepb.Configuration {
+func newFileConfiguration(
+	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings,
+) *enginepb.Configuration {
 	return &enginepb.Configuration{
 		Endpoints:       endpoints,
 		Retention:       cmp.Or(settings.Retention.GetMicroseconds(), history.DefaultRetention.Microseconds()),
@@ -23,11 +26,20 @@ func newFileConfiguration(endpoints []*enginepb.EndpointDeclaration, settings to
 	}
 }
 
-// SetFileConfiguration replaces Config.Endpoints and the replicated ones of Config.Settings after a reload. They take
-// effect once a majority of the group has them.
-func (r *Replica) SetFileConfiguration(endpoints []*enginepb.EndpointDeclaration, settings topology.Settings) {
-	r.configurationVotes.file = newDigestedConfiguration(newFileConfiguration(endpoints, settings))
+// SetFileConfiguration takes the endpoints and the replicated settings of a reloaded file. They take effect once a
+// majority of the group has them.
+func (r *Replica) SetFileConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) {
+	r.prepareConfigurationHandover() // A difference begins now, not at the last tick.
+	votes := &r.configurationVotes
+	votes.file = newDigestedConfiguration(newFileConfiguration(topology.DeclareEndpoints(endpoints), settings))
+	votes.inlineSecretsHash = topology.HashInlineSecrets(endpoints)
 	r.updateConfiguration()
+	// Nodes that are reloaded together must not take themselves for a minority until the next regular status.
+	for slot := range platform.GroupSize {
+		if slot != r.config.Self.Slot && !r.stopped {
+			r.monitor.sendStatus(slot)
+		}
+	}
 }
 
 // updateConfiguration counts the votes. It runs at each tick, and before a new leader's first entry.
@@ -44,6 +56,43 @@ func (r *Replica) updateConfiguration() {
 		r.leader.SetConfiguration(votes.agreed.content)
 	}
 	r.followConfiguration()
+	r.prepareConfigurationHandover()
+}
+
+// configurationHandover is the progress of a leader that gives way to a peer with a better file.
+type configurationHandover struct {
+	// leader is the one to which the other fields refer.
+	leader *leader.Leader
+	// lastSuitableTime is when it last had no reason to give way.
+	lastSuitableTime time.Duration
+	// reason is final for the term, because DrainFetches is.
+	reason    string
+	isDrained bool
+}
+
+// prepareConfigurationHandover logs the replies to claimed requests, which a change of leader would turn into unknown
+// outcomes. It first waits for one status interval, in which peers that are reloaded with the leader report their files.
+func (r *Replica) prepareConfigurationHandover() {
+	handover, now := &r.configurationHandover, r.config.Loop.Now()
+	reason := r.configurationVotes.findReasonNotToLead()
+	if r.leader == nil || handover.leader != r.leader || (reason == "" && handover.reason == "") {
+		*handover = configurationHandover{leader: r.leader, lastSuitableTime: now}
+		return
+	}
+	if now-handover.lastSuitableTime >= statusInterval {
+		handover.reason, handover.isDrained = cmp.Or(handover.reason, reason), r.leader.DrainFetches()
+	}
+}
+
+// findConfigurationObstacle returns why this node's file keeps it from leading, or "".
+func (r *Replica) findConfigurationObstacle() string {
+	switch {
+	case r.leader == nil:
+		return r.configurationVotes.findReasonNotToLead()
+	case r.configurationHandover.isDrained:
+		return r.configurationHandover.reason
+	}
+	return ""
 }
 
 // followConfiguration passes on the settings in effect. It must follow each change of the state before the history

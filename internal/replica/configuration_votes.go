@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -38,6 +38,9 @@ type configurationVotes struct {
 	isReplicating bool
 	// peerDigests are those of the peers' files as of the last count.
 	peerDigests []uint64
+	// inlineSecretsHash is that of this node's file. hasMinoritySecrets is set if a majority shares another.
+	inlineSecretsHash  uint32
+	hasMinoritySecrets bool
 }
 
 func (v *configurationVotes) setReplicated(content *enginepb.Configuration, isReplicating bool) {
@@ -48,7 +51,7 @@ func (v *configurationVotes) setReplicated(content *enginepb.Configuration, isRe
 }
 
 func (v *configurationVotes) fillStatus(status *peerpb.Status) {
-	status.FileConfigurationDigest = v.file.digest
+	status.FileConfigurationDigest, status.InlineSecretsHash = v.file.digest, v.inlineSecretsHash
 	if v.file.digest != v.replicated.digest {
 		status.FileConfiguration = v.file.content
 	}
@@ -56,6 +59,7 @@ func (v *configurationVotes) fillStatus(status *peerpb.Status) {
 
 // countVotes takes the recent statuses of the peers. A node of an earlier release does not vote.
 func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
+	v.compareInlineSecrets(statuses)
 	candidates := []digestedConfiguration{v.file, v.replicated}
 	voteCounts := map[uint64]int{v.file.digest: 1}
 	v.agreed, v.peerDigests = digestedConfiguration{}, v.peerDigests[:0]
@@ -68,6 +72,17 @@ func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
 		if candidate.content != nil && voteCounts[candidate.digest] >= platform.Majority {
 			v.agreed = candidate
 			return
+		}
+	}
+}
+
+func (v *configurationVotes) compareInlineSecrets(statuses []*peerpb.Status) {
+	v.hasMinoritySecrets = false
+	nodeCounts := map[uint32]int{}
+	for _, status := range statuses {
+		if hash := status.InlineSecretsHash; hash != 0 && hash != v.inlineSecretsHash {
+			nodeCounts[hash]++
+			v.hasMinoritySecrets = v.hasMinoritySecrets || nodeCounts[hash] >= platform.Majority
 		}
 	}
 }
@@ -127,6 +142,9 @@ func findDeclaration(configuration *enginepb.Configuration, name string) *engine
 
 // findReasonNotToLead returns why a peer whose file is in effect should fetch instead of this node, or "".
 func (v *configurationVotes) findReasonNotToLead() string {
+	if v.hasMinoritySecrets {
+		return "its topology file has other queries or headers than the majority's"
+	}
 	effective := v.getEffective()
 	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
 	if effective.content == nil || isFileAccepted || !slices.Contains(v.peerDigests, effective.digest) {
@@ -147,11 +165,6 @@ func (v *configurationVotes) findReasonNotToLead() string {
 // hasSecrets reports whether local, which may be nil, has each secret that declaration needs, for the same server.
 func hasSecrets(local, declaration *enginepb.EndpointDeclaration) bool {
 	return !slices.ContainsFunc(declaration.SecretNames, func(name string) bool {
-		return !slices.Contains(local.GetSecretNames(), name) || getOrigin(local.Url) != getOrigin(declaration.Url)
+		return !slices.Contains(local.GetSecretNames(), name) || !topology.HasSameOrigin(local.Url, declaration.Url)
 	})
-}
-
-func getOrigin(validURL string) string {
-	parsed, _ := url.Parse(validURL)
-	return parsed.Scheme + "://" + parsed.Host
 }

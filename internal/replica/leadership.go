@@ -125,8 +125,8 @@ func (r *Replica) findReasonNotToLead() string {
 		return "it is excluded from attesting"
 	case !r.hasActiveExecutables():
 		return "it lacks an executable"
-	case r.configurationVotes.findReasonNotToLead() != "":
-		return r.configurationVotes.findReasonNotToLead()
+	case r.findConfigurationObstacle() != "":
+		return r.findConfigurationObstacle()
 	default:
 		return r.getAlarm(alarmExecutor)
 	}

@@ -51,8 +51,12 @@ func (r *Replica) checkShardMap() {
 	if !r.isShardMapVerified {
 		r.verifyShardMap(status)
 	}
-	r.shardMapRefusal = votes.describeExclusion(r.isNewGroup())
-	if status.Role == consensus.RoleLeader {
+	// A refusal outlasts an outage of the nodes that have caused it.
+	refusal := votes.describeExclusion(r.isNewGroup())
+	if refusal != "" || len(votes.listUnconfirmedGroups()) == 0 {
+		r.shardMapRefusal = refusal
+	}
+	if status.Role == consensus.RoleLeader || r.shardMapRefusal != "" {
 		r.requestShardMapVotes()
 	}
 }
@@ -92,10 +96,10 @@ func (r *Replica) markShardMapVerified() {
 // isNewGroup reports whether the group has never applied an entry.
 func (r *Replica) isNewGroup() bool { return r.state != nil && r.state.GetTime() == 0 }
 
-// listAwaitedGroups returns the groups that must confirm the map before this one writes its first entry. Until all
-// have, one of them may own this group's shards under another map.
+// listAwaitedGroups returns the groups that must confirm the map before this one writes its first entry, or ends
+// a refusal. Until all have, one of them may own this group's shards under another map.
 func (r *Replica) listAwaitedGroups() []int {
-	if !r.isNewGroup() {
+	if !r.isNewGroup() && r.shardMapRefusal == "" {
 		return nil
 	}
 	return r.shardMapVotes.listUnconfirmedGroups()
@@ -157,12 +161,17 @@ func (r *Replica) checkServingIDs(ids []string) *reprisev1.Error {
 	return err
 }
 
+func (r *Replica) checkOwner(addresses [][]byte) (err error) {
+	for i := 0; i < len(addresses) && err == nil; i++ {
+		err = r.shardMap.CheckOwner(addresses[i], r.config.Self.Group)
+	}
+	return err
+}
+
 // findReadRefusal returns why this group must not answer request, or "".
 func (r *Replica) findReadRefusal(request *peerpb.ReadRequest) string {
-	for _, address := range request.Addresses {
-		if err := r.shardMap.CheckOwner(address, r.config.Self.Group); err != nil {
-			return err.Error()
-		}
+	if err := r.checkOwner(request.Addresses); err != nil {
+		return err.Error()
 	}
 	if r.shardMapRefusal == "" && r.leader == nil {
 		return noLeaderFailure
@@ -181,4 +190,14 @@ func (r *Replica) refuseReads(from platform.NodeID, requests []*peerpb.ReadReque
 		}
 	}
 	return accepted
+}
+
+// CheckHome returns an error unless this group is the home of id.
+func (i Inspector) CheckHome(id string) *reprisev1.Error {
+	return newOwnershipError(i.replica.shardMap.CheckHome(id, i.replica.config.Self.Group))
+}
+
+// CheckOwner returns an error unless this group owns all addresses.
+func (i Inspector) CheckOwner(addresses [][]byte) *reprisev1.Error {
+	return newOwnershipError(i.replica.checkOwner(addresses))
 }

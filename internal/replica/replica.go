@@ -43,9 +43,10 @@ type Config struct {
 	ClusterID  string
 	Self       platform.NodeID
 	GroupCount int
-	// Settings and Endpoints are those of the node's topology file.
-	Settings  topology.Settings
-	Endpoints []*enginepb.EndpointDeclaration
+	// Settings, Endpoints and InlineSecretsHash are those of the node's topology file.
+	Settings          topology.Settings
+	Endpoints         []*enginepb.EndpointDeclaration
+	InlineSecretsHash uint32
 	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
 	// once it has verified that.
 	StoreShardMap func() error
@@ -118,8 +119,9 @@ type Replica struct {
 	shardMapVotes      shardMapVotes
 	isShardMapVerified bool
 	// shardMapRefusal, unless empty, says why the group serves no request.
-	shardMapRefusal    string
-	configurationVotes configurationVotes
+	shardMapRefusal       string
+	configurationVotes    configurationVotes
+	configurationHandover configurationHandover
 
 	monitor   groupMonitor
 	handover  handoverPolicy
@@ -145,6 +147,7 @@ func Open(config Config) (*Replica, error) {
 	r.shardMap = keyspace.NewInitialShardMap(config.GroupCount)
 	r.shardMapVotes = newShardMapVotes(config.Self.Group, r.shardMap)
 	r.configurationVotes.file = newDigestedConfiguration(newFileConfiguration(config.Endpoints, config.Settings))
+	r.configurationVotes.inlineSecretsHash = config.InlineSecretsHash
 	r.replayer.attachReplica(r)
 	r.reads.attachReplica(r)
 	r.lostState.attachReplica(r)

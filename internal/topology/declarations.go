@@ -1,9 +1,14 @@
 package topology
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
+	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -23,8 +28,7 @@ func DeclareEndpoints(endpoints map[string]Endpoint) (declarations []*enginepb.E
 }
 
 func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
-	withoutFragment, _, _ := strings.Cut(e.URL, "#")
-	publicURL, query, _ := strings.Cut(withoutFragment, "?")
+	publicURL, query := e.splitURL()
 	declaration := &enginepb.EndpointDeclaration{
 		Name: name, Url: publicURL, Idempotent: e.Idempotent,
 		MaxConcurrency: uint32(e.MaxConcurrency), PipelineDepth: uint32(e.PipelineDepth),
@@ -49,4 +53,36 @@ func (e Endpoint) newDeclaration(name string) *enginepb.EndpointDeclaration {
 // GetMicroseconds returns zero, which selects a default, only if d is zero.
 func (d Duration) GetMicroseconds() int64 {
 	return max(time.Duration(d).Microseconds(), min(int64(d), 1))
+}
+
+// HashInlineSecrets covers the queries and the header values in the file, which declarations omit. Header files and
+// variables may differ between nodes, and are not covered. The result is never zero.
+func HashInlineSecrets(endpoints map[string]Endpoint) uint32 {
+	hash := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
+		endpoint := endpoints[name]
+		if _, query := endpoint.splitURL(); query != "" || len(endpoint.Headers) > 0 {
+			fmt.Fprintf(hash, "%q %q %q\n", name, query, endpoint.Headers) // A map is printed in order of key.
+		}
+	}
+	return max(1, binary.BigEndian.Uint32(hash.Sum(nil)))
+}
+
+func (e Endpoint) splitURL() (publicURL, query string) {
+	withoutFragment, _, _ := strings.Cut(e.URL, "#")
+	publicURL, query, _ = strings.Cut(withoutFragment, "?")
+	return publicURL, query
+}
+
+// HasSameOrigin reports whether two URLs name the same scheme, host and port. Only then may the secrets of one be
+// sent to the other.
+func HasSameOrigin(firstURL, secondURL string) bool {
+	first, firstErr := url.Parse(firstURL)
+	second, secondErr := url.Parse(secondURL)
+	if firstErr != nil || secondErr != nil || first.Scheme != second.Scheme {
+		return false
+	}
+	defaultPort := map[string]string{"http": "80", "https": "443"}[first.Scheme]
+	return strings.EqualFold(first.Hostname(), second.Hostname()) &&
+		cmp.Or(first.Port(), defaultPort) == cmp.Or(second.Port(), defaultPort)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -35,15 +36,14 @@ func (h *harness) saveFile(change func(*topology.Topology)) {
 	h.requireNoError(changed.Save(h.cluster.GetTopologyPath()))
 }
 
-// reloadLeader gives only the leader of group 0 a changed file, and waits for its alarm about field.
-func (h *harness) reloadLeader(field string, change func(*topology.Topology)) platform.NodeID {
+// reloadLeader gives only the leader of group 0 a changed file, and waits until the status has expectedProblem for it.
+func (h *harness) reloadLeader(expectedProblem string, change func(*topology.Topology)) platform.NodeID {
 	h.Helper()
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)
 	h.saveFile(change)
 	h.requireNoError(h.cluster.Reload(leader))
-	h.waitForProblem(fmt.Sprintf("node %v has the alarm configuration_differs: "+
-		"the topology file differs from the group's configuration in %s", leader, field))
+	h.waitForProblem(fmt.Sprintf("node %v %s", leader, expectedProblem))
 	return leader
 }
 
@@ -81,11 +81,17 @@ func TestEndpointsInTheLeadersFileAloneHaveNoEffect(t *testing.T) {
 		{URL: server.URL + "/qoute", Headers: headers},
 		{URL: server.URL + "/quote", Headers: headers, Idempotent: true},
 		{URL: server.URL + "/quote"},
+		{URL: server.URL + "/quote", Headers: map[string]string{"X-Key": "secert"}},
 	} {
-		leader := h.reloadLeader("endpoints.fuel-price", func(file *topology.Topology) {
+		expectedProblem := "has the alarm configuration_differs: " +
+			"the topology file differs from the group's configuration in endpoints.fuel-price"
+		if endpoint.Headers["X-Key"] == "secert" {
+			expectedProblem = "has other endpoints"
+		}
+		leader := h.reloadLeader(expectedProblem, func(file *topology.Topology) {
 			file.Endpoints = newFeedEndpoints(endpoint)
 		})
-		if endpoint.Headers == nil {
+		if endpoint.Headers["X-Key"] != "secret" {
 			h.waitUntil("the node without the credentials has handed over", func() bool {
 				next, err := h.cluster.FindLeader(h.ctx, 0)
 				return err == nil && next != leader
@@ -127,17 +133,47 @@ func TestRetentionChangesOnlyWithAMajority(t *testing.T) {
 		return transaction.Expired
 	}
 
-	leader := h.reloadLeader("settings.retention (1ms, in effect 168h0m0s)", shortenRetention)
-	h.loadFile(shortenRetention, h.cluster.GetRunningFollowers(leader)[0])
+	minority := []platform.NodeID{{Slot: 0}, {Slot: 1}}
+	h.loadFile(shortenRetention, minority...)
+	h.waitForProblem("differs from the group's configuration in settings.retention (1ms, in effect 168h0m0s)")
+	h.waitUntil("a node with the short retention leads", func() bool {
+		leader, err := h.cluster.FindLeader(h.ctx, 0)
+		h.requireNoError(err)
+		isInMinority := slices.Contains(minority, leader)
+		if !isInMinority {
+			h.loadFile(func(*topology.Topology) {}, leader)
+		}
+		return isInMinority
+	})
 	for startTime := time.Now(); time.Since(startTime) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
 		if isExpired() {
 			t.Fatal("the result has expired by the retention of two nodes")
 		}
 	}
-	h.requireNoError(h.cluster.Reload(h.cluster.GetRunningFollowers(leader)[1]))
+	h.saveFile(shortenRetention)
+	h.requireNoError(h.cluster.Reload(platform.NodeID{Slot: 2}))
 	h.waitUntil("the result has expired", isExpired)
 	h.waitForClusterStatus(h.cluster.GetClientAddresses()[0], "the status compares the groups",
 		func(status *reprisev1.ClusterStatus) bool {
 			return strings.Contains(fmt.Sprint(status.Groups[1].Problems), "group 1 runs with other endpoints or settings")
 		})
+}
+
+func TestLeaderThatIsReloadedFirstLosesNoReply(t *testing.T) {
+	t.Parallel()
+	key, publicKey := newFeedKey(1)
+	endpoint := topology.Endpoint{URL: startStrictFeed(t, key).url, PublicKeys: []string{publicKey}}
+	h := startCluster(t, localcluster.Config{Endpoints: newFeedEndpoints(endpoint)})
+	load := startContractLoad(h)
+	load.waitForCommits(100)
+	endpoint.Headers = map[string]string{"X-Tenant": "tenant"}
+	leader := h.reloadLeader("has other endpoints", func(file *topology.Topology) {
+		file.Endpoints = newFeedEndpoints(endpoint)
+	})
+	h.waitUntil("the reloaded node has handed over", func() bool {
+		next, err := h.cluster.FindLeader(h.ctx, 0)
+		return err == nil && next != leader
+	})
+	load.waitForCommits(100)
+	h.getProgramCluster().settleContracts(load.stopLoad())
 }
