@@ -43,8 +43,8 @@ a receive in another, and the engine cannot tell. Overdue TTLs are counted but n
 runs while the timers are held can still want such a message, and it then gets it.
 
 Under format version 2 an acknowledged message can still be on its way to the home group when the timers start. Waiting for empty
-outboxes in the command would not cover wake-ups in progress, and `Apply` of version 2 is frozen. So `resume` refuses to let overdue
-timeouts fire until the cluster has been raised to version 3, which works during the pause.
+outboxes in the command would not cover wake-ups in progress, and `Apply` of version 2 is frozen. So a restore raises the version to 3,
+and `resume` refuses a lower one; see [stream-cursors.md](stream-cursors.md).
 
 ## What the pause lets through
 

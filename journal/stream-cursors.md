@@ -21,5 +21,13 @@ therefore issues checked cursors from format version 3, and records the sequence
 accepts a plain cursor up to there, or one that equals the end of the backup it was restored from, which the manifest
 names. Accepting every plain cursor up to the backup's end would be wrong after a second restore.
 
-A cluster that is restored from a version 2 backup issues plain cursors until its version is raised, and cannot
-distinguish those from its source's.
+## Backups of format version 2
+
+A restored cluster that issued plain cursors could not distinguish them from its source's.
+
+| Option | Verdict |
+|---|---|
+| `restore resume` requires or performs the raise | A raise needs all five nodes, so one missing machine would block a recovery. Messages that arrive during the pause already add blocks. |
+| **The restore writes its first snapshot in version 3** | No block after the backup has a plain cursor. To return to the earlier release, restore with that release. |
+
+`resume` requires the raise only for data directories that the earlier release has restored.

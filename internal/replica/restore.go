@@ -32,6 +32,7 @@ func (c *LoadedCheckpoint) Describe() *reprisev1.Checkpoint { return c.replica.d
 
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
 func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
+	c.replica.state.RaiseVersionForRestore()
 	c.replica.state.MarkRestored(backupID)
 	frozen := c.replica.state.Freeze()
 	defer frozen.Release()

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"os/exec"
 	"testing"
 	"time"
 
@@ -11,18 +12,24 @@ func TestRepeatedProofPrecedesOverdueTimeouts(t *testing.T) {
 	t.Parallel()
 	t.Run("this release", func(t *testing.T) {
 		t.Parallel()
-		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(false)
+		startOrderingCluster(t, buildBackdatedNode(t), buildOrderingProgram(t)).checkOverdueTimeouts(getNodeExecutable())
 	})
 	t.Run("previous release", func(t *testing.T) {
 		t.Parallel()
 		node := buildPreviousPackage(t, "cmd/reprise", "-ldflags=-s "+backdatingFlag)
 		program := buildPreviousPackage(t, "tests/endtoend/testdata/ordering")
-		startOrderingCluster(t, node, program).checkOverdueTimeouts(true)
+		for release, restoreExecutable := range map[string]string{"this": getNodeExecutable(), "that": node} {
+			t.Run("restored by "+release+" release", func(t *testing.T) {
+				t.Parallel()
+				startOrderingCluster(t, node, program).checkOverdueTimeouts(restoreExecutable)
+			})
+		}
 	})
 }
 
-// checkOverdueTimeouts takes a backup of a backdated cluster, and restores it with this release at the present date.
-func (h orderingHarness) checkOverdueTimeouts(needsUpgrade bool) {
+// checkOverdueTimeouts takes a backup of a backdated cluster, restores it with restoreExecutable, and runs it on this
+// release at the present date.
+func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
 	t := h.T
 	var delivered []client.StartRequest
 	var proofs []client.Message
@@ -46,13 +53,22 @@ func (h orderingHarness) checkOverdueTimeouts(needsUpgrade bool) {
 	h.requireCommand(true, "Created backup", "backup", "create", backupDirectory)
 	h.cluster.Stop()
 
-	requireCommand(t, true, "Restored", "restore", "dev", backupDirectory, "--data-dir", directory)
+	command := exec.CommandContext(h.ctx, restoreExecutable, "restore", "dev", backupDirectory, "--data-dir", directory)
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
 	h = openOrderingCluster(t, getNodeExecutable(), directory)
 	h.requireOutput(0, []string{"restore", "status"},
 		"past their deadline: 1,", "past a timeout or sleep: 6,", `"blocked"`, `"undelivered"`, "past their TTL: 1.")
 	h.requireCommand(false, "6 transactions are past a timeout", "restore", "resume", "--source-stopped")
 	h.programs.sendAll(proofs[:2]...)
-	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers")
+	holdArguments := []string{"restore", "resume", "--source-stopped", "--hold-timers"}
+	if restoreExecutable != getNodeExecutable() {
+		h.requireCommand(false, "run 'reprise cluster upgrade --to 3'", holdArguments...)
+		h.requireCommand(true, "", "cluster", "upgrade", "--to", "3")
+	}
+	h.requireCommand(true, "timers_held", holdArguments...)
 	repeated := newWaiter("repeated", "receive", 0, "buffered")
 	h.programs.startAll(repeated)
 	h.programs.sendAll(newProofFrom("release", holder.ID))
@@ -60,12 +76,7 @@ func (h orderingHarness) checkOverdueTimeouts(needsUpgrade bool) {
 	h.requireResults("locked", holder, blocked)
 	h.programs.sendAll(proofs[2:]...)
 
-	resumeArguments := []string{"restore", "resume", "--source-stopped", "--abort-overdue"}
-	if needsUpgrade {
-		h.requireCommand(false, "run 'reprise cluster upgrade --to 3'", resumeArguments...)
-		h.requireCommand(true, "", "cluster", "upgrade", "--to", "3")
-	}
-	h.requireCommand(true, "running", resumeArguments...)
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped", "--abort-overdue")
 	h.requireResults("carrier", delivered...)
 	h.requireResults("timeout", undelivered)
 	h.requireResults("deadline", pastDeadline)

@@ -3,12 +3,14 @@ package endtoend
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/backup"
 	"github.com/gendry-freight/reprise/internal/localcluster"
+	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // depositAndStream commits one deposit per account. The stream from cursor must have exactly those.
@@ -66,4 +68,55 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 	h.requireCursorRefusal(backupSequence+1, advice)
 	h.requireStreamedDeposits(backupSequence, "c", "d", "e")
 	h.requireStreamedDeposits(earlyCursor, "b", "c", "d", "e")
+}
+
+func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{Binary: buildPreviousRelease(t, 2), Directory: t.TempDir()}
+	source, _ := startConfiguredCluster(t, config)
+	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
+	source.requireNoError(err)
+	_, err = source.client.Deploy(source.ctx, executable)
+	source.requireNoError(err)
+	backupCursor, directory := source.depositAndStream(0, "a"), t.TempDir()
+	_, err = source.client.CreateBackup(source.ctx, directory, client.BackupOptions{})
+	source.requireNoError(err)
+	lostCursor := source.depositAndStream(backupCursor, "b")
+	source.cluster.Stop()
+
+	h, _ := startRestoredCluster(t, directory, localcluster.Config{})
+	// A majority suffices to resume, although 'cluster upgrade' needs every node.
+	h.requireNoError(h.cluster.Kill(platform.NodeID{}))
+	h.requireCommand(true, "running", "restore", "resume", "--source-stopped")
+	h.depositAndStream(backupCursor, "c", "d", "e")
+	h.requireCursorRefusal(lostCursor, fmt.Sprint("continue with cursor ", backupCursor))
+}
+
+func TestCursorOfAnotherGroupIsRefused(t *testing.T) {
+	t.Parallel()
+	h := startOrderingCluster(t, getNodeExecutable(), buildOrderingProgram(t))
+	// Group 1 gets the longer history, so that the cursor of group 0 is not beyond its end.
+	for index, group := range []int{0, 1, 1, 1} {
+		request := newWaiter(h.findName(fmt.Sprint("empty-", index), group), "receive", 0)
+		h.programs.startAll(request)
+		h.requireResults("", request)
+	}
+	errReceived := errors.New("the stream has delivered an outcome")
+	readFirstCursor := func(group int, cursors ...uint64) (cursor uint64, err error) {
+		options := client.WatchOptions{Cursors: cursors}
+		err = h.client.WatchOutcomes(h.ctx, options, func(batch client.OutcomeBatch) error {
+			if batch.Group != group || len(batch.Transactions) == 0 {
+				return nil
+			}
+			cursor = batch.Cursor
+			return errReceived
+		})
+		return cursor, err
+	}
+	cursor, err := readFirstCursor(0, 0, 0)
+	if err != errReceived {
+		t.Fatalf("the stream from the start ends with %v, expected an outcome", err)
+	}
+	_, err = readFirstCursor(1, cursor, cursor)
+	h.requireErrorCode(err, client.ErrFailedPrecondition, "is not a position in the history of group 1")
 }
