@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
+
+var buildParentProgram = newSharedBuild("parent", "./testdata/parent", "")
 
 // childStart mirrors the type of testdata/parent.
 type childStart struct {
@@ -27,7 +30,7 @@ func newChildDeposit(id, account string, amount int64) childStart {
 // startParentCluster deploys testdata/parent, and gives the account "payer" 10,000.
 func startParentCluster(t *testing.T, config localcluster.Config) *harness {
 	h := startCluster(t, config)
-	requireCommand(t, true, "withdraw", "deploy", "./testdata/parent", "--address", h.cluster.GetClientAddresses()[0])
+	requireCommand(t, true, "withdraw", "deploy", buildParentProgram(t), "--address", h.cluster.GetClientAddresses()[0])
 	h.depositFunds("payer", 10_000)
 	return h
 }
@@ -129,6 +132,10 @@ func checkChildStarts(h *harness) {
 		h.requireOutcome(test.id, test.code)
 	}
 	h.requireBalances([]string{"payer", "payee"}, 10_000, 0)
+	exportPath := filepath.Join(h.TempDir(), "export")
+	h.requireCommand(true, "", "export", "used-id", "--output", exportPath)
+	requireCommand(h.T, true, "the cluster aborted with start_conflict",
+		"verify", exportPath, "--executable", buildParentProgram(h.T))
 
 	// The aborted parents have released the ID, and identical starts commit.
 	child := newChildDeposit("child", "payee", 700)

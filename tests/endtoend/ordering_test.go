@@ -83,15 +83,38 @@ func TestMessageAfterTheTimeoutLosesAfterARestart(t *testing.T) {
 		receivers = append(receivers, newWaiter(fmt.Sprint(index), "receive", timeout, key))
 	}
 	h.programs.startAll(receivers...)
-	for group := range 2 {
-		h.changeGroup(group, h.cluster.Kill)
-	}
-	time.Sleep(timeout + time.Second)
-	h.requireNoError(h.cluster.Recover())
+	h.restartAfterOutage(timeout + time.Second)
 	message := newProofFrom("late", key)
 	message.Consumers = receiverCount
 	h.programs.sendAll(message)
 	h.requireResults("timeout", receivers...)
+}
+
+func TestLockReleasedAfterTheTimeoutIsNotGrantedAfterARestart(t *testing.T) {
+	t.Parallel()
+	const waiterCount, timeout, key = 5000, 2 * time.Second, "shared"
+	h := startOrderingCluster(t, getNodeExecutable(), buildOrderingProgram(t))
+	holder := newWaiter("holder", "lock", time.Hour, key, "other")
+	h.programs.startAll(holder)
+	h.waitForDescription(holder.ID, "proofs")
+	var waiters []client.StartRequest
+	for index := range waiterCount {
+		waiters = append(waiters, newWaiter(fmt.Sprint(index), "lock", timeout, key))
+	}
+	h.programs.startAll(waiters...)
+	h.restartAfterOutage(timeout + time.Second)
+	h.programs.sendAll(newProofFrom("release", holder.ID))
+	h.requireResults("locked", holder)
+	h.requireResults("lock_timeout", waiters...)
+}
+
+func (h orderingHarness) restartAfterOutage(duration time.Duration) {
+	h.Helper()
+	for group := range 2 {
+		h.changeGroup(group, h.cluster.Kill)
+	}
+	time.Sleep(duration)
+	h.requireNoError(h.cluster.Recover())
 }
 
 func TestMessageBeforeTheTimeoutWinsWhileItsOwnerIsUnreachable(t *testing.T) {
