@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"bytes"
 	"encoding/base64"
 	"net/textproto"
 	"net/url"
@@ -22,18 +21,18 @@ const (
 
 var credentialNamePattern = regexp.MustCompile(`(?i)auth|key|token|secret|passw|cookie|signature`)
 
-// secrets keeps an endpoint's headers and query out of records. Services quote them in replies, as in
+// secrets keeps an endpoint's headers, path and query out of records. Services quote them in replies, as in
 // "invalid key KEY" or "no route for /quote?key=KEY". It is immutable.
 type secrets struct {
-	// values are all header and query values, longest first. They are masked in error replies.
-	values [][]byte
+	// values are all header and query values and long path segments, longest first. They are masked in error replies.
+	values []secretValue
 	// credentials are the values that are certainly confidential. A 2xx reply cannot be masked, because
 	// its signature and its meaning would change, so one that contains any of them is refused.
-	credentials [][]byte
+	credentials []secretValue
 }
 
 // newSecrets takes the resolved headers of settings.
-func newSecrets(settings topology.Endpoint, headers map[string]string, rawQuery string) secrets {
+func newSecrets(settings topology.Endpoint, headers map[string]string, location *url.URL) secrets {
 	var s secrets
 	for name, value := range headers {
 		_, isInline := settings.Headers[name]
@@ -47,7 +46,7 @@ func newSecrets(settings topology.Endpoint, headers map[string]string, rawQuery 
 			s.addValues(isCredential, password)
 		}
 	}
-	for parameter := range strings.SplitSeq(rawQuery, "&") {
+	for parameter := range strings.SplitSeq(location.RawQuery, "&") {
 		name, value, hasValue := strings.Cut(parameter, "=")
 		if !hasValue {
 			value = name
@@ -55,21 +54,23 @@ func newSecrets(settings topology.Endpoint, headers map[string]string, rawQuery 
 		decoded, _ := url.QueryUnescape(value) // Without a valid encoding only the raw form can be quoted.
 		s.addValues(credentialNamePattern.MatchString(name), value, decoded)
 	}
-	slices.SortFunc(s.values, func(a, b []byte) int { return len(b) - len(a) })
+	for segment := range strings.SplitSeq(location.EscapedPath(), "/") {
+		decoded, _ := url.PathUnescape(segment) // EscapedPath returns a valid encoding.
+		if len(decoded) >= minCredentialBytes {
+			s.addValues(false, decoded)
+		}
+	}
+	slices.SortFunc(s.values, func(a, b secretValue) int { return len(b.literal) - len(a.literal) })
 	return s
 }
 
-// addValues adds each value, and the form with escaped slashes that some JSON encoders write.
 func (s *secrets) addValues(isCredential bool, values ...string) {
-	for _, value := range values {
-		values = append(values, strings.ReplaceAll(value, "/", `\/`))
-	}
 	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
 		if len(value) >= minMaskedBytes {
-			s.values = append(s.values, []byte(value))
+			s.values = append(s.values, newSecretValue(value))
 		}
 		if isCredential && len(value) >= minCredentialBytes {
-			s.credentials = append(s.credentials, []byte(value))
+			s.credentials = append(s.credentials, newSecretValue(value))
 		}
 	}
 }
@@ -78,9 +79,9 @@ func (s *secrets) addValues(isCredential bool, values ...string) {
 func (s secrets) filterReply(reply platform.FetchResult) platform.FetchResult {
 	if reply.HTTPStatus/100 != 2 {
 		for _, value := range s.values {
-			reply.Body = bytes.ReplaceAll(reply.Body, value, bytes.Repeat([]byte("*"), len(value)))
+			reply.Body = value.maskOccurrences(reply.Body)
 		}
-	} else if slices.ContainsFunc(s.credentials, func(value []byte) bool { return bytes.Contains(reply.Body, value) }) {
+	} else if slices.ContainsFunc(s.credentials, func(value secretValue) bool { return value.occursIn(reply.Body) }) {
 		return platform.FetchResult{
 			Status: platform.FetchReplyHasSecret, HTTPStatus: reply.HTTPStatus,
 			Detail: "the reply contains a credential of the endpoint and was discarded",

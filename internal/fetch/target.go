@@ -30,7 +30,7 @@ func newTarget(settings resolvedSettings, baseTLSConfig *tls.Config) (*target, e
 		return nil, err
 	}
 	t := &target{address: getAddress(location)}
-	t.secrets = newSecrets(settings.Endpoint, settings.headers, location.RawQuery)
+	t.secrets = newSecrets(settings.Endpoint, settings.headers, location)
 	if location.Scheme == "https" {
 		t.tlsConfig = cmp.Or(baseTLSConfig.Clone(), &tls.Config{})
 		t.tlsConfig.ServerName = location.Hostname()
