@@ -120,7 +120,7 @@ func (e *counterExport) writeValues(command *cobra.Command, flags *clusterFlags,
 				value.Counter, value.Key = programtext.EscapeText(value.Counter), programtext.EscapeText(value.Key)
 			}
 			if e.format == formatCSV {
-				_ = rows.Write([]string{value.Counter, value.Key, strconv.FormatInt(value.Amount, 10), timestamp})
+				_ = rows.Write(newCounterRow(value, timestamp))
 			} else {
 				_, _ = output.Write(appendCounterLine(output.AvailableBuffer(), value, timestamp))
 			}
@@ -143,6 +143,20 @@ func (e *counterExport) addBatch(batch *reprisev1.CounterBatch) {
 		}
 		e.totals[value.Counter].addAmount(value.Amount)
 	}
+}
+
+func newCounterRow(value *reprisev1.CounterValue, timestamp string) []string {
+	amount := strconv.FormatInt(value.Amount, 10)
+	return []string{escapeFormula(value.Counter), escapeFormula(value.Key), amount, timestamp}
+}
+
+// escapeFormula prepends an apostrophe to text that a spreadsheet would evaluate. It also does so to text that begins
+// with an apostrophe, so that distinct keys stay distinct.
+func escapeFormula(text string) string {
+	if strings.IndexAny(text, "=+-@'\t\r\n") == 0 {
+		return "'" + text
+	}
+	return text
 }
 
 // appendCounterLine ignores the errors of AppendQuote, which are for invalid UTF-8 that no address has.

@@ -2,9 +2,12 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/testkit"
 )
 
@@ -38,6 +41,30 @@ func TestInvalidTransactionArgumentsAreNamedBeforeConnecting(t *testing.T) {
 		err := runCommand(t.Context(), append(strings.Fields(arguments), "--address="+reserveAddress(t))...)
 		if !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s: error = %v, expected %q", arguments, err, expected)
+		}
+	}
+}
+
+func TestUnknownOutcomeOfARandomMessageIDIsNotRetryable(t *testing.T) {
+	failure, _ := explainMessageError(client.ErrOutcomeUnknown, "random", true).(commandFailure)
+	if failure.exitStatus != 1 || !strings.Contains(failure.Error(), `--id "random"`) {
+		t.Errorf("the failure is %#v, expected the exit status 1 and the ID", failure)
+	}
+	for cause, hasRandomID := range map[error]bool{client.ErrOutcomeUnknown: false, client.ErrUnavailable: true} {
+		err := explainMessageError(cause, "id", hasRandomID)
+		if err != cause {
+			t.Errorf("with hasRandomID=%t the error is %#v, expected the retryable %v", hasRandomID, err, cause)
+		}
+	}
+}
+
+func TestCSVKeyIsNotAFormula(t *testing.T) {
+	for key, expected := range map[string]string{
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@a": "'@a", "\t=1": "'\t=1", "'a": "''a", "a=1": "a=1", "": "",
+	} {
+		row := newCounterRow(&reprisev1.CounterValue{Counter: "points", Key: key, Amount: 5}, "7")
+		if !slices.Equal(row, []string{"points", expected, "5", "7"}) {
+			t.Errorf("the row of key %q is %q, expected the key %q", key, row, expected)
 		}
 	}
 }

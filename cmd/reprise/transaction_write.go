@@ -153,15 +153,14 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 		if message.Payload, err = content.readValue(command); err != nil {
 			return err
 		}
-		if !command.Flags().Changed("id") {
+		hasRandomID := !command.Flags().Changed("id")
+		if hasRandomID {
 			message.ID = rand.Text()
 		}
 		return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
 			result, err := write(cluster, ctx, message)
-			if errors.Is(err, client.ErrOutcomeUnknown) {
-				return fmt.Errorf("%w; repeat the command with --id %q", err, message.ID)
-			} else if err != nil {
-				return err
+			if err != nil {
+				return explainMessageError(err, message.ID, hasRandomID)
 			}
 			return printWriteResult(command, flags, message.ID, result, text, "Message %q already exists; this one had no effect.")
 		})
@@ -173,6 +172,14 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 	command.Flags().DurationVar(&message.TTL, "ttl", 0, "the time for which the message is kept "+
 		"(default: 7 days, and beyond that while a part of KEY is the ID of an open transaction)")
 	return command
+}
+
+// explainMessageError withholds exitRetryable if the same command line could send the message again under another ID.
+func explainMessageError(err error, id string, hasRandomID bool) error {
+	if hasRandomID && errors.Is(err, client.ErrOutcomeUnknown) {
+		return commandFailure{fmt.Errorf("%w; repeat the command with --id %q", err, id), 1}
+	}
+	return err
 }
 
 func parseAttributeFlags(texts []string) (map[string]string, error) {
