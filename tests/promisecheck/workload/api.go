@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -131,7 +132,7 @@ func newMessageRequest(message client.Message) *reprisev1.MessageRequest {
 func convertTransaction(transaction *reprisev1.Transaction) client.Transaction {
 	return client.Transaction{
 		ID: transaction.Id, Status: client.Status(formatEnum(transaction.Status.String(), "TRANSACTION_STATUS_")),
-		Group: int(transaction.Group), Result: transaction.Result.GetCbor(), Timestamp: transaction.Timestamp,
+		Group: int(transaction.Group), Result: apipayload.GetBytes(transaction.Result), Timestamp: transaction.Timestamp,
 		ErrorCode: transaction.ErrorCode, ErrorMessage: transaction.ErrorMessage,
 		ReleasePending: transaction.ReleasePending, Audit: transaction.Audit,
 	}
@@ -188,7 +189,7 @@ func (n nodeAPI) Read(ctx context.Context, keys ...client.ReadKey) (client.Snaps
 	snapshot := client.Snapshot{Timestamp: response.Timestamp}
 	for _, value := range response.Values {
 		snapshot.Values = append(snapshot.Values,
-			client.ReadValue{Amount: value.Amount, Value: value.Value.GetCbor(), Group: int(value.Group)})
+			client.ReadValue{Amount: value.Amount, Value: apipayload.GetBytes(value.Value), Group: int(value.Group)})
 	}
 	return snapshot, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -122,16 +123,23 @@ func (w *Workload) newMessage(name, key, sender string) record.Write {
 	return record.Write{Kind: kind, ID: w.newID("message"), Name: name, Key: key, Sender: sender, TTLMillis: schema.LifetimeMillis}
 }
 
+// decodeIfPresent leaves target unchanged for an empty value, such as the result of an open transaction.
+func (w *Workload) decodeIfPresent(value client.Value, target any) {
+	if len(value) > 0 {
+		w.reportError(value.Decode(target))
+	}
+}
+
 func (w *Workload) recordTransaction(call record.Call, source record.Source, transaction client.Transaction) {
 	observation := &record.Observation{
 		Call: call, Source: source, ID: transaction.ID, Status: string(transaction.Status), Group: transaction.Group,
 		Timestamp: transaction.Timestamp, Code: transaction.ErrorCode, Error: transaction.ErrorMessage,
 		ReleasePending: transaction.ReleasePending,
 	}
-	w.reportError(transaction.Result.Decode(&observation.Result))
+	w.decodeIfPresent(transaction.Result, &observation.Result)
 	if audit := transaction.Audit; audit != nil {
 		var input schema.Input
-		w.reportError(client.Value(audit.Input.GetCbor()).Decode(&input))
+		w.decodeIfPresent(apipayload.GetBytes(audit.Input), &input)
 		observation.Audit = &record.Audit{Attempt: input.Attempt, Deployment: audit.Deployment, Record: audit.Record, Hash: audit.Hash, Attesters: audit.Attesters}
 	}
 	w.writer.Append(record.Event{Observation: observation})

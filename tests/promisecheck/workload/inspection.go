@@ -12,6 +12,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/payload/apipayload"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -87,9 +88,9 @@ func (w *Workload) describeTransaction(id string) {
 		return
 	}
 	var input schema.Input
-	w.reportError(client.Value(answer.Input.GetCbor()).Decode(&input))
+	w.decodeIfPresent(apipayload.GetBytes(answer.Input), &input)
 	description := &record.Description{Call: call, Summary: convertSummary(answer.Summary), Attempt: input.Attempt, Timestamp: answer.Timestamp}
-	w.reportError(client.Value(answer.Result.GetCbor()).Decode(&description.Result))
+	w.decodeIfPresent(apipayload.GetBytes(answer.Result), &description.Result)
 	for _, choice := range answer.Choices {
 		if choice.MessageId != "" {
 			description.MessageID = choice.MessageId
