@@ -44,6 +44,9 @@ var ErrClosed = errors.New("the client is closed")
 // ErrExpired is the error of decoding a result whose retention period has passed.
 var ErrExpired = errors.New("the result is past the retention period")
 
+// ErrNoValue is the error of decoding an empty Value, such as the result of an open or aborted transaction.
+var ErrNoValue = errors.New("the value is absent: the transaction has not committed, or the map entry does not exist")
+
 var codes = map[reprisev1.ErrorCode]Code{
 	rpc.InvalidArgument:    ErrInvalidArgument,
 	rpc.NotFound:           ErrNotFound,

@@ -19,8 +19,11 @@ const minWaitTimeout = 100 * time.Millisecond
 type Value []byte
 
 // Decode stores the value in the variable that target points to, ignoring unknown fields. An empty Value
-// stores the zero value. The result of an expired transaction fails with ErrExpired.
+// fails with ErrNoValue, and the result of an expired commit with ErrExpired.
 func (v Value) Decode(target any) error {
+	if len(v) == 0 {
+		return ErrNoValue
+	}
 	if v.isExpired() {
 		return ErrExpired
 	}

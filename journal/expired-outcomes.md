@@ -20,3 +20,8 @@ The audit is read only if an outcome has neither a result nor a message, so reta
 kept forever, and would end every stream from cursor 0. A well-formed placeholder decodes into some type: a text into a
 string result, a map into any struct. The protobuf result is therefore the byte `0xff`, which is malformed CBOR. JSON
 omits the result. A node of the earlier release that forwards such an outcome as JSON fails the call.
+
+## Absent values
+
+The result of an open or aborted transaction, and an absent map entry, also decoded as zero. `Value.Decode` now fails for
+every empty value. A placeholder byte as for expiry would have broken `len(value) > 0`, the documented test for presence.

@@ -27,7 +27,8 @@ func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err e
 	}
 	fields := message.Descriptor().Fields()
 	isSeen := make([]bool, fields.Len())
-	return readObject(decoder, func(name string) error {
+	missingField := findRequiredField(message)
+	err = readObject(decoder, func(name string) error {
 		field := fields.ByName(protoreflect.Name(name))
 		if field == nil {
 			field = fields.ByJSONName(name)
@@ -39,8 +40,23 @@ func readMessage(decoder *jsontext.Decoder, message protoreflect.Message) (err e
 			return errors.New("occurs more than once")
 		}
 		isSeen[field.Index()] = true
+		if field == missingField && decoder.PeekKind() != 'n' {
+			missingField = nil
+		}
 		return readField(decoder, message, field)
 	})
+	if err == nil && missingField != nil {
+		return payload.WithField(errors.New("is required"), string(missingField.Name()))
+	}
+	return err
+}
+
+// findRequiredField returns the field whose absence validation cannot detect, because its zero value is valid, or nil.
+func findRequiredField(message protoreflect.Message) protoreflect.FieldDescriptor {
+	if _, isReadKey := message.Interface().(*reprisev1.ReadKey); isReadKey {
+		return message.Descriptor().Fields().ByName("key")
+	}
+	return nil
 }
 
 func newUnknownFieldError(fields protoreflect.FieldDescriptors) error {

@@ -107,6 +107,10 @@ func TestExpiredOutcomeIsMarkedInEveryInterface(t *testing.T) {
 		if !failed.Expired || !strings.Contains(failed.ErrorMessage, "retention period") {
 			t.Errorf("%s: the abort is %+v, expected an expired one", source, failed)
 		}
+		err = failed.Result.Decode(&amount)
+		if !errors.Is(err, client.ErrNoValue) {
+			t.Errorf("%s: the abort decodes as %d with error %v, expected ErrNoValue", source, amount, err)
+		}
 		err = last.Result.Decode(&amount)
 		if last.Expired || last.Audit != nil || err != nil || amount != 90_160 {
 			t.Errorf("%s: the retained outcome %+v decodes as %d with error %v", source, last, amount, err)
@@ -149,6 +153,9 @@ func TestUnknownNameAndEmptyKeyAreRefused(t *testing.T) {
 		h.requireErrorCode(err, client.ErrInvalidArgument, fmt.Sprintf("%q", key.Counter+key.Map))
 	}
 	h.postJSON("Read", `{"keys":[{"counter":"pionts","key":"carrier"}]}`, http.StatusBadRequest, "pionts")
+	for _, readKey := range []string{`{"counter":"points"}`, `{"map":"notes","key":null}`} {
+		h.postJSON("Read", `{"keys":[`+readKey+`]}`, http.StatusBadRequest, "keys[0].key", "is required")
+	}
 	const refusal = `no deployment declares a counter "pionts"`
 	h.requireCommand(false, refusal, "tx", "read", "--counter=pionts", "carrier")
 	h.requireCommand(false, refusal, "counter", "reserved", "pionts", "carrier")
@@ -164,6 +171,10 @@ func TestUnknownNameAndEmptyKeyAreRefused(t *testing.T) {
 	snapshot, err := h.client.Read(h.ctx, keys...)
 	if err != nil || snapshot.Values[0].Amount != 90_160 {
 		t.Errorf("the snapshot is %+v with error %v, expected 90160 first", snapshot, err)
+	}
+	err = snapshot.Values[len(keys)-1].Value.Decode(new(any))
+	if !errors.Is(err, client.ErrNoValue) {
+		t.Errorf("an absent map entry decodes with error %v, expected ErrNoValue", err)
 	}
 	h.requireCommand(true, "90160", "counter", "export", "old-points")
 
