@@ -57,3 +57,16 @@ A claim in the source's log after the cut is lost, so any restored transaction m
 Giving all of them an unknown outcome is safe, but fails every suspended contract that had not asked yet. Sending
 may repeat a payment. Neither is right as a default, so the command demands the choice, and the API's zero value
 is the safe one. `Apply` enforces it when it meets the claim, by the transaction's number, without a scan.
+
+A restored parent that committed after the resumption started its child under a new number, so the child sent again.
+
+| Option | Verdict |
+|---|---|
+| Every `tx.Start` counts as a repetition for a while | It also fails the children of new transactions. |
+| Children inherit the parent's status forever | A program that starts its own successor could never send again. |
+| **They inherit it for the backup's age at the resumption, at least an hour** | The source cannot have run for longer. |
+
+## Message IDs while the timers are held
+
+Holding the timers kept a message beyond its TTL, but its ID expired by the clock. A client that repeated its writes, as
+the procedure asks, then created a second copy. The history now expires nothing after the backup's time until the timers run.

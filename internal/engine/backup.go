@@ -1,9 +1,15 @@
 package engine
 
 import (
+	"math"
+	"time"
+
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
+
+// minInheritancePeriod allows for a restored cluster that is slower than its source.
+const minInheritancePeriod = time.Hour
 
 // GetBackupCut returns the group's latest cut, or nil. The caller must not modify it.
 func (s *State) GetBackupCut() *enginepb.BackupCut { return s.root.BackupCut }
@@ -20,6 +26,12 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil && restoration.GetHoldsTimers() {
 		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers, resumption.RepeatsRequests
 		restoration.LastSequence = s.root.Sequence
+		if s.GetFormatVersion() >= formatversion.StartReservations {
+			// Repeating what the source did after the backup takes no longer than the source can have run. Without
+			// an end, a program that keeps starting its successor could never send a request again.
+			now := max(s.root.Time, entry.Time)
+			restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
+		}
 	}
 }
 
@@ -48,3 +60,7 @@ func (s *State) limitExpiryTime(entryTime int64) int64 {
 	}
 	return entryTime
 }
+
+// GetDeduplicationTimeLimit returns the latest time by which message IDs may be expired. While a restore holds the
+// timers, messages outlast their TTL and clients repeat them, so their IDs must stay known.
+func (s *State) GetDeduplicationTimeLimit() int64 { return s.limitExpiryTime(math.MaxInt64) }

@@ -47,7 +47,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress) {
 			}
 		}
 		prepare := s.newGroupMessage(kindPrepare, t.Number)
-		prepare.effects = s.scratch.effects[firstEffect:]
+		prepare.effects, prepare.mayHaveRunInSource = s.scratch.effects[firstEffect:], s.mayHaveCommittedInSource(t)
 		s.sendMessage(int(group), prepare)
 	}
 }

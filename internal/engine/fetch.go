@@ -113,7 +113,21 @@ func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 // transaction with the given number after the backup.
 func (s *State) mayHaveRunInSourceCluster(number uint64) bool {
 	restoration := s.root.Restoration
-	return restoration != nil && (restoration.HoldsTimers || number <= restoration.LastSequence)
+	if restoration == nil {
+		return false
+	}
+	if restoration.HoldsTimers || number <= restoration.LastSequence {
+		return true
+	}
+	t := s.FindTransaction(number)
+	return t != nil && t.MayHaveRunInSource
+}
+
+// mayHaveCommittedInSource reports whether the source cluster of a restore may have run the transactions that t starts.
+func (s *State) mayHaveCommittedInSource(t *Transaction) bool {
+	restoration := s.root.Restoration
+	return s.GetFormatVersion() >= formatversion.StartReservations && s.mayHaveRunInSourceCluster(t.Number) &&
+		(restoration.HoldsTimers || s.root.Time < restoration.InheritanceEndTime)
 }
 
 func (s *State) mustNotRepeatFetches(number uint64) bool {

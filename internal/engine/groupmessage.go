@@ -19,6 +19,7 @@ const (
 	messageTopicTag       = 9*wire.TagStride + wire.BytesTag
 	messageProbeTag       = 10*wire.TagStride + wire.BytesTag
 	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
+	messageSourceRunTag   = 12*wire.TagStride + wire.VarintTag
 )
 
 // The kinds of group messages.
@@ -59,6 +60,8 @@ type groupMessage struct {
 	topic       *enginepb.TopicMessage
 	probe       *enginepb.DeadlockProbe
 	recipient   *enginepb.RecipientQuery
+
+	mayHaveRunInSource bool
 }
 
 func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
@@ -86,6 +89,9 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	}
 	if m.recipient != nil {
 		buffer = wire.AppendField(buffer, messageRecipientTag/wire.TagStride, m.recipient)
+	}
+	if m.mayHaveRunInSource {
+		buffer = wire.AppendNumber(buffer, messageSourceRunTag, 1)
 	}
 	return wire.EndField(buffer, offset)
 }
@@ -124,6 +130,8 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 		case messageRecipientTag:
 			m.recipient = &enginepb.RecipientQuery{}
 			decodeMessage(reader.Bytes, m.recipient)
+		case messageSourceRunTag:
+			m.mayHaveRunInSource = reader.Number != 0
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)

@@ -137,7 +137,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindRelease:
 		s.handleRelease(transaction, message.operationID)
 	case kindPrepare:
-		s.handlePrepare(transaction, message.effects)
+		s.handlePrepare(transaction, message.effects, message.mayHaveRunInSource)
 	case kindCommit:
 		s.handleCommit(transaction, message.timestamp)
 	case kindAbort:

@@ -11,7 +11,7 @@ import (
 )
 
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
-func (s *State) handlePrepare(transaction reference, effects []effect) {
+func (s *State) handlePrepare(transaction reference, effects []effect, mayHaveRunInSource bool) {
 	p := s.openParticipation(transaction)
 	for _, e := range effects {
 		if failure := s.checkEffect(p, &e); failure != nil {
@@ -27,7 +27,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 		}
 	}
 	s.visitPreparedItems(p, s.prepared.Insert)
-	awaitsStartChecks := s.prepareStarts(p)
+	awaitsStartChecks := s.prepareStarts(p, mayHaveRunInSource)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
 	}

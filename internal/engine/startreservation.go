@@ -40,12 +40,12 @@ func decodeStart(encodedEffect []byte) *enginepb.Start {
 }
 
 // prepareStarts requests a StartCheck for each start effect of p, and reports whether PREPARED has to wait for any.
-func (s *State) prepareStarts(p *participation) bool {
+func (s *State) prepareStarts(p *participation, mayHaveRunInSource bool) bool {
 	isStart := func(e effect) bool { return e.kind == effectStart }
 	if s.GetFormatVersion() < formatversion.StartReservations || !slices.ContainsFunc(p.effects, isStart) {
 		return false
 	}
-	parent := &enginepb.PreparedParent{FirstSequence: s.root.Sequence + 1}
+	parent := &enginepb.PreparedParent{FirstSequence: s.root.Sequence + 1, MayHaveRunInSource: mayHaveRunInSource}
 	for _, e := range p.effects {
 		if !isStart(e) {
 			continue
@@ -143,6 +143,7 @@ func (s *State) endPreparedStarts(transaction reference, committed bool) bool {
 		if !committed {
 			s.releaseID(start)
 		} else if HasReservation(start) {
+			start.MayHaveRunInSource = parent.MayHaveRunInSource
 			s.scheduleStart(start)
 		}
 	}

@@ -184,6 +184,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress) {
 	}
 	t := s.transactions.createRecord(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
+	t.MayHaveRunInSource = start.MayHaveRunInSource
 	t.StartTime, t.Duration = s.root.Time, s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
 	var key numberKey
 	s.transactionNumbers.Put([]byte(t.Id), key.encodeKey(t.Number))

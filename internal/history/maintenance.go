@@ -77,13 +77,18 @@ func (s *Store) handleCommit() {
 	s.startMerge()
 }
 
+// LimitExpiryTime keeps every receipt and result that had not expired at logTime, until a call with a later one.
+func (s *Store) LimitExpiryTime(logTime int64) { s.maxExpiryTime = logTime }
+
+func (s *Store) getExpiryTime() int64 { return min(s.latestTime, s.maxExpiryTime) }
+
 func (s *Store) startMerge() {
 	m := &s.maintenance
 	if s.err != nil || m.isMerging || !m.isMergeDue {
 		return
 	}
 	m.isMerging, m.isMergeDue = true, false
-	now := s.latestTime
+	now := s.getExpiryTime()
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
 		hasWorked, err := s.storage.mergeIndex(now)
 		return func() {
@@ -102,13 +107,13 @@ func (s *Store) startMerge() {
 // startRetention stays below the first gap, so backfilled blocks are always ahead of its cursor.
 func (s *Store) startRetention() {
 	m := &s.maintenance
-	if s.err != nil || m.isRetaining || s.latestTime < m.retention.dueTime || s.written.getPrefixLength() == 0 {
+	if s.err != nil || m.isRetaining || s.getExpiryTime() < m.retention.dueTime || s.written.getPrefixLength() == 0 {
 		return
 	}
 	m.isRetaining = true
 	step := retentionStep{
 		storage:        s.storage,
-		now:            s.latestTime,
+		now:            s.getExpiryTime(),
 		retention:      s.config.Retention.Microseconds(),
 		sequence:       m.cursors.RetentionSequence,
 		lastSequence:   s.written.getPrefixLength(),

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,8 @@ type Store struct {
 	written    rangeSet
 	known      rangeSet
 	latestTime int64
+	// maxExpiryTime is set by LimitExpiryTime.
+	maxExpiryTime int64
 
 	tail        tail
 	writer      writer
@@ -92,7 +95,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open history in %s: %w", config.Directory, err)
 	}
 	s := &Store{config: config, storage: opened, written: slices.Clone(opened.ranges), latestTime: opened.latestTime}
-	s.maintenance.cursors = progress
+	s.maintenance.cursors, s.maxExpiryTime = progress, math.MaxInt64
 	s.backfill = backfill{peerSlot: s.getNextPeerSlot(config.Self.Slot), timeout: minResponseTimeout}
 	for _, r := range s.written {
 		s.known = append(s.known, blockRange{First: r.First, Last: r.Last})

@@ -85,7 +85,8 @@ func (a *admission) flushWrites() {
 	for i, w := range messages {
 		digests[i] = w.digest
 	}
-	a.History.Lookup(ids, digests, a.State.GetTime(), func(exists []bool, receipts []history.Receipt, err error) {
+	now := min(a.State.GetTime(), a.State.GetDeduplicationTimeLimit())
+	a.History.Lookup(ids, digests, now, func(exists []bool, receipts []history.Receipt, err error) {
 		switch {
 		case a.closed:
 		case err != nil:

@@ -107,6 +107,7 @@ func (r *Replica) followConfiguration() {
 	if effective := votes.getEffective().content; effective != nil {
 		retention = time.Duration(effective.Retention) * time.Microsecond
 	}
+	r.history.LimitExpiryTime(r.state.GetDeduplicationTimeLimit())
 	r.history.SetRetention(retention, r.state.GetTime())
 	if r.leader != nil {
 		r.leader.SetAttestationWait(r.getAttestationWait())

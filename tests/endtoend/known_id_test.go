@@ -41,14 +41,13 @@ func (h *harness) startParent(id string, children ...childStart) {
 	h.startTransaction(id, "withdraw", map[string]any{"Account": "payer", "Amount": 700, "Children": children})
 }
 
-func (h *harness) requireChildCommit(id string) {
+func (h *harness) waitForStart(id string) {
 	h.Helper()
 	h.waitUntil(id+" has started", func() bool {
 		transactions, err := h.client.Lookup(h.ctx, id)
 		h.requireNoError(err)
 		return transactions[0].Status != client.StatusNotFound
 	})
-	h.requireOutcome(id, "")
 }
 
 func TestKnownID(t *testing.T) {
@@ -142,7 +141,8 @@ func checkChildStarts(h *harness) {
 	for _, id := range []string{"first", "identical"} {
 		h.startParent(id, child, child)
 		h.requireOutcome(id, "")
-		h.requireChildCommit("child")
+		h.waitForStart("child")
+		h.requireOutcome("child", "")
 	}
 	h.requireBalances([]string{"payer", "payee"}, 8600, 700)
 }

@@ -69,6 +69,10 @@ func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
 		h.requireCommand(true, "", "cluster", "upgrade", "--to", "3")
 	}
 	h.requireCommand(true, "timers_held", holdArguments...)
+	repetition, err := h.client.Send(h.ctx, buffered)
+	if err != nil || !repetition.Duplicate {
+		t.Errorf("repeating a message that is held beyond its TTL gives %+v, %v, expected a duplicate", repetition, err)
+	}
 	repeated := newWaiter("repeated", "receive", 0, "buffered")
 	h.programs.startAll(repeated)
 	h.programs.sendAll(newProofFrom("release", holder.ID))

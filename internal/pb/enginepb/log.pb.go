@@ -868,9 +868,11 @@ type Start struct {
 	Duration   int64                  `protobuf:"varint,4,opt,name=duration,proto3" json:"duration,omitempty"`
 	Deployment uint32                 `protobuf:"varint,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// The first step. Its transaction and record_hash are not set.
-	Step          *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
+	// See Transaction. From format version 3.
+	MayHaveRunInSource bool `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
@@ -943,6 +945,13 @@ func (x *Start) GetStep() *Step {
 		return x.Step
 	}
 	return nil
+}
+
+func (x *Start) GetMayHaveRunInSource() bool {
+	if x != nil {
+		return x.MayHaveRunInSource
+	}
+	return false
 }
 
 // Message is a channel message or a publication from a client. The leader has established that the
@@ -1240,9 +1249,11 @@ type GroupMessage struct {
 	// PROBE_LOCK and PROBE_HOLDER.
 	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
-	Recipient     *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// For PREPARE, from format version 3: Transaction.may_have_run_in_source of the starts among the effects.
+	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupMessage) Reset() {
@@ -1350,6 +1361,13 @@ func (x *GroupMessage) GetRecipient() *RecipientQuery {
 		return x.Recipient
 	}
 	return nil
+}
+
+func (x *GroupMessage) GetMayHaveRunInSource() bool {
+	if x != nil {
+		return x.MayHaveRunInSource
+	}
+	return false
 }
 
 type DeadlockProbe struct {
@@ -2015,7 +2033,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"B\n" +
 	"\x0eAcknowledgment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb0\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe4\x01\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
@@ -2024,7 +2042,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
-	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\"\xb5\x01\n" +
+	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x122\n" +
+	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\"\xb5\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +
@@ -2045,7 +2064,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xb7\x04\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xeb\x04\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2058,7 +2077,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05topic\x18\t \x01(\v2\x1f.reprise.engine.v1.TopicMessageR\x05topic\x126\n" +
 	"\x05probe\x18\n" +
 	" \x01(\v2 .reprise.engine.v1.DeadlockProbeR\x05probe\x12?\n" +
-	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\"B\n" +
+	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
+	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\"B\n" +
 	"\rDeadlockProbe\x121\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\"\x81\x01\n" +
 	"\bLockWait\x12\x12\n" +

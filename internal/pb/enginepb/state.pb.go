@@ -307,8 +307,11 @@ type Restoration struct {
 	LastSequence uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// Root.history_sequence in the backup, from format version 3.
 	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Until this time, a transaction that the source cluster may have run passes that on to the transactions that it
+	// starts. From format version 3.
+	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -386,6 +389,13 @@ func (x *Restoration) GetLastSequence() uint64 {
 func (x *Restoration) GetHistorySequence() uint64 {
 	if x != nil {
 		return x.HistorySequence
+	}
+	return 0
+}
+
+func (x *Restoration) GetInheritanceEndTime() int64 {
+	if x != nil {
+		return x.InheritanceEndTime
 	}
 	return 0
 }
@@ -610,8 +620,10 @@ type Transaction struct {
 	RejectedOperations []uint32 `protobuf:"varint,22,rep,packed,name=rejected_operations,json=rejectedOperations,proto3" json:"rejected_operations,omitempty"`
 	// Set once the transaction has been granted a lock.
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its parent may have started it in the source cluster of a restore too.
+	MayHaveRunInSource bool `protobuf:"varint,24,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -775,6 +787,13 @@ func (x *Transaction) GetDeadlockCheck() *DeadlockCheck {
 		return x.DeadlockCheck
 	}
 	return nil
+}
+
+func (x *Transaction) GetMayHaveRunInSource() bool {
+	if x != nil {
+		return x.MayHaveRunInSource
+	}
+	return false
 }
 
 type StoppedTimer struct {
@@ -1686,7 +1705,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12C\n" +
-	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\x86\x02\n" +
+	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\xb8\x02\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1695,7 +1714,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fholds_timers\x18\x04 \x01(\bR\vholdsTimers\x12)\n" +
 	"\x10repeats_requests\x18\x05 \x01(\bR\x0frepeatsRequests\x12#\n" +
 	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\x12)\n" +
-	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\"\xaa\x01\n" +
+	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x120\n" +
+	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -1715,7 +1735,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\x9e\x06\n" +
+	" \x01(\x04R\brevision\"\xd2\x06\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1739,7 +1759,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x11cancellation_hash\x18\x14 \x01(\x06R\x10cancellationHash\x12F\n" +
 	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
-	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\"v\n" +
+	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
+	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +

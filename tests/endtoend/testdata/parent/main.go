@@ -18,8 +18,8 @@ type child struct {
 }
 
 var (
-	_ = reprise.NewChannel[settlement.Deposit]("offers")
-	_ = reprise.NewTopic[settlement.Deposit]("rates")
+	offers = reprise.NewChannel[settlement.Deposit]("offers")
+	_      = reprise.NewTopic[settlement.Deposit]("rates")
 )
 
 func withdrawFunds(tx *reprise.Tx, input withdrawal) (struct{}, error) {
@@ -33,4 +33,18 @@ func withdrawFunds(tx *reprise.Tx, input withdrawal) (struct{}, error) {
 	return struct{}{}, reservation.Transfer("withdrawn", input.Amount)
 }
 
-func main() { reprise.Serve(reprise.NewProgram("withdraw", withdrawFunds)) }
+type deferredContract struct {
+	ID    string
+	Input settlement.Contract
+}
+
+// startAfterOffer starts a contract once it has a message on its own ID.
+func startAfterOffer(tx *reprise.Tx, contract deferredContract) (struct{}, error) {
+	offers.Key(tx.ID()).Receive(tx)
+	tx.Start(reprise.StartRequest{ID: contract.ID, Program: settlement.SettleProgram, Input: contract.Input})
+	return struct{}{}, nil
+}
+
+func main() {
+	reprise.Serve(reprise.NewProgram("withdraw", withdrawFunds), reprise.NewProgram("defer", startAfterOffer))
+}
