@@ -110,6 +110,8 @@ func (a *admission) admitStart(w *write) {
 	a.starts[start.Id], w.ownsID = w, true
 	w.checkCount = 1
 	if known := cmp.Or(w.original, a.findOpenOriginal(start.Id)); known != nil {
+		a.State.IncludeInFullAudit(start.Id)
+		w.needsAudit = a.outputs.isEnabled
 		a.compareWithOriginal(w, known)
 		return
 	}
@@ -189,6 +191,10 @@ func (a *admission) completeCheck(w *write) {
 	case w.checkCount < 0 || w.isFinished:
 		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
 	case w.checkCount > 0:
+	case w.conflict != nil && w.needsAudit:
+		// A damaged input must not turn a retry into a conflict, which is final.
+		w.needsAudit, w.checkCount = false, 1
+		a.runAfterFullAudit(func() { a.completeCheck(w) })
 	case w.checkSequence != 0 && w.refusal == nil:
 		a.proposeStartCheck(w)
 	case w.isDuplicate || w.refusal != nil:
@@ -206,7 +212,7 @@ func (a *admission) completeCheck(w *write) {
 		w.proposal.entry.Starts = append(w.proposal.entry.Starts, w.start)
 		w.proposal.starts = append(w.proposal.starts, w)
 	case w.message != nil && w.rejection == nil:
-		if a.State.GetFormatVersion() >= formatversion.StartReservations {
+		if a.FormatVersion >= formatversion.StartReservations {
 			w.message.ContentDigest = w.contentDigest
 		}
 		w.proposal = a.proposer.reserveBytes(w.byteCount)

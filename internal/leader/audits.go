@@ -9,3 +9,15 @@ func (l *Leader) auditInheritedState() {
 	l.proposer.lastAuditTime = l.Loop.Now() - auditInterval
 	l.RequestFullAudit()
 }
+
+// runAfterFullAudit calls release once a peer has confirmed a hash that covers the open transactions, unless the
+// term ends first.
+func (l *Leader) runAfterFullAudit(release func()) {
+	next := l.proposer.reserveBytes(0)
+	next.entry.FullAudit = true
+	next.callbacks = append(next.callbacks, func(isApplied bool) {
+		if isApplied {
+			l.runIfConfirmed(release)
+		}
+	})
+}

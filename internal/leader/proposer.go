@@ -116,8 +116,8 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	p.setTimerFields(entry, now)
 	entry.TimerBudget = uint32(p.background.getTimerBudget(next.commandCount))
 	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer))
-	entry.Audit = now-p.lastAuditTime >= auditInterval
-	entry.FullAudit = entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval
+	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
+	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry)
 	p.configuration.fillEntry(entry, p.State)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)

@@ -52,6 +52,8 @@ type write struct {
 
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
+	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed.
+	needsAudit bool
 	// byteCount is the size at admission.
 	byteCount int
 	// ownsID is set while admission lists the write under its ID.
