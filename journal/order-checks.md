@@ -28,3 +28,15 @@ lost in 81, and 248 had a deadlock.
 - The default TTL needs no shortened limit: a stopped group passes seven simulated days in 3 s.
 - Random schedules have no restore. The order after one is checked on state machines that are loaded from each backup.
 - Format version 2 overlooks publications with equal address hashes, so no seed has both an upgrade and the 2-bit hash.
+- A void, predicted step can issue an operation with the digest of a later one that continues a rejected wait. The checker
+  first took the timer's start from the void one, and reported early timeouts.
+- A message that was accepted under format version 2 has no time, so it can still beat a later timeout. The check allows that.
+- A planted bug that skips the checksum of cached values was not caught by 2,122 seeds, and is not in the list.
+
+## Bugs that the conflict check found
+
+- A leader with a damaged input in its cache answered a retry with a conflict. The confirmed hash omits open transactions, so
+  such a conflict now waits for a confirmed full audit that includes the cached copy. That costs one entry and a write-back of
+  the caches per batch of conflicts. A duplicate does not wait.
+- A message that was admitted between the proposal and the application of the raise to version 3 got no content digest, and
+  other content was then a duplicate. Admission now uses the version of the entry, not that of the applied state.

@@ -30,7 +30,7 @@ type message struct {
 	// of a program, at the earlier commit.
 	index      int
 	groupTimes []logTime
-	// isComparable is set if the owner's format version lets it compare a repetition with the message.
+	// isComparable is set if the format version has let the owner keep the time and a digest of the message.
 	isComparable  bool
 	consumerCount int
 	// ttl is zero for a message of a program, whose TTL starts later, in the group of its key.
@@ -66,6 +66,7 @@ func (c *Checker) addMessage(content *enginepb.MessageContent, ttl int64, consum
 	added := m.byKey[key]
 	if added == nil {
 		added = &message{content: content, index: len(m.all), groupTimes: c.listGroupTimes()}
+		added.isComparable = c.HasFormatVersion(max(formatversion.Ordering, formatversion.StartReservations))
 		added.consumerCount = int(max(consumerCount, 1))
 		m.byAddress[key.address] = append(m.byAddress[key.address], added)
 		m.byKey[key], m.all = added, append(m.all, added)
@@ -85,7 +86,6 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 		}
 	}
 	added := c.addMessage(content, accepted.Ttl, accepted.Consumers)
-	added.isComparable = c.HasFormatVersion(formatversion.StartReservations)
 	added.timerStart, added.ttl = timerStart, cmp.Or(accepted.Ttl, limits.DefaultMessageTTL.Microseconds())
 }
 

@@ -22,6 +22,8 @@ type issuedOperation struct {
 	latestStartTime int64
 	// isOrdered is set if every group had formatversion.Ordering when the operation was issued.
 	isOrdered bool
+	// continuedOperation may come from another step than Operation, because the digest does not cover it.
+	continuedOperation uint32
 	// choice is nil until the operation is answered.
 	choice *programpb.Choice
 	// These two are values of Checker.entryCount.
@@ -39,6 +41,7 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 		if issued == nil {
 			issued = c.addOperation(t, operation, start)
 		}
+		issued.continuedOperation = max(issued.continuedOperation, operation.ContinuedOperation)
 		issued.timerStart = issued.timerStart.mergeWith(start)
 		issued.latestStartTime, issued.mustTimeOut = max(issued.latestStartTime, start.logTime), false
 	}
@@ -86,9 +89,9 @@ func (c *Checker) checkChoice(t *transaction, choice *programpb.Choice, now int6
 		Fail(CheckReplay, "transaction %q has a choice for operation %d, which is unknown or already answered",
 			t.id, choice.Operation)
 	}
-	if operation.ContinuedOperation != 0 {
+	rejected := t.findAnswered(operation.continuedOperation - 1)
+	if operation.continuedOperation != 0 && rejected != nil && rejected.isRejected {
 		// A rejected message must not start the timeout again.
-		rejected := t.findAnswered(operation.ContinuedOperation - 1)
 		operation.timerStart, operation.latestStartTime = rejected.timerStart, rejected.latestStartTime
 	}
 	t.choices, operation.choice, operation.answerEntry = append(t.choices, choice), choice, c.entryCount

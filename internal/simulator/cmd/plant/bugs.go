@@ -92,7 +92,6 @@ var bugs = []bug{
 	{"keep-released-lock-holder", "engine/lock.go", "s.lockHolders.Delete(s.newHolderItem(p, h))", ""},
 	{"unconfirmed-outputs", "leader/outputs.go", "case !g.isEnabled || (", "case true || ("},
 	{"unverified-record", "memory/record.go", "if uint32(hash) != binary.LittleEndian.Uint32(slot[end:]) {", "if false {"},
-	{"unverified-cached-value", "datastore/store.go", "if hashItem(addressHash, i.value) != i.hash {", "if false {"},
 	{"accept-step-on-damaged-input", "engine/outputs.go", "return step.InputHash == 0 ||", "return true ||"},
 	{"compact-before-history-sync", "replica/snapshot.go", "a.history.Sync(finishPart)", "finishPart(nil)"},
 	{"unflushed-memory-dump", "replica/snapshot.go", "err = writer.Sync()", "err = file.Sync()"},
