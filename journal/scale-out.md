@@ -30,7 +30,7 @@ Latency by home group showed p99 of 79 ms for the best group, 94 for the median 
 whose machine lost 0.5 to 0.76 cores to steal time. A follower with the same loss did little harm.
 
 So a leader now hands over to a peer with much less steal time. I chose steal time over the lateness of timers because a leader is always
-busier than its followers, which would move leadership in circles. The comparison is relative, so replicas on one machine never hand over.
+busier than its followers, which would move leadership in circles. The comparison is relative, so I expected replicas on one machine never to hand over; [slow-leader](slow-leader.md) shows that they can.
 
 | `batch_interval` | p99 without, ms | With |
 |---|---|---|
