@@ -40,3 +40,8 @@ lost in 81, and 248 had a deadlock.
   the caches per batch of conflicts. A duplicate does not wait.
 - A message that was admitted between the proposal and the application of the raise to version 3 got no content digest, and
   other content was then a duplicate. Admission now uses the version of the entry, not that of the applied state.
+
+## A bug that the order check found
+
+After an outage, a monotonic timer set an operation's timeout time to the lagging log time. A wait that continued after a
+rejection sent that time to the owner, whose correct clock made an earlier message look late. The time now includes the margin.

@@ -110,6 +110,8 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 	stopped := &enginepb.StoppedTimer{Operation: pending.Id, TimeoutTime: pending.TimeoutTime}
 	if exists {
 		stopped.MonotonicTime = int64(monotonicTime)
+	} else if len(pending.UnconfirmedGroups) > 0 && pending.TimeoutTime > s.root.Time {
+		stopped.MonotonicTime = s.root.MonotonicTime // The monotonic timer has already fired.
 	}
 	t.StoppedTimers = append(t.StoppedTimers, stopped)
 }
@@ -124,8 +126,8 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 	case len(pending.Groups) == 0 || !s.hasOrdering():
 		s.recordTimeout(t, pending, "")
 	default:
-		// A monotonic timer fires before the margin has passed.
-		pending.TimeoutTime = min(pending.TimeoutTime, s.root.Time)
+		// A monotonic timer fires before the margin has passed. The log time alone may lag behind the owners' clocks.
+		pending.TimeoutTime = min(pending.TimeoutTime, s.root.Time+s.timerMargin)
 		pending.UnconfirmedGroups = s.listKeyOwners(t, pending)
 		for _, group := range pending.UnconfirmedGroups {
 			if int(group) != s.group {

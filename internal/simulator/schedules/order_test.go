@@ -100,3 +100,19 @@ func TestDefaultTTLLastsWhileRecipientIsOpen(t *testing.T) {
 		s.requireReceiptCount(s.startScript(0, newSelect(settleTime, unrelated)), 0)
 	})
 }
+
+// The home's log time lags when its monotonic timer fires, so it must not become the timeout time of the next wait.
+func TestRejectionKeepsTimeoutTimeWithMargin(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		source := script.Source{Key: s.newName("channel", 1)}
+		sendInvalid := script.Instruction{Kind: script.KindSend, Sources: []script.Source{source}, Amount: 1, IsUntyped: true}
+		s.requireOutcome(s.startScript(1, sendInvalid), committed)
+		s.restartAfterOutage([]time.Duration{0, 0, -outageDuration / 2})
+		s.sendTo(source)
+		s.dropChunks(1, 0)
+		receiver := s.startScript(0, newSelect(time.Millisecond, source))
+		s.World.RunFor(settleTime)
+		s.World.SetMessageFilter(nil)
+		s.requireReceiptCount(receiver, 1)
+	})
+}
