@@ -28,6 +28,8 @@ const (
 type load struct {
 	state                                                *engine.State
 	start, resumption, publication, messageWithoutWaiter *reprisev1.Error
+	// message also applies to a key with a waiter, whose filter may match none of the messages.
+	message *reprisev1.Error
 }
 
 // gauge is a quantity with a limit.
@@ -47,18 +49,23 @@ func (l *Leader) measureLoad() load {
 		{"milliseconds since the oldest uncommitted entry", int(l.proposer.getCommitDelay().Milliseconds()), int(maxCommitDelay.Milliseconds())},
 	}
 	measured := load{
-		state:                l.State,
-		start:                l.findExceeded(1, queues...),
-		resumption:           l.findExceeded(resumptionFactor, queues...),
-		publication:          l.congestion.checkOutbox(l.congestion.largestGroup, outboxFactor),
-		messageWithoutWaiter: l.findExceeded(1, gauge{"MiB of buffered messages", usage.MessageBytes >> 20, maxBufferedMessageMiB}),
+		state:       l.State,
+		start:       l.findExceeded(1, queues...),
+		resumption:  l.findExceeded(resumptionFactor, queues...),
+		publication: l.congestion.checkOutbox(l.congestion.largestGroup, outboxFactor),
 	}
+	measured.messageWithoutWaiter, measured.message = l.checkMessageBuffer(usage.MessageBytes)
 	if measured.start == nil {
 		measured.start = cmp.Or(measured.publication, l.findExceeded(1,
 			gauge{"open transactions", usage.OpenTransactionCount + len(l.admission.starts), l.Settings.MaxOpenTransactions},
 			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes}))
 	}
 	return measured
+}
+
+func (l *Leader) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *reprisev1.Error) {
+	buffer := gauge{"MiB of buffered messages", byteCount >> 20, maxBufferedMessageMiB}
+	return l.findExceeded(1, buffer), l.findExceeded(resumptionFactor, buffer)
 }
 
 // GetBacklog returns the two counts that Settings.MaxBacklog limits: the unfinished writes, and the transactions
@@ -88,6 +95,8 @@ func (l load) checkWrite(w *write) *reprisev1.Error {
 		return l.publication
 	case w.message != nil && l.messageWithoutWaiter != nil && !l.state.HasWaiter(w.message.Content.Address):
 		return l.messageWithoutWaiter
+	case w.message != nil && l.message != nil:
+		return l.message
 	default:
 		return l.resumption
 	}

@@ -29,4 +29,12 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 			t.Errorf("the publication on %q has the refusal %v, expected %v", writes[index].name, refusal, expected)
 		}
 	}
+
+	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
+		full.messageWithoutWaiter, full.message = new(Leader).checkMessageBuffer(bufferedMiB << 20)
+		refusal := full.checkWrite(&writes[0])
+		if (refusal != nil) != isRefused {
+			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)
+		}
+	}
 }
