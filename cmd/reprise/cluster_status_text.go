@@ -142,7 +142,7 @@ func printDifferentSettings(output io.Writer, status *reprisev1.ClusterStatus) {
 	if len(nodes) < 2 {
 		return
 	}
-	fmt.Fprintln(output, "\nThe nodes have different [settings], so a group's behavior depends on its leader:")
+	fmt.Fprintln(output, "\nThe nodes have different [settings]; of those that are not replicated, the leader's apply:")
 	for _, settings := range slices.Sorted(maps.Keys(nodes)) {
 		fmt.Fprintf(output, "  %s on %s\n", settings, formatNodeList(nodes[settings]))
 	}
