@@ -34,9 +34,23 @@ func (a *admission) checkReservation(w *write) {
 	case w.checkSequence != 0:
 		a.compareStart(w, deduplication.Original{Program: reservation.Program, Input: reservation.Input})
 	default:
-		// Unlike UNAVAILABLE, this code does not make a client look for another leader.
-		w.refusal = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
-			"id: %q is reserved by a transaction that is committing; retry with the same ID", w.start.Id)
+		w.refusal = NewReservedIDError(w.start.Id)
+	}
+}
+
+// NewReservedIDError refuses a request whose answer depends on the outcome of the transaction that has reserved id.
+func NewReservedIDError(id string) *reprisev1.Error {
+	// Unlike UNAVAILABLE, this code does not make a client look for another leader.
+	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
+		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
+}
+
+// checkCancelledID has a cancellation that found no open transaction retried if its ID is reserved, or has started
+// since. It runs when the history look-up begins, which covers a transaction that has finished since.
+func (a *admission) checkCancelledID(w *write) {
+	_, isOpen := a.State.FindTransactionNumber(w.cancelledID)
+	if isOpen || a.State.FindIDReservation(w.cancelledID) != nil {
+		w.refusal = NewReservedIDError(w.cancelledID)
 	}
 }
 

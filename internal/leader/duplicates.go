@@ -85,6 +85,11 @@ func (a *admission) flushWrites() {
 	for i, w := range messages {
 		digests[i] = w.digest
 	}
+	for _, w := range transactions {
+		if w.start == nil {
+			a.checkCancelledID(w)
+		}
+	}
 	now := min(a.State.GetTime(), a.State.GetDeduplicationTimeLimit())
 	a.History.Lookup(ids, digests, now, func(exists []bool, receipts []history.Receipt, err error) {
 		switch {

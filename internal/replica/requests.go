@@ -3,11 +3,18 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/history"
 	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// A look-up polls while an ID is reserved, because the parent's commit may already have been acknowledged.
+const (
+	reservedIDPollInterval = 10 * time.Millisecond
+	reservedIDTimeout      = 2 * time.Second
 )
 
 // Submit performs validated writes whose home or owner is this group.
@@ -32,30 +39,40 @@ func (r *Replica) newUnavailableError(cause error) *reprisev1.Error {
 
 // Lookup returns the state of transactions whose home is this group, as of some moment after the call.
 func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
+	r.lookUpTransactions(request, r.config.Loop.Now()+reservedIDTimeout, done)
+}
+
+// lookUpTransactions waits until deadline for each reserved ID to be started or released.
+func (r *Replica) lookUpTransactions(
+	request *reprisev1.LookupRequest, deadline time.Duration, done func(*reprisev1.LookupResponse, *reprisev1.Error),
+) {
 	if err := r.checkServingIDs(request.Ids); err != nil {
 		done(nil, err)
 		return
 	}
-	done = holdAnswer(r, done)
+	answer := holdAnswer(r, done)
 	r.consensus.ReadIndex(func(err error) {
 		if err != nil {
-			done(nil, r.newUnavailableError(err))
+			answer(nil, r.newUnavailableError(err))
 			return
 		}
 		transactions := make([]*reprisev1.Transaction, len(request.Ids))
 		var closedIDs []string
-		var closed []*reprisev1.Transaction
+		var closed, reserved []*reprisev1.Transaction
 		for i, id := range request.Ids {
 			transactions[i] = &reprisev1.Transaction{Id: id, Group: uint32(r.config.Self.Group)}
 			if number, isOpen := r.state.FindTransactionNumber(id); isOpen {
 				r.fillOpenTransaction(transactions[i], number, request.IncludeAudit)
 			} else {
 				closedIDs, closed = append(closedIDs, id), append(closed, transactions[i])
+				if r.state.FindIDReservation(id) != nil {
+					reserved = append(reserved, transactions[i])
+				}
 			}
 		}
 		r.findOutcomes(closedIDs, request.IncludeAudit, func(entries []history.Entry, err error) {
 			if err != nil {
-				done(nil, r.newUnavailableError(err))
+				answer(nil, r.newUnavailableError(err))
 				return
 			}
 			for i, entry := range entries {
@@ -66,9 +83,20 @@ func (r *Replica) Lookup(request *reprisev1.LookupRequest, done func(*reprisev1.
 			if !request.IncludeAudit {
 				RemoveAudits(closed)
 			}
-			done(&reprisev1.LookupResponse{Transactions: transactions}, nil)
+			switch index := slices.IndexFunc(reserved, isNotFound); {
+			case index < 0:
+				answer(&reprisev1.LookupResponse{Transactions: transactions}, nil)
+			case r.config.Loop.Now() < deadline:
+				r.config.Loop.After(reservedIDPollInterval, func() { r.lookUpTransactions(request, deadline, done) })
+			default:
+				answer(nil, leader.NewReservedIDError(reserved[index].Id))
+			}
 		})
 	})
+}
+
+func isNotFound(transaction *reprisev1.Transaction) bool {
+	return transaction.Status == reprisev1.TransactionStatus_TRANSACTION_STATUS_NOT_FOUND
 }
 
 // findOutcomes also returns the audits if fillTransaction needs them.
