@@ -84,9 +84,18 @@ func startUnreliableProxy(t *testing.T, nodeURL string) (proxyURL, caPath string
 	return proxy.URL, caPath
 }
 
+// startUnfundedContract starts the scripts' contract id with the given escrow, and waits for its abort.
+func startUnfundedContract(s *shell, id string, escrow int) {
+	s.runScript(fmt.Sprintf(`call Start '{"id":"%[1]s","program":"settle","input":{"shipper":"shipper-%[1]s",
+  "carrier":"carrier-%[1]s","lane":"CNSHA-NLRTM","base":90000,"fuel_litres":300,"escrow":%[2]d}}'
+call Wait '{"id":"%[1]s"}'
+# insufficient_funds`, id, escrow))
+}
+
 func TestClientsSettleContracts(t *testing.T) {
 	skipWithoutCommands(t, "git", "curl", "npm")
 	const curlDeposit, typeScriptDeposit = 500_000, 1<<53 + 1
+	const scriptEscrow = 160_000
 	s := startShell(t, createRepository(t))
 	s.runScript("go install ./cmd/...")
 	s.runSections(clientsPage, "Start a cluster")
@@ -110,10 +119,14 @@ func TestClientsSettleContracts(t *testing.T) {
 			t.Errorf("%s: the second run shows the payout %d, expected %d", command, repeatedPayout, payout)
 		}
 
-		// The script's start is a duplicate of this one, whose shipper has no funds.
+		// The script's start is a duplicate of this one, which has aborted before the script's deposit.
 		id := fmt.Sprintf("unfunded-%d", i)
-		s.runScript(`call Start '{"id":"` + id + `","program":"settle","input":{"shipper":"nobody","carrier":"orca","escrow":1}}'`)
+		startUnfundedContract(s, id, scriptEscrow)
 		s.runScript(script.command + " " + id + " || echo failed\n# insufficient_funds\n# failed")
+
+		id = fmt.Sprintf("conflicting-%d", i)
+		startUnfundedContract(s, id, scriptEscrow+1)
+		s.runScript(script.command + " " + id + " || echo failed\n# with another input\n# failed")
 		s.runScript(script.command + " || echo failed\n# CONTRACT_ID\n# failed")
 	}
 	s.runSections(clientsPage, "Stop the cluster")
