@@ -82,7 +82,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.binary, "reprise", "", "the reprise `EXECUTABLE` (default: built from this module)")
-	flags.StringVar(&options.previousBinary, "previous-release", "", "the `EXECUTABLE` from which the cluster is upgraded (default: built from this module, limited to format version 1)")
+	flags.StringVar(&options.previousBinary, "previous-release", "", "the `EXECUTABLE` from which the cluster is upgraded (default: the previous release, built from the git history)")
 	flags.IntVar(&options.rate, "rate", defaultRate, "operations per second")
 	flags.Uint64Var(&options.seed, "seed", rand.Uint64(), "selects the followers that faults affect")
 	flags.StringVar(&pattern, "scenarios", "", "run only the scenarios whose name matches this `REGEXP`")

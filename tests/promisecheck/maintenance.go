@@ -20,7 +20,7 @@ const (
 	// endpointTimeout is the default timeout of an endpoint.
 	endpointTimeout = 10 * time.Second
 	// previousFormatVersion is the highest format version of the previous release.
-	previousFormatVersion = 1
+	previousFormatVersion = 2
 )
 
 // recordCommand records run. The checker judges its result, and the scenario continues.
@@ -101,8 +101,9 @@ func restartLeaders(j *injector) {
 	})
 }
 
-// upgradeCluster moves a cluster of the previous release to the present one, with one step back, and raises the format
-// version. Afterwards the previous release must refuse to run on a node's data, and leave that data usable.
+// upgradeCluster moves a cluster of the previous release to the present one, with one step back, raises the format
+// version and migrates to a program of the present SDK. Afterwards the previous release must refuse to run on a node's
+// data, and leave that data usable.
 func upgradeCluster(j *injector) {
 	present, previous := j.cluster.Operator.Binary, j.cluster.Groups[0][0].Binary
 	raiseVersion := []string{"cluster", "upgrade", "--to", fmt.Sprint(previousFormatVersion + 1)}
@@ -111,8 +112,13 @@ func upgradeCluster(j *injector) {
 		j.runCommand(record.Upgrade, record.Failure, raiseVersion...)
 		j.restartSlots(previous, 0)
 		j.restartSlots(present, 4, 0)
-		j.runCommand(record.Upgrade, record.Success, raiseVersion...)
+		j.runCommand(record.RaiseVersion, record.Success, raiseVersion...)
 		time.Sleep(time.Second)
+		deployment, err := j.workload.AddDeployment(j.programPath)
+		j.err = errors.Join(j.err, err)
+		j.runReleaseCommand(record.Activate, deployment, "deploy", j.programPath)
+		j.runReleaseCommand(record.Migrate, deployment, "deployment", "migrate", deployment)
+		j.workload.MarkUpgraded()
 
 		node := j.cluster.Groups[j.group][j.getSlots()[1]]
 		j.stopGracefully(node)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/previousrelease"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"
@@ -83,8 +84,8 @@ type localOptions struct {
 	scenarios              []scenario
 }
 
-func buildExecutable(packagePath, outputPath string, flags ...string) error {
-	command := exec.Command("go", slices.Concat([]string{"build", "-o", outputPath}, flags, []string{modulePath + packagePath})...)
+func buildExecutable(packagePath, outputPath string) error {
+	command := exec.Command("go", "build", "-o", outputPath, modulePath+packagePath)
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w: %s", packagePath, err, output)
@@ -105,12 +106,16 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 			return nil, err
 		}
 	}
-	nodeBinary := options.binary
-	if slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario }) {
+	nodeBinary, firstProgramPath := options.binary, programPath
+	hasUpgrade := slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario })
+	if hasUpgrade {
+		firstProgramPath = filepath.Join(options.directory, "program-previous")
+		if err := previousrelease.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
+			return nil, err
+		}
 		if nodeBinary = options.previousBinary; nodeBinary == "" {
 			nodeBinary = filepath.Join(options.directory, "reprise-previous")
-			limit := fmt.Sprintf("-ldflags=-X %s/internal/formatversion.limit=%d", modulePath, previousFormatVersion)
-			if err := buildExecutable("/cmd/reprise", nodeBinary, limit); err != nil {
+			if err := previousrelease.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
 				return nil, err
 			}
 		}
@@ -134,8 +139,11 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	if faults.applyToNodes(nodes.GetNodes(), start); faults.err != nil {
 		return nil, errors.Join(faults.err, nodes.Close())
 	}
-	load, err := session.driveLoad(ctx, nodes.Operator, programPath, options.rate, func(load *workload.Workload) error {
+	load, err := session.driveLoad(ctx, nodes.Operator, firstProgramPath, options.rate, func(load *workload.Workload) error {
 		faults.workload = load
+		if !hasUpgrade {
+			load.MarkUpgraded()
+		}
 		return faults.runScenarios(ctx, options.scenarios)
 	})
 	if err := errors.Join(err, nodes.Close()); err != nil {
@@ -169,6 +177,7 @@ func driveExternalCluster(ctx context.Context, options externalOptions, output i
 	}
 	var backups []workload.Backup
 	load, err := session.driveLoad(ctx, clusterOperator, options.programPath, options.rate, func(load *workload.Workload) error {
+		load.MarkUpgraded()
 		fmt.Fprintf(output, "%v the load runs for %v\n", record.GetTime(), options.duration)
 		began := time.Now()
 		for index := range options.backupCount + 1 {

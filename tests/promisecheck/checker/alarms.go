@@ -11,9 +11,12 @@ import (
 // alarmLifetime is the documented time for which the alarm signature outlasts the last invalid reply.
 const alarmLifetime = time.Minute
 
-// hasSignatureAlarm recognizes the alarm by its text, because a node status has no kinds.
+// hasSignatureAlarm recognizes the alarm by its text, because a node status has no kinds. The second text is that of
+// the previous release.
 func hasSignatureAlarm(status *record.Status) bool {
-	return slices.ContainsFunc(status.Alarms, func(alarm string) bool { return strings.Contains(alarm, "ErrInvalidSignature") })
+	return slices.ContainsFunc(status.Alarms, func(alarm string) bool {
+		return strings.Contains(alarm, "invalid signature") || strings.Contains(alarm, "ErrInvalidSignature")
+	})
 }
 
 func (x *index) sortStatuses() []*record.Status {

@@ -37,6 +37,17 @@ func delayReport(id string, millis int64) func(*fixture) {
 	return func(f *fixture) { f.getObservation(id, record.Stream).Received = toTime(millis) }
 }
 
+func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
+	f := newFixture()
+	f.addCommand(721, 722, record.RaiseVersion, "raise")
+	f.getWriteAt(150).Answer, f.getWrite("forged").Input.FetchTimeoutMillis = record.Duplicate, 0
+	f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
+	verdicts, table := checkFixture(f)
+	if len(GetFailures(verdicts, []string{"1.start-conflicts-refused"})) > 0 {
+		t.Errorf("the correct history fails:\n%s", table)
+	}
+}
+
 // defect is a change to the correct history, with a claim that must detect it.
 type defect struct {
 	claim, name string
@@ -61,6 +72,23 @@ var defects = []defect{
 		f.getCancellation("cancelled").Answer = record.Duplicate
 	}},
 	{"1.duplicates-have-originals", "not forwarded", func(f *fixture) { f.getWrite("refused").Answer = record.Duplicate }},
+	{"1.duplicates-have-originals", "conflict with nothing", func(f *fixture) { f.getWrite("refused").Answer = record.Conflict }},
+	{"1.start-conflicts-refused", "answered as a retry", func(f *fixture) { f.getWriteAt(150).Answer = record.Duplicate }},
+	{"1.start-conflicts-refused", "answered as a retry after an upgrade", func(f *fixture) {
+		f.addCommand(130, 140, record.RaiseVersion, "raise")
+		f.getWriteAt(150).Answer = record.Duplicate
+	}},
+	{"1.message-conflicts-refused", "answered as a retry", func(f *fixture) { f.getWriteAt(402).Answer = record.Duplicate }},
+	{"1.retries-never-conflict", "start", func(f *fixture) { f.getWriteAt(155).Answer = record.Conflict }},
+	{"1.retries-never-conflict", "message", func(f *fixture) { f.getWriteAt(6050).Answer = record.Conflict }},
+	{"1.cancellations-survive", "acknowledged after a commit", func(f *fixture) {
+		f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
+	}},
+	{"1.messages-survive", "timeout despite an arrival", func(f *fixture) {
+		input, arrival := &f.getWrite("forged").Input, f.getWrite("proof-of-forged")
+		input.Voyage, input.TimeoutMillis, f.getFetch(710).Request.Choice = "voyage", 5000, schema.TimeoutChoice
+		arrival.Kind, arrival.Name, arrival.Key = record.Publish, schema.ArrivalsTopic, "voyage"
+	}},
 	{"1.messages-consumed-once", "two consumers", func(f *fixture) {
 		f.changeOutcome("consumer-1", func(o *record.Observation) { o.Result.Choice = "message-0" })
 	}},
@@ -104,6 +132,10 @@ var defects = []defect{
 	{"3.state-hashes-agree", "other hash", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{AppliedIndex: 7, StateHash: "other"}) }},
 	{"3.one-leader-per-term", "two leaders", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{Role: "leader", Term: 1}) }},
 	{"4.at-most-once", "resent request", func(f *fixture) { f.addFetch(715, "forged", schema.AtMostOnceFeed, "proof-of-forged", 0) }},
+	{"4.at-most-once", "resent after 503", func(f *fixture) { f.getFetch(750).Status = 503 }},
+	{"4.failure-is-certain", "failure after 503", func(f *fixture) { f.getFetch(760).Status = 503 }},
+	{"4.failure-is-certain", "422 after a lost reply", func(f *fixture) { f.getFetch(750).Status = 0 }},
+	{"4.refusals-only-delay", "failure after 429", func(f *fixture) { f.getFetch(760).Status = 429 }},
 	{"4.same-idempotency-key", "new key", func(f *fixture) { f.getFetch(405).IdempotencyKey = "new" }},
 	{"4.same-idempotency-key", "shared key", func(f *fixture) { f.getFetch(710).IdempotencyKey = f.getFetch(405).IdempotencyKey }},
 	{"4.one-reply-seen", "two replies", func(f *fixture) { f.addFetch(425, "paid", schema.ConfirmFeed, "proof", 405) }},
@@ -114,6 +146,9 @@ var defects = []defect{
 	{"5.no-acknowledgment", "duplicate of a write in an outage", func(f *fixture) { f.addProof(6500, record.Duplicate, "delayed-proof", "delayed") }},
 	{"5.no-acknowledgment", "open transaction reported as ended in an outage", func(f *fixture) {
 		f.addWrite(6500, record.Duplicate, record.Write{Kind: record.Cancel, ID: "delayed"})
+	}},
+	{"5.no-acknowledgment", "open transaction reported as committed in an outage", func(f *fixture) {
+		f.addWrite(6500, record.Refused, record.Write{Kind: record.Cancel, ID: "delayed"}).Code = "failed_precondition"
 	}},
 	{"5.no-read", "read in an outage", func(f *fixture) { f.addRead(7000, []schema.Key{accountKey("carrier")}, 500) }},
 	{"5.no-progress", "resumption in an outage", func(f *fixture) { f.getFetch(9210).Received = toTime(7000) }},
@@ -133,6 +168,8 @@ var defects = []defect{
 	{"aborts-justified", "early deadline", func(f *fixture) { f.getWrite("timer").DeadlineMillis = 2000 }},
 	{"aborts-justified", "innocent program", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "worker_crash")) }},
 	{"aborts-justified", "funds were sufficient", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "insufficient_funds")) }},
+	{"aborts-justified", "invalid signature without a timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 0 }},
+	{"aborts-justified", "early fetch timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 1000 }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
 	{"cancellation-disabled", "cancelled after its request", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "cancelled")) }},
 	{"cancellation-disabled", "refused although it is enabled", func(f *fixture) { f.getWrite("forged").Input.DisablesCancellation = false }},

@@ -63,8 +63,9 @@ func checkMessagesSurvive(x *index, v *Verdict) {
 			}
 			v.require(t.drained.Status != record.Open || len(consumers[message[0].ID]) >= message.getConsumerCount(),
 				"%s still waits, although %s was acknowledged at %v", t.id, message[0].ID, acknowledged)
-			// The arrival of a message from another group can be delayed for any time, but a proof is in the home group.
-			if t.getChoice() == schema.TimeoutChoice && message[0].Name == schema.ProofsChannel && acknowledged < t.getEarliestResumption() {
+			// The previous release orders only a message in the home group, such as a proof, with the timeout.
+			isOrdered := message[0].Name == schema.ProofsChannel || x.upgraded < t.getEarliestResumption()
+			if t.getChoice() == schema.TimeoutChoice && isOrdered && acknowledged < t.getEarliestResumption() {
 				v.addViolation("%s timed out, although %s was acknowledged at %v", t.id, message[0].ID, acknowledged)
 			}
 		}
@@ -72,7 +73,7 @@ func checkMessagesSurvive(x *index, v *Verdict) {
 }
 
 // checkCancellationsSurvive requires that an accepted cancellation is the outcome, and that after any
-// acknowledged one the transaction has ended.
+// acknowledged one the transaction has aborted. The previous release also acknowledges one after a commit.
 func checkCancellationsSurvive(x *index, v *Verdict) {
 	for _, t := range x.transactions {
 		for _, cancel := range t.cancels {
@@ -81,6 +82,9 @@ func checkCancellationsSurvive(x *index, v *Verdict) {
 				v.require(t.getCode() == "cancelled", "%s was cancelled at %v, and its outcome is %+v", t.id, cancel.Received, t.outcome)
 			case cancel.Answer == record.Duplicate && t.drained != nil && cancel.Received < t.drained.Sent:
 				v.require(t.drained.IsFinished(), "%s had ended at %v, and later it is %s", t.id, cancel.Received, t.drained.Status)
+				if t.isCommitted() && x.upgraded < cancel.Sent {
+					v.addViolation("the cancellation of %s was acknowledged at %v, but it committed", t.id, cancel.Received)
+				}
 			case cancel.Code == "not_found" && t.starts.getAcknowledgment() < cancel.Sent:
 				v.addViolation("a cancellation at %v did not find the acknowledged %s", cancel.Sent, t.id)
 			}
@@ -100,7 +104,7 @@ func checkIDsDeduplicated(x *index, v *Verdict) {
 					v.addViolation("%s %s was accepted as new at %v, but another request had taken effect", write.Kind, write.ID, write.Received)
 				}
 			}
-			if write.Answer == record.Duplicate {
+			if write.IsRepetition() {
 				v.EvidenceCount++
 			}
 		}
@@ -137,11 +141,12 @@ func (x *index) getRequests(write *record.Write) requests {
 // have taken effect. The Go client, and a node that forwards during a fault, may report their own retry.
 func checkDuplicatesHaveOriginals(x *index, v *Verdict) {
 	for _, write := range x.Writes {
-		if t := x.byID[write.ID]; write.Answer != record.Duplicate || write.Node == nil ||
+		if t := x.byID[write.ID]; !write.IsRepetition() || write.Node == nil ||
 			write.Kind == record.Cancel && (t == nil || t.getCode() != "cancelled") {
 			continue
 		}
-		mayBeRetried := !write.NoForward && x.isDisturbed(write.Sent.Add(-SettlingTime), write.Received, nil)
+		mayBeRetried := write.Answer == record.Duplicate && !write.NoForward &&
+			x.isDisturbed(write.Sent.Add(-SettlingTime), write.Received, nil)
 		v.require(mayBeRetried || slices.ContainsFunc(x.getRequests(write), func(other *record.Write) bool {
 			return other != write && other.MayHaveEffect() && other.Sent < write.Received
 		}), "%s %s is a duplicate without an original: %+v", write.Kind, write.ID, write.Call)
@@ -160,7 +165,7 @@ func checkRefusals(x *index, v *Verdict) {
 	for _, t := range x.transactions {
 		exists := len(t.fetches) > 0 || slices.ContainsFunc(t.observations, func(o *record.Observation) bool { return o.Status != record.NotFound })
 		for _, start := range t.starts {
-			if start.Answer == record.Refused {
+			if !start.MayHaveEffect() {
 				hadEffect := exists && (t.starts.getEarliestEffect() == never || start == t.start && t.final != nil && t.final.Audit != nil)
 				v.require(!hadEffect, "the start of %s was refused at %v (%s), but it took effect", t.id, start.Received, start.Error)
 			}

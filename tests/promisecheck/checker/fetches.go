@@ -11,12 +11,59 @@ import (
 // inFlightTolerance bounds how long a request of a crashed or deposed leader may take to reach the feed.
 const inFlightTolerance = time.Second
 
+// checkAtMostOnce requires that the endpoint that is not idempotent gets a request again only after 401 or 429.
 func checkAtMostOnce(x *index, v *Verdict) {
 	for _, t := range x.transactions {
 		if fetches := t.getFetches(schema.AtMostOnceFeed); len(fetches) > 0 {
-			v.require(len(fetches) == 1, "%s sent %d requests, from %v to %v", t.id, len(fetches), fetches[0].Received, fetches[len(fetches)-1].Received)
+			isRepeated := slices.ContainsFunc(fetches[:len(fetches)-1], func(f *record.Fetch) bool { return !f.IsDeferred() })
+			v.require(!isRepeated, "%s sent %d requests, from %v to %v", t.id, len(fetches), fetches[0].Received, fetches[len(fetches)-1].Received)
 		}
 	}
+}
+
+// checkFailuresCertain requires that a program gets ErrFetchFailed only if the feed declined every attempt.
+func checkFailuresCertain(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if t.getCode() == "fetch_failed" && x.upgraded < t.getEarliestResumption() {
+			v.require(!slices.ContainsFunc(t.fetches, (*record.Fetch).MayBeProcessed),
+				"%s aborted with fetch_failed, but one of its %d requests may have been processed", t.id, len(t.fetches))
+		}
+	}
+}
+
+// checkDeferredFetches requires that 401 and 429 do not fail a fetch before its timeout. Only requests that were sent
+// again to the endpoint that is not idempotent count as evidence.
+func checkDeferredFetches(x *index, v *Verdict) {
+	for _, t := range x.transactions {
+		if len(t.fetches) == 0 || !t.fetches[0].IsDeferred() {
+			continue
+		}
+		if len(t.getFetches(schema.AtMostOnceFeed)) > 1 {
+			v.EvidenceCount++
+		}
+		if t.getCode() == "fetch_failed" && !t.hasRejectedRequest() && !t.mayHaveFetchTimeout() {
+			v.addViolation("%s aborted with fetch_failed after status %d", t.id, t.fetches[0].Status)
+		}
+	}
+}
+
+func (t *transaction) hasRejectedRequest() bool {
+	return slices.ContainsFunc(t.fetches, (*record.Fetch).IsRejected)
+}
+
+// mayHaveFetchTimeout reports whether the timeout for the quote can have expired before t's outcome was reported.
+func (t *transaction) mayHaveFetchTimeout() bool {
+	timeoutMillis := t.start.Input.FetchTimeoutMillis
+	earliestExpiry := t.getEarliestResumption().AddMillis(timeoutMillis).Add(-clockTolerance)
+	return timeoutMillis > 0 && earliestExpiry < t.outcome.Received
+}
+
+// hasUnusableReply reports whether the feed's own answers leave the outcome of t's request for a quote unknown.
+func (t *transaction) hasUnusableReply() bool {
+	hasLostReply := slices.ContainsFunc(t.fetches, func(f *record.Fetch) bool {
+		return f.Quote == nil && f.MayBeProcessed()
+	})
+	return hasLostReply && (t.hasRejectedRequest() || t.start.Input.Endpoint == schema.AtMostOnceFeed)
 }
 
 // checkIdempotencyKeys requires a one-to-one relation of fetches and keys. Only resent requests count as evidence.

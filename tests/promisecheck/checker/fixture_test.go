@@ -108,6 +108,10 @@ func (f *fixture) getWrite(id string) *record.Write {
 	return findFirst(f.Writes, func(write *record.Write) bool { return write.ID == id })
 }
 
+func (f *fixture) getWriteAt(millis int64) *record.Write {
+	return findFirst(f.Writes, func(write *record.Write) bool { return write.Sent == toTime(millis) })
+}
+
 func (f *fixture) getCancellation(id string) *record.Write {
 	return findFirst(f.Writes, func(write *record.Write) bool { return write.Kind == record.Cancel && write.ID == id })
 }
@@ -160,13 +164,16 @@ func newFixture() *fixture {
 func (f *fixture) addContracts() {
 	balances := []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid")}
 	f.addContract(100, "paid", schema.IdempotentFeed)
-	f.addContract(150, "paid", schema.IdempotentFeed).Answer = record.Duplicate
+	f.addContract(150, "paid", schema.IdempotentFeed).Answer = record.Conflict
+	retry := f.addContract(155, "paid", schema.IdempotentFeed)
+	retry.Answer, retry.Input = record.Duplicate, f.getWrite("paid").Input
 	f.addObservation(200, record.Query, record.Observation{ID: "paid", Status: record.Open, Audit: &record.Audit{Attempt: 2, Record: []byte{1}}})
 	f.addRead(210, balances, 1e9, 0, 0)
 	f.addProof(300, record.Refused, "refused-proof", "paid")
 	malformed := f.addProof(310, record.Refused, "malformed-proof", "paid")
 	malformed.Malformed, malformed.Code = true, "invalid_argument"
 	f.addProof(400, record.Accepted, "proof", "paid")
+	f.addProof(402, record.Conflict, "proof", "paid").HasOtherPayload = true
 	f.addFetch(405, "paid", schema.IdempotentFeed, "proof", 0)
 	f.addSettlement(400, "paid", "proof")
 	f.addRead(500, balances, 1e9-500, 500, 1)
@@ -174,9 +181,18 @@ func (f *fixture) addContracts() {
 	f.addContract(600, "forged", schema.AtMostOnceFeed).Input.Behavior = schema.Forged
 	f.addProof(700, record.Accepted, "proof-of-forged", "forged")
 	f.addFetch(710, "forged", schema.AtMostOnceFeed, "proof-of-forged", 0)
+	f.getWrite("forged").Input.FetchTimeoutMillis = 10
 	f.getWrite("forged").Input.DisablesCancellation = true
 	f.addWrite(712, record.Refused, record.Write{Kind: record.Cancel, ID: "forged"}).Code = "failed_precondition"
 	f.addOutcome(720, "forged", "invalid_signature", schema.Result{})
+
+	f.addContract(730, "rejected", schema.AtMostOnceFeed)
+	f.addProof(740, record.Accepted, "proof-of-rejected", "rejected")
+	for millis, status := range map[int64]int{750: 429, 760: 422} {
+		fetch := f.addFetch(millis, "rejected", schema.AtMostOnceFeed, "proof-of-rejected", 0)
+		fetch.Status, fetch.Quote = status, nil
+	}
+	f.addOutcome(770, "rejected", "fetch_failed", schema.Result{})
 
 	f.addContract(800, "cancelled", schema.IdempotentFeed)
 	f.addWrite(810, record.Accepted, record.Write{Kind: record.Cancel, ID: "cancelled"})

@@ -41,6 +41,17 @@ func (r requests) getAcknowledgment() record.Time {
 	return earliest
 }
 
+// findAttempt returns a start whose input has attempt, or nil. Among identical retries it prefers the accepted one, and
+// then the earliest that may have had an effect.
+func (r requests) findAttempt(attempt int64) (found *record.Write) {
+	for _, start := range r {
+		if start.Input.Attempt == attempt && (found == nil || !found.MayHaveEffect() || start.Answer == record.Accepted) {
+			found = start
+		}
+	}
+	return found
+}
+
 // getConsumerCount returns the number of receivers that may get the channel message.
 func (r requests) getConsumerCount() int {
 	if len(r) == 0 {
@@ -158,12 +169,17 @@ type index struct {
 	// tokens has the empty name for the workload's own tokens.
 	tokens       map[string]*validity
 	restorations []*restoration
+	// upgraded is when the previous release's behavior had ended. It is 0 for a history without an upgrade.
+	upgraded record.Time
 }
 
 func buildIndex(history *record.History) *index {
 	x := &index{
 		History: history, byID: map[string]*transaction{}, messages: map[string]requests{},
 		versions: map[schema.Key][]version{}, owners: map[schema.Key]int{},
+	}
+	for _, command := range x.getCommands(record.RaiseVersion) {
+		x.upgraded = command.Ended
 	}
 	x.indexWrites()
 	x.indexObservations()
@@ -232,10 +248,8 @@ func (x *index) indexObservations() {
 		case record.Final:
 			t.final = observation
 		}
-		for _, start := range t.starts {
-			if observation.Audit != nil && observation.Audit.Attempt == start.Input.Attempt {
-				t.start = start
-			}
+		if observation.Audit != nil {
+			t.start = cmp.Or(t.starts.findAttempt(observation.Audit.Attempt), t.start)
 		}
 	}
 }

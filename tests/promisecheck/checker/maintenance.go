@@ -52,9 +52,10 @@ func checkMaintenanceAborts(x *index, v *Verdict) {
 			continue
 		}
 		if maintenance := x.getMaintenance(t.outcome.Received); maintenance != nil {
-			code, behavior := t.getCode(), t.start.Input.Behavior
-			hasFailed := code == "lock_timeout" || code == "outcome_unknown" && (behavior != schema.Disconnected || len(t.fetches) == 0) ||
-				code == "fetch_failed" && len(t.fetches) == 0 || code != "" && !x.isAbortJustified(t)
+			code := t.getCode()
+			hasLostReply := code == "outcome_unknown" && !t.hasUnusableReply() && !t.mayHaveFetchTimeout()
+			isUnsent := code == "fetch_failed" && len(t.fetches) == 0 && !t.mayHaveFetchTimeout()
+			hasFailed := code == "lock_timeout" || hasLostReply || isUnsent || code != "" && !x.isAbortJustified(t)
 			v.require(!hasFailed, "%s aborted at %v with %s during %s, after %d requests: %s", t.id, t.outcome.Received, code, maintenance.Name, len(t.fetches), t.outcome.Error)
 		}
 	}
@@ -63,8 +64,8 @@ func checkMaintenanceAborts(x *index, v *Verdict) {
 // checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.
 func checkMaintenanceCalls(x *index, v *Verdict) {
 	for _, write := range x.Writes {
-		isDisabledCancellation := isRefusedAsDisabled(write) && x.mayBeDisabled(write)
-		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && !isDisabledCancellation && x.getMaintenance(write.Sent) != nil {
+		isLateCancellation := isRefusedAsTooLate(write) && x.mayBeTooLate(write)
+		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && !isLateCancellation && x.getMaintenance(write.Sent) != nil {
 			v.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
 		}
 	}

@@ -47,8 +47,10 @@ func (x *index) mayPredate(write *record.Write, time record.Time) bool {
 func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault) {
 	for _, write := range x.Writes {
 		if isWithoutMajority(write.Call, fault) && x.isWriteForGroup(write, fault.Group) {
-			isRepetition := write.Answer == record.Duplicate && x.mayPredate(write, fault.From)
-			v.require(!write.IsAcknowledged() || write.Received > fault.To || isRepetition,
+			t := x.byID[write.ID]
+			reportsCommit := isRefusedAsTooLate(write) && t != nil && !t.start.Input.DisablesCancellation
+			isRepetition := (write.IsRepetition() || reportsCommit) && x.mayPredate(write, fault.From)
+			v.require(!write.IsAcknowledged() && !reportsCommit || write.Received > fault.To || isRepetition,
 				"%s %s was answered as %s in %+v during %+v", write.Kind, write.ID, write.Answer, write.Call, fault)
 		}
 	}

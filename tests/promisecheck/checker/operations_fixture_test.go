@@ -106,7 +106,7 @@ func (f *fixture) setDeployment(id, deployment string) {
 	f.getObservation(id, record.Final).Audit.Deployment = deployment
 }
 
-var signatureAlarms = []string{"1 fetches have ended with ErrInvalidSignature"}
+var signatureAlarms = []string{`endpoint "at-most-once" has sent an invalid signature`}
 
 // addLeaderStatus adds a status of the first leader of group 0.
 func (f *fixture) addLeaderStatus(millis int64, alarms []string) {
@@ -167,7 +167,7 @@ func (f *fixture) addRestoration() {
 	r.addCommand(resumeMillis, resumeMillis+10, record.Resume, "all groups")
 
 	repetition := r.addContract(61_100, "paid", schema.IdempotentFeed)
-	repetition.Answer, repetition.Input.Attempt = record.Duplicate, 1000
+	repetition.Answer, repetition.Input.Attempt = record.Conflict, 1000
 	addOutcome(61_200, record.Observation{ID: "expired", Status: record.Aborted, Code: "deadline"})
 	r.addProof(61_300, record.Accepted, "new-proof", "delayed")
 	request := r.addFetch(61_310, "delayed", schema.IdempotentFeed, "new-proof", 0).Request

@@ -21,6 +21,7 @@ func checkAborts(x *index, v *Verdict) {
 
 func (x *index) isAbortJustified(t *transaction) bool {
 	input := t.start.Input
+	precedesUpgrade := t.getEarliestResumption() <= x.upgraded
 	switch t.getCode() {
 	case "deadline":
 		earliest, _ := t.getDeadlineRange()
@@ -30,11 +31,15 @@ func (x *index) isAbortJustified(t *transaction) bool {
 	case "insufficient_funds":
 		return input.ExpectedCode == t.getCode() || x.mayLackFunds(t)
 	case "invalid_signature":
-		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0
+		return input.Behavior.HasInvalidSignature() && len(t.fetches) > 0 && (precedesUpgrade || t.mayHaveFetchTimeout())
 	case "outcome_unknown":
 		// A leader can also change without an injected fault, so the history cannot show more.
-		return input.Endpoint == schema.AtMostOnceFeed && len(t.getFetches(schema.ConfirmFeed)) == 0
+		mayBeUnknown := input.Endpoint == schema.AtMostOnceFeed || t.hasRejectedRequest() || t.mayHaveFetchTimeout()
+		return mayBeUnknown && len(t.getFetches(schema.ConfirmFeed)) == 0
 	case "fetch_failed":
+		if !precedesUpgrade {
+			return t.hasRejectedRequest() || t.mayHaveFetchTimeout()
+		}
 		hasQuote := slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.Quote != nil })
 		return input.Endpoint == schema.AtMostOnceFeed && !hasQuote && (input.Behavior == schema.Unavailable || len(t.fetches) == 0)
 	case schema.CodeOverEscrow:
@@ -97,23 +102,24 @@ func checkErrorCodes(x *index, v *Verdict) {
 	}
 }
 
-func isRefusedAsDisabled(write *record.Write) bool {
+func isRefusedAsTooLate(write *record.Write) bool {
 	return write.Kind == record.Cancel && write.Code == "failed_precondition"
 }
 
-// mayBeDisabled reports whether the program can have disabled cancellation before cancel was answered. It does so only
-// after its wait for a message, and then is never cancelled.
-func (x *index) mayBeDisabled(cancel *record.Write) bool {
+// mayBeTooLate reports whether the program can have disabled cancellation or committed before cancel was answered. It
+// does so only after its wait for a message, and then is never cancelled.
+func (x *index) mayBeTooLate(cancel *record.Write) bool {
 	t := x.byID[cancel.ID]
-	return t != nil && t.start.Input.DisablesCancellation && t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
+	return t != nil && (t.start.Input.DisablesCancellation || t.isCommitted()) &&
+		t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
 }
 
 // checkDisabledCancellations requires that a contract whose request shows that it has disabled cancellation is not
-// cancelled afterwards, and that no other cancellation is refused as disabled. Only the first counts as evidence.
+// cancelled afterwards, and that no other one is refused before a commit. Only the first counts as evidence.
 func checkDisabledCancellations(x *index, v *Verdict) {
 	for _, write := range x.Writes {
-		if isRefusedAsDisabled(write) && !x.mayBeDisabled(write) {
-			v.addViolation("the cancellation of %s was refused at %v, although its program cannot have disabled it: %s", write.ID, write.Received, write.Error)
+		if isRefusedAsTooLate(write) && !x.mayBeTooLate(write) {
+			v.addViolation("the cancellation of %s was refused at %v, although its program cannot have disabled it or committed: %s", write.ID, write.Received, write.Error)
 		}
 	}
 	for _, t := range x.transactions {

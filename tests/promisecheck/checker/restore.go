@@ -26,6 +26,7 @@ func joinHistories(source, restored *record.History, backup *record.Command) *re
 	joined := *restored
 	joined.Writes = slices.DeleteFunc(slices.Clone(restored.Writes), func(write *record.Write) bool { return write.Kind == record.Send })
 	joined.Observations = slices.Clone(restored.Observations)
+	joined.Commands = slices.Concat(restored.Commands, (&index{History: source}).getCommands(record.RaiseVersion))
 	drained := never
 	for _, observation := range restored.Observations {
 		if observation.Source == record.Drained {
@@ -149,10 +150,12 @@ func (r *restoration) isProbedAfterResume(account string) bool {
 // one outcome and at most one mark.
 func checkRestoredExecutions(r *restoration, v *Verdict) {
 	checkIDsDeduplicated(r.index, v)
+	checkStartConflicts(r.index, v)
+	checkIdenticalRetries(r.index, v)
 	checkStream(r.index, v)
 	for _, write := range r.own.Writes {
 		if write.Kind == record.Start && r.byID[write.ID].getPausedState() != nil {
-			v.require(write.Answer == record.Duplicate, "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
+			v.require(write.IsRepetition(), "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
 		}
 	}
 	r.forEachValue(func(_ *record.Read, key schema.Key, value int64) {

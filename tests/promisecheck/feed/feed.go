@@ -107,17 +107,18 @@ func (f *Feed) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	fetch.HasRetiredKey = behavior == schema.Forged && f.retirement != 0 && record.Time(fetch.Request.NowMicros) > f.retirement && f.serial%2 == 0
 	f.mutex.Unlock()
 
-	if !isFirst || behavior != schema.Unavailable && behavior != schema.Disconnected {
+	fetch.Status = selectStatus(behavior, isFirst)
+	if fetch.Status == http.StatusOK {
 		fetch.Quote = &quote
 	}
 	authorization := request.Header.Get("Authorization")
-	fetch.QuotesSecret = fetch.Quote == nil && behavior == schema.Unavailable && authorization == schema.FeedSecret
+	fetch.QuotesSecret = fetch.Quote == nil && fetch.Status != 0 && authorization == schema.FeedSecret
 	f.writer.Append(record.Event{Fetch: fetch})
 	if fetch.Quote == nil {
-		if behavior == schema.Disconnected {
+		if fetch.Status == 0 {
 			panic(http.ErrAbortHandler)
 		}
-		http.Error(response, "no quote for "+authorization, http.StatusServiceUnavailable)
+		http.Error(response, "no quote for "+authorization, fetch.Status)
 		return
 	}
 
@@ -147,6 +148,26 @@ func (f *Feed) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		response.Header().Set("Reprise-Signature", answer.signature)
 	}
 	_, _ = response.Write(answer.body) // The node may have crashed.
+}
+
+// selectStatus returns the HTTP status of a reply, or 0 to close the connection without one.
+func selectStatus(behavior schema.Behavior, isFirstRequest bool) int {
+	if isFirstRequest {
+		switch behavior {
+		case schema.Disconnected, schema.RetryRejected:
+			return 0
+		case schema.Unavailable:
+			return http.StatusServiceUnavailable
+		case schema.Throttled:
+			return http.StatusTooManyRequests
+		case schema.Unauthorized:
+			return http.StatusUnauthorized
+		}
+	}
+	if behavior == schema.Rejected || behavior == schema.RetryRejected {
+		return http.StatusUnprocessableEntity
+	}
+	return http.StatusOK
 }
 
 func encodeQuote(quote schema.Quote) []byte {

@@ -80,7 +80,11 @@ func settleContract(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 	if input.DisablesCancellation {
 		tx.DisableCancellation()
 	}
-	quote, err := endpoints[input.Endpoint].Fetch(tx, request)
+	endpoint := endpoints[input.Endpoint]
+	if input.FetchTimeoutMillis > 0 {
+		endpoint = endpoint.WithTimeout(time.Duration(input.FetchTimeoutMillis) * time.Millisecond)
+	}
+	quote, err := endpoint.Fetch(tx, request)
 	if err != nil {
 		return schema.Result{}, err
 	}

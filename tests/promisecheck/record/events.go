@@ -4,6 +4,7 @@ package record
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -78,6 +79,7 @@ type Answer string
 const (
 	Accepted  Answer = "accepted"
 	Duplicate Answer = "duplicate"
+	Conflict  Answer = "conflict"
 	Refused   Answer = "refused"
 	Unknown   Answer = "unknown"
 )
@@ -104,14 +106,19 @@ type Write struct {
 	ConsumerCount uint32 `json:"consumers,omitempty"`
 	// Malformed means that the payload does not have the channel's type.
 	Malformed bool `json:"malformed,omitempty"`
+	// HasOtherPayload means that the payload differs from that of the acknowledged message with this ID.
+	HasOtherPayload bool `json:"other_payload,omitempty"`
 }
 
-// IsAcknowledged reports whether the cluster declared the write durable.
-func (w *Write) IsAcknowledged() bool { return w.Answer == Accepted || w.Answer == Duplicate }
+// IsAcknowledged reports whether the cluster declared a write with this ID durable.
+func (w *Write) IsAcknowledged() bool { return w.Answer == Accepted || w.IsRepetition() }
+
+// IsRepetition reports whether the cluster declared that it already had a write with this ID.
+func (w *Write) IsRepetition() bool { return w.Answer == Duplicate || w.Answer == Conflict }
 
 // MayHaveEffect reports whether the answer allows that this request took effect. A duplicate can be
 // the answer to a retry of the same request.
-func (w *Write) MayHaveEffect() bool { return w.Answer != Refused }
+func (w *Write) MayHaveEffect() bool { return w.Answer != Refused && w.Answer != Conflict }
 
 // The states of a transaction.
 const (
@@ -185,6 +192,8 @@ type Fetch struct {
 	Endpoint       string              `json:"endpoint"`
 	IdempotencyKey string              `json:"idempotency_key"`
 	Request        schema.QuoteRequest `json:"request"`
+	// Status is the HTTP status of the reply, or 0 if the feed closed the connection.
+	Status int `json:"status,omitempty"`
 	// Quote is the reply, or nil if the feed failed the request.
 	Quote *schema.Quote `json:"quote,omitempty"`
 	// HasRetiredKey means that the reply was signed with a key that a rotation had removed.
@@ -192,6 +201,17 @@ type Fetch struct {
 	// QuotesSecret means that the failure's body contained schema.FeedSecret.
 	QuotesSecret bool `json:"quotes_secret,omitempty"`
 }
+
+// IsDeferred reports whether the feed declined to process the request for now.
+func (f *Fetch) IsDeferred() bool {
+	return f.Status == http.StatusUnauthorized || f.Status == http.StatusTooManyRequests
+}
+
+// IsRejected reports whether the feed answered with a final 4xx status.
+func (f *Fetch) IsRejected() bool { return f.Status == http.StatusUnprocessableEntity }
+
+// MayBeProcessed reports whether the reply, or its absence, allows that the feed processed the request.
+func (f *Fetch) MayBeProcessed() bool { return !f.IsDeferred() && !f.IsRejected() }
 
 // Status is an answer to GetNodeStatus. Call.Node is set.
 type Status struct {

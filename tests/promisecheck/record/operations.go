@@ -20,6 +20,8 @@ const (
 	Replace CommandKind = "replace"
 	Reload  CommandKind = "reload"
 	Upgrade CommandKind = "upgrade"
+	// RaiseVersion is the step of an upgrade that ends the previous release's behavior.
+	RaiseVersion CommandKind = "raise_version"
 	// Activate activates the deployment Subject, and Migrate moves the open transactions to it.
 	Activate CommandKind = "activate"
 	Migrate  CommandKind = "migrate"

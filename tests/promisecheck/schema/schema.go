@@ -64,13 +64,17 @@ type Behavior string
 
 // The behaviors of the feed. The zero value is a correct reply after 5 ms.
 const (
-	Slow         Behavior = "slow"         // A correct reply after 400 ms.
-	Unavailable  Behavior = "unavailable"  // Status 503 for the first request, with a body that quotes FeedSecret.
-	Disconnected Behavior = "disconnected" // The connection of the first request is closed without a reply.
-	Forged       Behavior = "forged"       // Signed with another key.
-	Replayed     Behavior = "replayed"     // The body and the valid signature of another request's reply.
-	Altered      Behavior = "altered"      // The price is changed after signing.
-	Unsigned     Behavior = "unsigned"
+	Slow          Behavior = "slow"         // A correct reply after 400 ms.
+	Unavailable   Behavior = "unavailable"  // Status 503 for the first request, with a body that quotes FeedSecret.
+	Disconnected  Behavior = "disconnected" // The connection of the first request is closed without a reply.
+	Forged        Behavior = "forged"       // Signed with another key.
+	Replayed      Behavior = "replayed"     // The body and the valid signature of another request's reply.
+	Altered       Behavior = "altered"      // The price is changed after signing.
+	Unsigned      Behavior = "unsigned"
+	Throttled     Behavior = "throttled"      // Status 429 for the first request.
+	Unauthorized  Behavior = "unauthorized"   // Status 401 for the first request.
+	Rejected      Behavior = "rejected"       // Status 422 for every request.
+	RetryRejected Behavior = "retry-rejected" // Like Disconnected, and then status 422.
 )
 
 // HasInvalidSignature reports whether a node must reject the reply.
@@ -80,7 +84,7 @@ func (b Behavior) HasInvalidSignature() bool {
 
 // Input is the input of every program. Each program uses the fields that its description names.
 type Input struct {
-	// Attempt is unique per start request, so the audit shows which request started a transaction.
+	// Attempt is shared only by identical retries of a start, so the audit shows which request took effect.
 	Attempt int64  `json:"attempt,omitempty"`
 	Payer   string `json:"payer,omitempty"`
 	Payee   string `json:"payee,omitempty"`
@@ -92,6 +96,8 @@ type Input struct {
 	Behavior Behavior `json:"behavior,omitempty"`
 	// TimeoutMillis, if positive, adds a timeout to the wait for a proof.
 	TimeoutMillis int64 `json:"timeout_ms,omitempty"`
+	// FetchTimeoutMillis, if positive, limits the wait for the quote.
+	FetchTimeoutMillis int64 `json:"fetch_timeout_ms,omitempty"`
 	// SleepMillis, if positive, suspends the program once more after it has made its choices.
 	SleepMillis    int64    `json:"sleep_ms,omitempty"`
 	Keys           []string `json:"keys,omitempty"`

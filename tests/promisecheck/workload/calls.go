@@ -40,8 +40,13 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 	if write.Malformed {
 		message.Payload = "not an object"
 	}
+	if write.HasOtherPayload {
+		message.Payload = schema.Note{Text: "other than " + write.ID}
+	}
 	if write.Kind == record.Start {
-		write.Input.Attempt = w.sequence.Add(1)
+		if write.Input.Attempt == 0 {
+			write.Input.Attempt = w.sequence.Add(1)
+		}
 		w.rememberStart(write)
 	}
 	var result client.WriteResult
@@ -69,6 +74,8 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 		write.Answer, write.Error = record.Refused, err.Error()
 		if errors.Is(err, client.ErrOutcomeUnknown) {
 			write.Answer = record.Unknown
+		} else if errors.Is(err, client.ErrConflict) {
+			write.Answer = record.Conflict
 		}
 		if clientError, ok := errors.AsType[*client.Error](err); ok {
 			write.Code = string(clientError.Code)
@@ -79,8 +86,16 @@ func (w *Workload) submitWrite(via route, write record.Write) *record.Write {
 }
 
 // submitWithRetries sends write through a random route. It retries only half of the failed writes, so
-// that the record shows whether a refusal had an effect, and it repeats some acknowledged ones.
+// that the record shows whether a refusal had an effect, and it repeats some acknowledged ones. Half of the
+// writes keep their content. Of the others, a start has a new input each time, and a message after its acknowledgment.
 func (w *Workload) submitWithRetries(write record.Write) *record.Write {
+	keepsContent := isChosen(50)
+	if keepsContent && write.Kind == record.Start {
+		write.Input.Attempt = w.sequence.Add(1)
+	}
+	repetition := write
+	isMessage := write.Kind == record.Send || write.Kind == record.Publish
+	repetition.HasOtherPayload = isMessage && !keepsContent && w.isUpgraded.Load()
 	answered := w.submitWrite(w.chooseRoute(), write)
 	if !answered.IsAcknowledged() && rand.IntN(2) == 0 {
 		answered = w.submitWrite(w.getClientRoute(), write)
@@ -88,7 +103,7 @@ func (w *Workload) submitWithRetries(write record.Write) *record.Write {
 	if answered.IsAcknowledged() && rand.IntN(10) == 0 {
 		w.operations.Go(func() {
 			sleepUpTo(3 * time.Second)
-			w.submitWrite(w.chooseRoute(), write)
+			w.submitWrite(w.chooseRoute(), repetition)
 		})
 	}
 	return answered

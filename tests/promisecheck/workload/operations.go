@@ -81,6 +81,9 @@ func (w *Workload) newContendedContract() record.Write {
 	if input.Behavior.HasInvalidSignature() && w.hasOnlyValidSignatures.Load() {
 		input.Behavior = ""
 	}
+	if w.isUpgraded.Load() {
+		addFetchHazards(&input)
+	}
 	if isChosen(10) {
 		input.Payer = poorShipper
 	}
@@ -98,10 +101,23 @@ func (w *Workload) newContendedContract() record.Write {
 	}
 	input.DisablesCancellation = isChosen(20)
 	start := w.newStart(schema.SettleProgram, input)
-	if isChosen(25) {
+	// Without a timeout, a fetch whose reply has an invalid signature waits until the deadline.
+	if isChosen(25) || input.Behavior.HasInvalidSignature() && input.FetchTimeoutMillis == 0 {
 		start.DeadlineMillis = 1 + rand.Int64N(4000)
 	}
 	return start
+}
+
+// addFetchHazards gives some contracts a 4xx status, or a timeout for the quote.
+func addFetchHazards(input *schema.Input) {
+	if input.Behavior == "" && isChosen(40) {
+		input.Behavior = chooseElement([]schema.Behavior{
+			schema.Throttled, schema.Unauthorized, schema.Rejected, schema.RetryRejected,
+		})
+	}
+	if isChosen(10) || input.Behavior.HasInvalidSignature() && isChosen(80) {
+		input.FetchTimeoutMillis = 1 + rand.Int64N(1500)
+	}
 }
 
 // settleContendedContract lets proofs, an arrival, a timeout, a cancellation and a deadline race.

@@ -45,6 +45,8 @@ type Workload struct {
 	operations sync.WaitGroup
 	// hasOnlyValidSignatures keeps new contracts from requesting an invalid signature from the feed.
 	hasOnlyValidSignatures atomic.Bool
+	// isUpgraded means that the nodes, the format version and the active deployment are those of the present release.
+	isUpgraded atomic.Bool
 	// observers are the outcome stream and the status pollers, which run until stopObservers is called.
 	observers     sync.WaitGroup
 	stopObservers context.CancelFunc
@@ -110,6 +112,9 @@ func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, w
 	w.observers.Go(func() { w.watchOutcomes(observerContext) })
 	return w, nil
 }
+
+// MarkUpgraded adds the operations that the previous release and its SDK do not support.
+func (w *Workload) MarkUpgraded() { w.isUpgraded.Store(true) }
 
 // GetGroupCount returns the number of groups in the cluster.
 func (w *Workload) GetGroupCount() int { return w.client.GetGroupCount() }
