@@ -64,12 +64,15 @@ func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
 	return endpoint, isConfigured
 }
 
-func (f fetcher) VerifyReply(_ platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult)) {
+func (f fetcher) VerifyReply(
+	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
+) {
 	c := f.node.cluster
 	reply.Status = platform.FetchReplied
 	if c.drawChance(c.FetchFaults.FailureProbability) {
 		reply.Status = platform.FetchInvalidSignature
 	}
+	c.Checker.ObserveVerification(request, reply)
 	f.loop.After(0, func() { done(reply) })
 }
 

@@ -15,10 +15,12 @@ type fetch struct {
 	intentCount, claimCount int
 	// idempotencyKeys has one element per operation that was sent.
 	idempotencyKeys []string
-	// results has one element per request that reached the endpoint.
+	// results has one element per request that reached the endpoint, and one per later verification of a reply.
 	results []platform.FetchResult
 	// processedKeys holds the keys of the requests that had another result than a 4xx status.
 	processedKeys []string
+	// unrepeatableKeys holds those with another result than 401 or 429.
+	unrepeatableKeys []string
 	// These describe the recorded choice of the only operation.
 	isAnswered, hasFailed bool
 }
@@ -45,10 +47,13 @@ func (c *Checker) ObserveFetch(node platform.NodeID, request platform.FetchReque
 	switch keyCount := len(f.idempotencyKeys); {
 	case keyCount > f.intentCount || (!isIdempotent && keyCount > f.claimCount):
 		Fail(CheckFetch, "node %v sends the request %s under %d keys, but %d intents and %d claims are committed", node, request.Body, keyCount, f.intentCount, f.claimCount)
-	case wasProcessed && !isIdempotent:
+	case !isIdempotent && slices.Contains(f.unrepeatableKeys, request.IdempotencyKey):
 		Fail(CheckFetch, "node %v sends the request %s to the endpoint %q a second time", node, request.Body, request.Endpoint)
 	}
 	f.results = append(f.results, result)
+	if result.HTTPStatus != http.StatusUnauthorized && result.HTTPStatus != http.StatusTooManyRequests {
+		f.unrepeatableKeys = append(f.unrepeatableKeys, request.IdempotencyKey)
+	}
 	if result.HTTPStatus/100 == 4 || wasProcessed {
 		return
 	}
@@ -56,6 +61,12 @@ func (c *Checker) ObserveFetch(node platform.NodeID, request platform.FetchReque
 	if f.hasFailed {
 		Fail(CheckFetch, "the request %s of node %v is processed after its failure was recorded", request.Body, node)
 	}
+}
+
+// ObserveVerification records the result of verifying a kept reply again.
+func (c *Checker) ObserveVerification(request platform.FetchRequest, result platform.FetchResult) {
+	f := c.getFetch(request.Body)
+	f.results = append(f.results, result)
 }
 
 // ObserveRequestWrite checks a request at the moment at which it leaves a node.
@@ -75,30 +86,32 @@ func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 // checkFetchChoice requires that the recorded answer follows from what the endpoint did with this request.
 func (c *Checker) checkFetchChoice(t *transaction, operation *programpb.Operation, choice *programpb.Choice) {
 	f, hasTimeout := c.getFetch(operation.Body), operation.Timeout != 0
-	hasResult := func(statuses ...platform.FetchStatus) bool {
+	timerStart := t.operations[operationKey{operation.Id, operation.Digest}].timerStart
+	isExpired := hasTimeout && c.hasElapsed(timerStart, operation.Timeout, c.groups[t.home].time.wall)
+	hasResult := func(status platform.FetchStatus) bool {
 		return slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
-			return slices.Contains(statuses, result.Status) && int64(result.HTTPStatus) == choice.Number &&
+			return result.Status == status && int64(result.HTTPStatus) == choice.Number &&
 				bytes.Equal(choice.Value, result.Body)
 		})
 	}
 	isJustified := false
 	switch choice.Status {
 	case programpb.ChoiceStatus_CHOICE_STATUS_OK:
-		isJustified = choice.Number == http.StatusOK && hasResult(platform.FetchReplied, platform.FetchInvalidSignature)
+		isJustified = choice.Number == http.StatusOK && hasResult(platform.FetchReplied)
 	case programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN:
 		c.countEvent("fetch with unknown outcome")
-		isJustified = f.claimCount > 0 || hasTimeout || hasResult(platform.FetchReplyTooLarge) ||
+		isJustified = f.claimCount > 0 || isExpired || hasResult(platform.FetchReplyTooLarge) ||
 			(isFinalStatus(choice.Number) && hasResult(platform.FetchReplied))
 	case programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT: // Format version 2 records it for an unknown outcome.
-		isJustified = hasTimeout
+		isJustified = isExpired
 	case programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE:
-		isJustified = hasTimeout && slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
+		isJustified = isExpired && slices.ContainsFunc(f.results, func(result platform.FetchResult) bool {
 			return result.Status == platform.FetchInvalidSignature
 		})
 	case programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED:
 		f.hasFailed = f.intentCount == 1
 		isJustified = len(f.processedKeys) < f.intentCount &&
-			((hasTimeout && choice.Number == 0) || (isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)))
+			((isExpired && choice.Number == 0) || (isFinalStatus(choice.Number) && hasResult(platform.FetchReplied)))
 	}
 	// Another replica may apply a timeout before the leader does.
 	f.isAnswered = f.intentCount == 1 && !hasTimeout
