@@ -253,3 +253,54 @@ The estimate of up to 1% false failures was too low. The claim needs a read in e
 
 The reviewing model wrote those reads, so this is no review of them. They change no claim, and every claim about reads judges them too.
 `5.other-groups-commit` has about six commits per outage, which gives about 0.4% by the same estimate.
+
+## Review of the tests that changed with format version 3
+
+### Problem
+
+The fixes after 12928a9 changed documented behavior, so existing tests had to change. Each replacement must be as
+strict as before. A model that wrote none of the product code read the changes from 12928a9 to def1c02 in the test
+files, test programs and simulator checks that existed then. No test file was removed, and no fixture changed.
+
+### Checks that had become weaker
+
+| Check | Finding | Resolution |
+|---|---|---|
+| Simulator, `fetch` | A request that is not idempotent could be sent again after any 4xx status. | Only after 401 or 429. |
+| Simulator, `fetch` | A reply with an invalid signature justified a success without any verification. | The simulated endpoint reports each verification, and a success needs one. |
+| Simulator, `fetch` | The mere presence of a timeout justified a failure, an unknown outcome or an invalid signature. | The timeout must have elapsed. |
+| `TestRandomStepsDoNotDependOnCaches` | Steps that the SDK never produces are not combined with a raise to version 3. With that combination, seed 111 panics in `assertCounter` on a counter that has overflowed. | Not changed: stopping on a negative balance is intended. Output of a faulty worker that version 2 accepted can stop a group after the raise. |
+
+The simulator's tests pass with the three stricter checks.
+
+### Replacements that are as strict
+
+| Tests | Change |
+|---|---|
+| `TestContractWithJSONAndBadInput`, `TestReceiversAreServedInOrderAndDuplicatesAreDropped` | Other content is a conflict. The identical retry is still checked. |
+| `TestTwoLostDisksAreRebuiltAndCarryTheGroup`, `TestPauseSurvivesFailover` | They repeat the real input, and still require `duplicate`. |
+| `TestInvalidSignatureAbortsAndRaisesAnAlarm` | Its successor keeps the alarm, the metric and the warning, and adds a failover, the repair and the request count. |
+| `TestInvalidSignaturesFailOnlyTheirOwnRequests` | The unverified body is returned, because the group keeps it. The simulator and `4.bad-signatures-rejected` check that no program gets it. |
+| `TestEndpointSecretsAreInNoFileLogOrAnswer` | 403 replaces 401, which no longer reaches a program. The promise check's feed quotes the secret in a 401. |
+| `TestNondeterministicProgramTakesNoReplicaDown` | No matching replay between three dissents, which would reset the count. The assertions are unchanged. |
+| `TestRunConcurrentlyExposesLockUpgradeDeadlock` | It also requires that one transaction commits. |
+| `TestProgramsStartOthersAndKeepTheirDeployment` | An invalid start now aborts the parent; see `reprisetest/start_test.go`. |
+| `TestStatusNamesNodeWithOtherSettings` | It varies a local setting, because `retention` is replicated. |
+| Payload tests, worker transcripts | The old expectations stay for protocol 1. Fixtures and upgrades use the release's real executables. |
+| Simulator: cancellations, default TTL | Each exception is limited to the documented case. |
+| Simulator: attestation | An execution may lack only the rejection markers at the end of the record, which it produced itself. Without markers the check is unchanged. |
+| Simulator: order, damaged state | Both are new. A message from version 2 is exempt only from the check of late acceptance. Version 2 keeps the earlier fault of altered balances. |
+
+### The promise check
+
+The same model changed the promise check, so those changes have had no second review.
+
+- Every start request had an input of its own, so every retry would have been a conflict. Half now keep their input.
+  A conflict counts as proof that the ID is durable, which keeps the claims that duplicates used to feed.
+- The upgrade started from this tree limited to version 1. Such a group refuses the present SDK, so it starts from
+  the real release, whose answers the checker accepts only until the raise.
+- The first run had two violations that the record showed to be errors of the new checker code. A conflict during a
+  fault had an original from before it, which was already allowed for a duplicate. And a conflict during a backup was
+  taken as proof that the backup has the message, although the original was sent 306 ms after the backup began.
+- `operations.no-abort` flagged an unknown outcome for an idempotent request that got 422 twice during a restart of
+  the leaders. A graceful stop waits only for endpoints that are not idempotent, so this is documented, and now excused.

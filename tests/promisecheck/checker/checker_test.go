@@ -48,6 +48,20 @@ func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
 	}
 }
 
+func TestConflictProvesAMessageOnlyBeforeTheBackup(t *testing.T) {
+	for millis, isViolation := range map[int64]bool{backupMillis - 50: true, backupMillis + 50: false} {
+		f := newFixture()
+		f.addProof(millis-10, record.Unknown, "buffered-proof", "delayed")
+		f.addProof(millis, record.Conflict, "buffered-proof", "delayed").HasOtherPayload = true
+		f.restored.Fetches, f.restored.getObservation("delayed", record.Drained).Status = nil, record.Open
+		var verdict Verdict
+		checkJoinedHistories(checkMessagesSurvive)(buildIndex(&f.History), &verdict)
+		if (verdict.ViolationCount > 0) != isViolation {
+			t.Errorf("a conflict at %d ms gives %q, expected a violation: %t", millis, verdict.Examples, isViolation)
+		}
+	}
+}
+
 // defect is a change to the correct history, with a claim that must detect it.
 type defect struct {
 	claim, name string

@@ -38,9 +38,12 @@ func joinHistories(source, restored *record.History, backup *record.Command) *re
 		if write.Sent > backup.Ended {
 			continue
 		}
-		if write.Received >= backup.Began && write.MayHaveEffect() {
+		if write.Received >= backup.Began {
 			overlapping := *write
 			overlapping.Answer = record.Unknown
+			if !write.MayHaveEffect() {
+				overlapping.Answer = record.Refused // The original of a conflict need not be in the backup.
+			}
 			write = &overlapping
 		}
 		joined.Writes = append(joined.Writes, write)
