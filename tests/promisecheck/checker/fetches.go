@@ -58,12 +58,15 @@ func (t *transaction) mayHaveFetchTimeout() bool {
 	return timeoutMillis > 0 && earliestExpiry < t.outcome.Received
 }
 
-// hasUnusableReply reports whether the feed's own answers leave the outcome of t's request for a quote unknown.
+// hasUnusableReply reports whether the feed's own answers explain an unknown outcome of t's request for a quote. An
+// idempotent request is also sent again after a graceful handover, which makes its rejection uncertain.
 func (t *transaction) hasUnusableReply() bool {
-	hasLostReply := slices.ContainsFunc(t.fetches, func(f *record.Fetch) bool {
+	if t.start.Input.Endpoint != schema.AtMostOnceFeed {
+		return t.hasRejectedRequest()
+	}
+	return slices.ContainsFunc(t.fetches, func(f *record.Fetch) bool {
 		return f.Quote == nil && f.MayBeProcessed()
 	})
-	return hasLostReply && (t.hasRejectedRequest() || t.start.Input.Endpoint == schema.AtMostOnceFeed)
 }
 
 // checkIdempotencyKeys requires a one-to-one relation of fetches and keys. Only resent requests count as evidence.
