@@ -21,7 +21,7 @@ type MapKey interface {
 }
 
 // Map stores values by key under shared and exclusive locks, which are held until the transaction ends.
-// Waiters are served in order, and get [ErrLockTimeout] at the lock timeout, which also ends deadlocks.
+// Waiters are served in order, and get [ErrLockTimeout] at the lock timeout, or earlier to end a deadlock.
 // Reads by clients never wait for a lock.
 type Map[Key MapKey, Value any] struct {
 	name        string
@@ -50,7 +50,7 @@ func (m Map[Key, Value]) Get(tx *Tx, key Key) (value Value, found bool, err erro
 }
 
 // GetForUpdate is like [Map.Get], but takes an exclusive lock. Use it before [Map.Set]: two transactions
-// that both upgrade a shared lock wait for each other until one times out.
+// that both upgrade a shared lock deadlock, and one of them gets [ErrLockTimeout].
 func (m Map[Key, Value]) GetForUpdate(tx *Tx, key Key) (value Value, found bool, err error) {
 	return m.getLocked(tx, key, true)
 }

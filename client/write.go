@@ -47,7 +47,7 @@ type Message struct {
 // WriteResult is the acknowledgment of a durable write.
 type WriteResult struct {
 	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had
-	// already ended. An earlier attempt of the same call, whose answer was lost, can be the reason.
+	// already aborted. An earlier attempt of the same call, whose answer was lost, can be the reason.
 	Duplicate bool
 	// Expired means that the first use of a duplicate ID is past the retention period, so this request was not
 	// compared with it.
