@@ -56,10 +56,12 @@ func (h *hold) isTooLate(acceptTime int64) bool {
 	return h.timeoutTime != 0 && acceptTime >= h.timeoutTime
 }
 
-// getAnswerTime returns acceptTime for a hold that began to wait under format version 2, and zero for any other. Such
-// a hold does not know its timeout time, so handleTimedAnswer applies rule 1 instead.
+// getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and zero for any other.
+// handleTimedAnswer then applies rule 1 instead. The timeout time is missing if the home group had format version 2
+// when it sent the request, which may be after this group's raise.
 func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
-	if h.position == 0 || h.position&^nonHolderPosition > s.root.LastVersion2Sequence {
+	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
+	if h.position == 0 || knowsTimeoutTime || !s.hasOrdering() {
 		return 0
 	}
 	return acceptTime
