@@ -31,6 +31,7 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 			// an end, a program that keeps starting its successor could never send a request again.
 			now := max(s.root.Time, entry.Time)
 			restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
+			restoration.LastClock = s.root.Clock
 		}
 	}
 }
@@ -49,6 +50,12 @@ func (s *State) MarkRestored(backupID string) {
 
 // GetRestoration returns nil unless the group was restored from a backup. The caller must not modify it.
 func (s *State) GetRestoration() *enginepb.Restoration { return s.root.Restoration }
+
+// precedesResumption reports whether sequence was taken before a restored group's timers were resumed.
+func (s *State) precedesResumption(sequence uint64) bool {
+	restoration := s.root.Restoration
+	return restoration.GetHoldsTimers() || sequence <= restoration.GetLastSequence()
+}
 
 // getExpiryTime returns the time with which Apply compares deadlines, timeouts and TTLs. New ones always count
 // from the entry time, so holding the timers can only make them end later.

@@ -47,7 +47,7 @@ func (s *State) finishTransaction(t *Transaction, step *progress) {
 			}
 		}
 		prepare := s.newGroupMessage(kindPrepare, t.Number)
-		prepare.effects, prepare.mayHaveRunInSource = s.scratch.effects[firstEffect:], s.mayHaveCommittedInSource(t)
+		prepare.effects = s.scratch.effects[firstEffect:]
 		s.sendMessage(int(group), prepare)
 	}
 }
@@ -115,7 +115,7 @@ func (s *State) commitIfReady(t *Transaction) {
 		return
 	}
 	commit := s.newGroupMessage(kindCommit, t.Number)
-	commit.timestamp = t.Ending.Timestamp
+	commit.timestamp, commit.mayHaveRunInSource = t.Ending.Timestamp, s.mayHaveCommittedInSource(t)
 	for _, group := range t.Participants {
 		s.sendMessage(int(group), commit)
 	}

@@ -112,11 +112,10 @@ func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 // mayHaveRunInSourceCluster reports whether the source cluster of a restore may have sent the requests of the
 // transaction with the given number after the backup.
 func (s *State) mayHaveRunInSourceCluster(number uint64) bool {
-	restoration := s.root.Restoration
-	if restoration == nil {
+	if s.root.Restoration == nil {
 		return false
 	}
-	if restoration.HoldsTimers || number <= restoration.LastSequence {
+	if s.precedesResumption(number) {
 		return true
 	}
 	t := s.FindTransaction(number)

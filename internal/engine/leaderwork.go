@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/memory"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 )
@@ -44,7 +45,8 @@ func (s *State) listWork(kind uint64) (subjects []uint64) {
 }
 
 // scheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
-func (s *State) scheduleStart(start *enginepb.Start) {
+func (s *State) scheduleStart(start *enginepb.Start, mayHaveRunInSource bool) {
+	start.MayHaveRunInSource = mayHaveRunInSource
 	sequence := s.takeSequence()
 	var key numberKey
 	s.scheduledStarts.Put(key.encodeKey(sequence), s.encodeMessage(start))
@@ -61,6 +63,9 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	}
 	start := &enginepb.Start{}
 	decodeMessage(slices.Clone(encoded), start)
+	if s.precedesResumption(sequence) && s.GetFormatVersion() >= formatversion.StartReservations {
+		start.MayHaveRunInSource = true
+	}
 	return start
 }
 

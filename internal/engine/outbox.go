@@ -137,9 +137,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindRelease:
 		s.handleRelease(transaction, message.operationID)
 	case kindPrepare:
-		s.handlePrepare(transaction, message.effects, message.mayHaveRunInSource)
+		s.handlePrepare(transaction, message.effects)
 	case kindCommit:
-		s.handleCommit(transaction, message.timestamp)
+		s.handleCommit(transaction, message.timestamp, message.mayHaveRunInSource)
 	case kindAbort:
 		s.handleAbort(transaction)
 	case kindAnswer:

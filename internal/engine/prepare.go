@@ -11,7 +11,7 @@ import (
 )
 
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
-func (s *State) handlePrepare(transaction reference, effects []effect, mayHaveRunInSource bool) {
+func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.openParticipation(transaction)
 	for _, e := range effects {
 		if failure := s.checkEffect(p, &e); failure != nil {
@@ -27,7 +27,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect, mayHaveRu
 		}
 	}
 	s.visitPreparedItems(p, s.prepared.Insert)
-	awaitsStartChecks := s.prepareStarts(p, mayHaveRunInSource)
+	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
 	}
@@ -82,13 +82,15 @@ func (s *State) visitPreparedItems(p *participation, visit func(memory.Item)) {
 	}
 }
 
-func (s *State) handleCommit(transaction reference, timestamp int64) {
+func (s *State) handleCommit(transaction reference, timestamp int64, mayHaveRunInSource bool) {
 	p := s.participations.modifyRecord(transaction)
 	if p == nil || p.prepareTimestamp == 0 {
 		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
 	}
 	s.root.Clock = max(s.root.Clock, timestamp)
-	hasCheckedStarts := s.endPreparedStarts(transaction, true)
+	// A COMMIT that the backup contains was sent before its home group knew of the restore.
+	mayHaveRunInSource = mayHaveRunInSource || p.prepareTimestamp <= s.root.Restoration.GetLastClock()
+	hasCheckedStarts := s.endPreparedStarts(transaction, true, mayHaveRunInSource)
 	for _, e := range p.effects {
 		if e.kind == effectAdd {
 			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Delta: e.delta})
@@ -103,7 +105,7 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 			}, details.Duration, details.Consumers)
 		case effectStart:
 			if !hasCheckedStarts {
-				s.scheduleStart(decodeStart(e.encoded))
+				s.scheduleStart(decodeStart(e.encoded), mayHaveRunInSource)
 			}
 		}
 	}
@@ -112,7 +114,7 @@ func (s *State) handleCommit(transaction reference, timestamp int64) {
 
 func (s *State) handleAbort(transaction reference) {
 	if p := s.participations.modifyRecord(transaction); p != nil {
-		s.endPreparedStarts(transaction, false)
+		s.endPreparedStarts(transaction, false, false)
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)

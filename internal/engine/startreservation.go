@@ -40,12 +40,12 @@ func decodeStart(encodedEffect []byte) *enginepb.Start {
 }
 
 // prepareStarts requests a StartCheck for each start effect of p, and reports whether PREPARED has to wait for any.
-func (s *State) prepareStarts(p *participation, mayHaveRunInSource bool) bool {
+func (s *State) prepareStarts(p *participation) bool {
 	isStart := func(e effect) bool { return e.kind == effectStart }
 	if s.GetFormatVersion() < formatversion.StartReservations || !slices.ContainsFunc(p.effects, isStart) {
 		return false
 	}
-	parent := &enginepb.PreparedParent{FirstSequence: s.root.Sequence + 1, MayHaveRunInSource: mayHaveRunInSource}
+	parent := &enginepb.PreparedParent{FirstSequence: s.root.Sequence + 1}
 	for _, e := range p.effects {
 		if !isStart(e) {
 			continue
@@ -122,7 +122,7 @@ func decodeReservedStart(prepared *enginepb.PreparedStart) *enginepb.Start {
 
 // endPreparedStarts schedules or releases the starts of a decided parent. It reports false if prepareStarts has
 // recorded none, as for a parent that prepared under an earlier format version.
-func (s *State) endPreparedStarts(transaction reference, committed bool) bool {
+func (s *State) endPreparedStarts(transaction reference, committed, mayHaveRunInSource bool) bool {
 	if s.startReservations.GetCount() == 0 {
 		return false
 	}
@@ -143,8 +143,7 @@ func (s *State) endPreparedStarts(transaction reference, committed bool) bool {
 		if !committed {
 			s.releaseID(start)
 		} else if HasReservation(start) {
-			start.MayHaveRunInSource = parent.MayHaveRunInSource
-			s.scheduleStart(start)
+			s.scheduleStart(start, mayHaveRunInSource)
 		}
 	}
 	return true

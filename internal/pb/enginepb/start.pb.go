@@ -174,10 +174,8 @@ type PreparedParent struct {
 	StartCount    uint64                 `protobuf:"varint,2,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	// PREPARED is sent when this reaches start_count.
 	AcceptedCount uint64 `protobuf:"varint,3,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
-	// From PREPARE.
-	MayHaveRunInSource bool `protobuf:"varint,4,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreparedParent) Reset() {
@@ -229,13 +227,6 @@ func (x *PreparedParent) GetAcceptedCount() uint64 {
 		return x.AcceptedCount
 	}
 	return 0
-}
-
-func (x *PreparedParent) GetMayHaveRunInSource() bool {
-	if x != nil {
-		return x.MayHaveRunInSource
-	}
-	return false
 }
 
 // IDReservation keeps a transaction ID for one program and input.
@@ -320,13 +311,12 @@ const file_reprise_engine_v1_start_proto_rawDesc = "" +
 	"is_checked\x18\x03 \x01(\bR\tisChecked\x12\x1e\n" +
 	"\n" +
 	"deployment\x18\x04 \x01(\rR\n" +
-	"deployment\"\xb3\x01\n" +
+	"deployment\"\x7f\n" +
 	"\x0ePreparedParent\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1f\n" +
 	"\vstart_count\x18\x02 \x01(\x04R\n" +
 	"startCount\x12%\n" +
-	"\x0eaccepted_count\x18\x03 \x01(\x04R\racceptedCount\x122\n" +
-	"\x16may_have_run_in_source\x18\x04 \x01(\bR\x12mayHaveRunInSource\"`\n" +
+	"\x0eaccepted_count\x18\x03 \x01(\x04R\racceptedCount\"`\n" +
 	"\rIDReservation\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\tR\aprogram\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12\x1f\n" +

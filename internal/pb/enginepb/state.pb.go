@@ -310,8 +310,10 @@ type Restoration struct {
 	// Until this time, a transaction that the source cluster may have run passes that on to the transactions that it
 	// starts. From format version 3.
 	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The value of Root.clock at the resumption. From format version 3.
+	LastClock     int64 `protobuf:"varint,9,opt,name=last_clock,json=lastClock,proto3" json:"last_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restoration) Reset() {
@@ -396,6 +398,13 @@ func (x *Restoration) GetHistorySequence() uint64 {
 func (x *Restoration) GetInheritanceEndTime() int64 {
 	if x != nil {
 		return x.InheritanceEndTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetLastClock() int64 {
+	if x != nil {
+		return x.LastClock
 	}
 	return 0
 }
@@ -1705,7 +1714,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12C\n" +
-	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\xb8\x02\n" +
+	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\xd7\x02\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1715,7 +1724,9 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10repeats_requests\x18\x05 \x01(\bR\x0frepeatsRequests\x12#\n" +
 	"\rlast_sequence\x18\x06 \x01(\x04R\flastSequence\x12)\n" +
 	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x120\n" +
-	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\"\xaa\x01\n" +
+	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12\x1d\n" +
+	"\n" +
+	"last_clock\x18\t \x01(\x03R\tlastClock\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +

@@ -243,6 +243,11 @@ func (m *Restoration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastClock != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastClock))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.InheritanceEndTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritanceEndTime))
 		i--
@@ -1663,6 +1668,9 @@ func (m *Restoration) SizeVT() (n int) {
 	if m.InheritanceEndTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritanceEndTime))
 	}
+	if m.LastClock != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastClock))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2866,6 +2874,25 @@ func (m *Restoration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritanceEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastClock", wireType)
+			}
+			m.LastClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6666,6 +6693,25 @@ func (m *Restoration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritanceEndTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastClock", wireType)
+			}
+			m.LastClock = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastClock |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
