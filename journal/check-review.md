@@ -259,7 +259,7 @@ The reviewing model wrote those reads, so this is no review of them. They change
 ### Problem
 
 The fixes after 12928a9 changed documented behavior, so existing tests had to change. Each replacement must be as
-strict as before. A model that wrote none of the product code read the changes from 12928a9 to def1c02 in the test
+strict as before. A model that wrote none of the product code read the changes from 12928a9 to b50dbf8 in the test
 files, test programs and simulator checks that existed then. No test file was removed, and no fixture changed.
 
 ### Checks that had become weaker
