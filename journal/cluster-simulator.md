@@ -43,8 +43,8 @@ dump, the confirmation and the history. It did not catch the undone fix of seed 
 - An injected `cpu_limit` hid the rejection of an invalid input (seed 415), and the executions of an altered replica were not recorded
   although its earlier attestations are valid (seed 128649). Both were errors of the simulator.
 - "No request body reaches a non-idempotent endpoint twice" (seed 182022). A leader with altered executions issued the same body as a second
-  operation, under its own claim and key, and the transaction then aborted with `replay_mismatch`. Only the last step is attested, so a faulty
-  leader can issue any fetch. The check now counts operations, and still rejects the second one unless an alteration was injected.
+  operation, under its own claim and key, and the transaction then aborted with `replay_mismatch`. Only the last step was attested, so a faulty
+  leader could send any fetch ([fetch-attestation.md](fetch-attestation.md) ends that). The check now counts operations, and still rejects the second one unless an alteration was injected.
 - I expected 33 waiters to spread a wake-up over entries. It takes 545. The coverage assertion showed that no schedule had done so.
 - 30,000 schedules without a failure looked like enough. The planted bugs showed otherwise:
 

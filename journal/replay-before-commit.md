@@ -46,4 +46,4 @@ therefore never awaited: on real nodes with a round trip of 40 ms, the first div
 | Two replicas that diverged together both gave up their votes. | They are rebuilt one at a time (794f04c). |
 | A leader with altered state copied it to a majority. | [snapshot-confirmation.md](snapshot-confirmation.md) |
 | Followers attested late, because they learned the commit index only with the next append. | A large entry's commit is sent at once (e712e2e, [apply-cost.md](apply-cost.md)). |
-| Only the last step is attested, so a leader with altered executions can send a fetch that correct code would not. | None. docs/guarantees.md states the limit ([cluster-simulator.md](cluster-simulator.md)). |
+| Only the last step is attested, so a leader with altered executions can send a fetch that correct code would not. | Format version 3 attests each request ([fetch-attestation.md](fetch-attestation.md)). |

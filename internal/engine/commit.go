@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/abortcode"
+	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/wire"
@@ -71,6 +72,10 @@ func (s *State) requestReplay(number uint64) {
 }
 
 func (s *State) applyVerdict(verdict *enginepb.Verdict) {
+	if verdict.FetchOperation != nil && s.GetFormatVersion() >= formatversion.FetchAttestations {
+		s.applyFetchMismatch(verdict)
+		return
+	}
 	t := s.modifyUndecided(verdict.Transaction)
 	if t == nil || t.Phase != phaseFinished {
 		return

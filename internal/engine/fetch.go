@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/abortcode"
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/programpb"
@@ -78,6 +79,13 @@ func (s *State) modifyFetch(number uint64, operationID uint32) (*Transaction, *e
 		return nil, nil
 	}
 	return t, t.FindPending(operationID)
+}
+
+func (s *State) applyFetchMismatch(verdict *enginepb.Verdict) {
+	t, pending := s.modifyFetch(verdict.Transaction, verdict.GetFetchOperation())
+	if pending != nil {
+		s.abortTransaction(t, abortcode.ReplayMismatch, verdict.Mismatch)
+	}
 }
 
 // claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.

@@ -55,8 +55,12 @@ func findResult(completion []byte) (result []byte) {
 
 // HashRequest returns a hash of everything that determines the fetch's request.
 func (f Fetch) HashRequest() uint64 {
-	hash := xxh3.HashStringSeed(f.Transaction.Id, uint64(f.Operation.Id))
-	return xxh3.HashSeed(f.Operation.Body, xxh3.HashStringSeed(f.Operation.Endpoint, hash))
+	return f.Transaction.HashRequest(f.Operation.Id, f.Operation.Endpoint, f.Operation.Body)
+}
+
+// HashRequest is Fetch.HashRequest for a request that need not be pending.
+func (t *Transaction) HashRequest(operationID uint32, endpoint string, body []byte) uint64 {
+	return xxh3.HashSeed(body, xxh3.HashStringSeed(endpoint, xxh3.HashStringSeed(t.Id, uint64(operationID))))
 }
 
 // HashInput returns the input_hash of a step of the transaction, which is not zero.

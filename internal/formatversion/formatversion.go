@@ -35,6 +35,8 @@ const (
 	WorkerProtocol2 = 3
 	// Confirmations hashes the outputs of each entry, which the leader releases once a peer has had the same hash.
 	Confirmations = 3
+	// FetchAttestations holds a request back until the executions of two replicas have issued it.
+	FetchAttestations = 3
 	// CheckedCursors makes the outcome stream issue cursors with a checksum, which an earlier release cannot read.
 	CheckedCursors = 3
 	// Latest is the highest version that this source tree implements.

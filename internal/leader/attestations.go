@@ -55,14 +55,16 @@ func (r *round) describeDissent(slot, position int) string {
 	return "its input or record differs"
 }
 
-func (v *verdictCollector) describeMismatch(r *round, position int, matching, dissenting slotSet) string {
+func (v *verdictCollector) describeMismatch(
+	matching, dissenting slotSet, describeDissent func(slot int) string,
+) string {
 	var agreeing, reasons []string
 	for slot := range platform.GroupSize {
 		node := platform.NodeID{Group: v.Self.Group, Slot: slot}
 		if matching.containsSlot(slot) {
 			agreeing = append(agreeing, node.String())
 		} else if dissenting.containsSlot(slot) {
-			reasons = append(reasons, fmt.Sprintf(dissenterFormat, node)+r.describeDissent(slot, position))
+			reasons = append(reasons, fmt.Sprintf(dissenterFormat, node)+describeDissent(slot))
 		}
 	}
 	return mismatchPrefix + strings.Join(reasons, dissentSeparator) + attestersSeparator + strings.Join(agreeing, " ") + "]"

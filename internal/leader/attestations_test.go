@@ -28,7 +28,9 @@ func TestDecidedAttestationsCombineTheVerdictAndLateDissents(t *testing.T) {
 	if len(l.verdicts.dissents) != maxRecentDissents {
 		t.Errorf("the leader remembers %d dissents, expected %d", len(l.verdicts.dissents), maxRecentDissents)
 	}
-	message := l.verdicts.describeMismatch(r, 0, 0b00001, 0b01010)
+	message := l.verdicts.describeMismatch(0b00001, 0b01010, func(slot int) string {
+		return r.describeDissent(slot, 0)
+	})
 	for _, test := range []struct {
 		hash      engine.Digest
 		attesters uint32

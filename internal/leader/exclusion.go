@@ -76,6 +76,10 @@ func (e *exclusionPolicy) recordDissent(r *round, position int, matching, dissen
 		}
 		return
 	}
+	e.recordSoleDissent(slot, deployment, r.index, r.candidates[position].programHash)
+}
+
+func (e *exclusionPolicy) recordSoleDissent(slot int, deployment uint32, index, programHash uint64) {
 	if e.getExcluded(deployment).containsSlot(slot) {
 		e.lastDissentTime = e.Loop.Now()
 		return
@@ -85,8 +89,8 @@ func (e *exclusionPolicy) recordDissent(r *round, position int, matching, dissen
 		soleDissents = &soleDissentCount{slot: slot}
 		e.soleDissents[deployment] = soleDissents
 	}
-	if r.index != soleDissents.lastIndex {
-		soleDissents.lastIndex, soleDissents.programHash = r.index, r.candidates[position].programHash
+	if index != soleDissents.lastIndex {
+		soleDissents.lastIndex, soleDissents.programHash = index, programHash
 		soleDissents.count++
 	}
 	if soleDissents.count >= maxSoleDissents {

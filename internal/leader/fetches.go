@@ -63,7 +63,7 @@ type endpointQueue struct {
 	stalledCount, unverifiedCount int
 }
 
-// fetchJob is one pending fetch. It is in exactly one queue, timer, claim or attempt at a time.
+// fetchJob is one pending fetch. It is in the fetchGate, or in exactly one queue, timer, claim or attempt.
 type fetchJob struct {
 	fetchKey
 	queue *endpointQueue
@@ -130,7 +130,11 @@ func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
 		job := f.newJob(engine.Fetch{Transaction: t, Operation: operation})
 		job.hasUnknownHistory, job.firstSendTime = operation.Fetch == nil, operation.Fetch.GetFirstSendTime()
 		f.takeOverRetry(&job, operation.Fetch)
-		job.queue.fresh.Push(job)
+		if operation.Claimed {
+			job.queue.fresh.Push(job) // This Leader never sends it.
+		} else {
+			f.fetchGate.holdInheritedJob(job)
+		}
 	}
 }
 
@@ -142,8 +146,7 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 		f.attempts.revokeAttempt(getFetchKey(fetch))
 	}
 	for _, fetch := range result.Fetches {
-		job := f.newJob(fetch)
-		job.queue.fresh.Push(job)
+		f.fetchGate.holdNewJob(f.newJob(fetch), slotSet(entry.FetchAttesters))
 	}
 	claimed := result.Claimed
 	for _, claim := range entry.FetchClaims {

@@ -81,6 +81,7 @@ type Leader struct {
 	admission  admission
 	steps      stepScheduler
 	fetches    fetchScheduler
+	fetchGate  fetchGate
 	verdicts   verdictCollector
 	streams    streamManager
 	reads      readServer
@@ -100,6 +101,7 @@ func New(config Config) *Leader {
 	l.steps.attachLeader(l)
 	l.fetches.attachLeader(l)
 	l.verdicts.attachLeader(l)
+	l.fetchGate = fetchGate{config: &l.Config, held: map[fetchKey]heldFetch{}, reportMismatch: l.abortMismatchedFetch}
 	l.streams.attachLeader(l)
 	l.reads.attachLeader(l)
 	l.congestion.attachLeader(l)
@@ -136,6 +138,7 @@ func (l *Leader) handleTick() {
 		l.fetches.renewCredit()
 	}
 	l.verdicts.handleTick(now)
+	l.fetchGate.handleTick(now)
 	l.streams.handleTick(now)
 	l.reads.handleTick(now)
 	l.congestion.handleTick()
@@ -154,7 +157,9 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.steps.handleApplied(entry, result)
 	l.releases.handleApplied(entry, result)
 	l.backups.handleApplied(entry)
+	l.fetchGate.appliedIndex = index
 	l.fetches.handleApplied(entry, result)
+	l.fetchGate.reviewEarlyAttestations()
 	l.verdicts.handleApplied(index, entry, result, stateHash)
 	l.streams.handleApplied()
 	l.reads.handleApplied(result)
@@ -166,6 +171,9 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 	if from.Group == l.Self.Group {
 		if frame.Confirmation != nil && from != l.Self {
 			l.outputs.receiveConfirmation(indexedHash{frame.Confirmation.Index, frame.Confirmation.Hash})
+		}
+		for _, attestation := range frame.FetchAttestations {
+			l.fetchGate.receiveAttestation(from.Slot, attestation)
 		}
 		for _, attestation := range frame.Attestations {
 			l.verdicts.receiveAttestation(from.Slot, attestation)

@@ -119,6 +119,7 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry)
+	entry.FetchAttesters = uint32(p.fetchGate.selectAttester())
 	p.configuration.fillEntry(entry, p.State)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]

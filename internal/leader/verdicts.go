@@ -235,7 +235,9 @@ func (v *verdictCollector) decideRound(r *round) {
 		verdict := v.newVerdicts.New()
 		verdict.Transaction, verdict.Attesters = c.transaction, uint32(matching)
 		if dissenting != 0 {
-			verdict.Mismatch = v.describeMismatch(r, position, matching, dissenting)
+			verdict.Mismatch = v.describeMismatch(matching, dissenting, func(slot int) string {
+				return r.describeDissent(slot, position)
+			})
 		} else if matching.getCount() < platform.Majority {
 			continue
 		}

@@ -79,10 +79,13 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if result.DeploymentsChanged {
 		a.monitor.requireExecutables()
 	}
+	if len(result.Fetches) > 0 && entry.FetchAttesters&(1<<a.config.Self.Slot) != 0 && !a.replayer.isBehind() {
+		a.replayer.fetches.replayIssued(index, result.Fetches)
+	}
 	if len(result.Replays) > 0 && (a.leader == nil || !leader.HasExecuted(entry)) {
 		a.replayer.replayTransactions(index, stateHash, result.Replays)
-		a.replayer.tasks.Flush()
 	}
+	a.replayer.tasks.Flush()
 	if a.leader != nil {
 		a.leader.HandleApplied(index, entry, result, stateHash)
 		a.notifyWatchers(result)

@@ -36,7 +36,8 @@ var abstentionCodes = []string{
 // leader. Apply never waits for it.
 type replayer struct {
 	*Replica
-	tasks *taskqueue.Queue
+	tasks   *taskqueue.Queue
+	fetches fetchReplayer
 }
 
 // entryReplay is the replay of the transactions that finished in one entry.
@@ -48,11 +49,27 @@ type entryReplay struct {
 func (p *replayer) attachReplica(r *Replica) {
 	p.Replica, p.tasks = r, r.newTaskQueue(0)
 	p.tasks.EnableDropping()
+	p.fetches = fetchReplayer{
+		tasks: p.tasks, running: map[fetchReplayKey]bool{},
+		findTransaction: func(number uint64) *engine.Transaction {
+			if r.stopped || r.state == nil || r.monitor.failedIndex != 0 {
+				return nil
+			}
+			return r.state.FindTransaction(number)
+		},
+		sendToLeader:  func(frame *peerpb.Frame) { r.peers.SendToLeader(r.config.Self.Group, frame) },
+		reportDissent: p.reportDissent,
+	}
+}
+
+func (p *replayer) isBehind() bool {
+	taskCount, byteCount := p.tasks.GetBacklog()
+	return p.consensus.GetStatus().CommitIndex > p.appliedIndex+maxReplayEntryLag ||
+		taskCount >= maxReplayTasks || byteCount >= maxReplayBytes
 }
 
 func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*engine.Transaction) {
-	taskCount, byteCount := p.tasks.GetBacklog()
-	if p.consensus.GetStatus().CommitIndex > index+maxReplayEntryLag || taskCount >= maxReplayTasks || byteCount >= maxReplayBytes {
+	if p.isBehind() {
 		return
 	}
 	replay := &entryReplay{unfinishedCount: len(transactions)}
@@ -81,6 +98,10 @@ func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*e
 
 func (p *replayer) addDissent(replay *entryReplay, position int, id, description string) {
 	replay.attestation.Dissents = append(replay.attestation.Dissents, &peerpb.Dissent{Position: uint32(position), Description: description})
+	p.reportDissent(id, description)
+}
+
+func (p *replayer) reportDissent(id, description string) {
 	p.recordDissent()
 	p.raiseAlarm(alarmDissent, dissentAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
 }

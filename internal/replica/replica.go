@@ -245,6 +245,9 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 	if frame.Status != nil && from.Group == r.config.Self.Group {
 		r.monitor.receiveStatus(from.Slot, frame.Status)
 	}
+	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group && !r.replayer.isBehind() {
+		r.replayer.fetches.replayRequested(r.appliedIndex, frame.FetchReplayRequests)
+	}
 	for _, reply := range frame.ReadReplies {
 		r.reads.receiveReply(from.Group, reply)
 	}

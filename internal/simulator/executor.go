@@ -28,6 +28,8 @@ const (
 	AlteredEffects
 	// AlteredChoices makes programs issue an additional operation.
 	AlteredChoices
+	// AlteredRequests changes the body of every fetch in a way of its own on each node, and keeps its digest.
+	AlteredRequests
 )
 
 // WorkerFaults describes the workers of all nodes.
@@ -199,6 +201,9 @@ func (e *executor) runAltered(task *programpb.Task, correct *programpb.TaskResul
 		removeStack(result)
 		return result
 	}
+	if e.node.ExecutionAlteration == AlteredRequests {
+		return alterRequests(correct, e.node.ID.Slot)
+	}
 	var step programpb.Step
 	var completion programpb.Completion
 	if step.UnmarshalVT(correct.Step) != nil || completion.UnmarshalVT(step.Completion) != nil || len(completion.Result) == 0 {
@@ -211,6 +216,19 @@ func (e *executor) runAltered(task *programpb.Task, correct *programpb.TaskResul
 		}
 	}
 	step.Completion = wire.Encode(&completion)
+	return &programpb.TaskResult{Step: wire.Encode(&step)}
+}
+
+func alterRequests(correct *programpb.TaskResult, slot int) *programpb.TaskResult {
+	var step programpb.Step
+	if step.UnmarshalVT(correct.Step) != nil || len(step.Operations) == 0 {
+		return correct
+	}
+	for _, operation := range step.Operations {
+		if operation.Kind == programpb.OperationKind_OPERATION_KIND_FETCH {
+			operation.Body = fmt.Appendf(nil, `{"altered_by":%d,"request":%s}`, slot, operation.Body)
+		}
+	}
 	return &programpb.TaskResult{Step: wire.Encode(&step)}
 }
 

@@ -381,7 +381,7 @@ func (f *faultInjector) alterExecutions(node *Node) {
 		f.alteredWorkers[node.ID.Group] = node
 	}
 	node = f.alteredWorkers[node.ID.Group]
-	node.ExecutionAlteration = drawElement(f.random, AlteredEffects, AlteredChoices)
+	node.ExecutionAlteration = drawElement(f.random, AlteredEffects, AlteredChoices, AlteredRequests)
 	// A faulty machine often stays faulty, and only a lasting fault leads to an exclusion.
 	isLasting := f.drawChance(0.6)
 	f.beginFault("altered executions", node, func() {

@@ -233,8 +233,10 @@ type Entry struct {
 	Configuration *Configuration `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	StartChecks   []*StartCheck  `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
 	FetchUpdates  []*FetchUpdate `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
+	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -475,6 +477,13 @@ func (x *Entry) GetFetchUpdates() []*FetchUpdate {
 		return x.FetchUpdates
 	}
 	return nil
+}
+
+func (x *Entry) GetFetchAttesters() uint32 {
+	if x != nil {
+		return x.FetchAttesters
+	}
+	return 0
 }
 
 // BackupCut makes the state before its entry the group's part of a backup. It is void unless epoch is above
@@ -1904,9 +1913,12 @@ type Verdict struct {
 	// Bit i is set if the replica in slot i attested the transaction hash.
 	Attesters uint32 `protobuf:"varint,2,opt,name=attesters,proto3" json:"attesters,omitempty"`
 	// If not empty, a replica's replay differed, and the transaction aborts.
-	Mismatch      string `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatch string `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// If set, mismatch concerns this fetch of an unfinished transaction, and is void unless the fetch is pending.
+	// From format version 3.
+	FetchOperation *uint32 `protobuf:"varint,4,opt,name=fetch_operation,json=fetchOperation,proto3,oneof" json:"fetch_operation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
@@ -1960,11 +1972,18 @@ func (x *Verdict) GetMismatch() string {
 	return ""
 }
 
+func (x *Verdict) GetFetchOperation() uint32 {
+	if x != nil && x.FetchOperation != nil {
+		return *x.FetchOperation
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xf9\v\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa2\f\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2005,7 +2024,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
 	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +
 	"\fstart_checks\x18\x1a \x03(\v2\x1d.reprise.engine.v1.StartCheckR\vstartChecks\x12C\n" +
-	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\"5\n" +
+	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\x12'\n" +
+	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\"Z\n" +
@@ -2124,11 +2144,13 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\fR\bprogress\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
 	"\n" +
-	"input_hash\x18\x06 \x01(\aR\tinputHash\"e\n" +
+	"input_hash\x18\x06 \x01(\aR\tinputHash\"\xa7\x01\n" +
 	"\aVerdict\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
-	"\bmismatch\x18\x03 \x01(\tR\bmismatch*\x8b\x01\n" +
+	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
+	"\x0ffetch_operation\x18\x04 \x01(\rH\x00R\x0efetchOperation\x88\x01\x01B\x12\n" +
+	"\x10_fetch_operation*\x8b\x01\n" +
 	"\x10DeploymentAction\x12\x1e\n" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
@@ -2257,6 +2279,7 @@ func file_reprise_engine_v1_log_proto_init() {
 	file_reprise_engine_v1_configuration_proto_init()
 	file_reprise_engine_v1_fetch_proto_init()
 	file_reprise_engine_v1_start_proto_init()
+	file_reprise_engine_v1_log_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

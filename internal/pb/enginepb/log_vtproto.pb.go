@@ -67,6 +67,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.FetchAttesters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchAttesters))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.Migrations) > 0 {
 		for iNdEx := len(m.Migrations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Migrations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1735,6 +1742,11 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FetchOperation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FetchOperation))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Mismatch) > 0 {
 		i -= len(m.Mismatch)
 		copy(dAtA[i:], m.Mismatch)
@@ -1985,6 +1997,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FetchAttesters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FetchAttesters))
 	}
 	if m.LatestTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
@@ -2532,6 +2547,9 @@ func (m *Verdict) SizeVT() (n int) {
 	l = len(m.Mismatch)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FetchOperation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FetchOperation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3591,6 +3609,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchAttesters", wireType)
+			}
+			m.FetchAttesters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FetchAttesters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTime", wireType)
@@ -6846,6 +6883,26 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Mismatch = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchOperation", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FetchOperation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7923,6 +7980,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchAttesters", wireType)
+			}
+			m.FetchAttesters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FetchAttesters |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LatestTime", wireType)
@@ -11189,6 +11265,26 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Mismatch = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchOperation", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FetchOperation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

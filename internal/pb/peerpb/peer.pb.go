@@ -43,6 +43,9 @@ type Frame struct {
 	Attestations []*Attestation `protobuf:"bytes,5,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// To the leader: the sender's attested state hash after the last entry that it has applied.
 	Confirmation *StateHash `protobuf:"bytes,15,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// From the leader, since format version 3: fetches to attest, in order of operation within a transaction.
+	FetchReplayRequests []*FetchReference   `protobuf:"bytes,16,rep,name=fetch_replay_requests,json=fetchReplayRequests,proto3" json:"fetch_replay_requests,omitempty"`
+	FetchAttestations   []*FetchAttestation `protobuf:"bytes,17,rep,name=fetch_attestations,json=fetchAttestations,proto3" json:"fetch_attestations,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
@@ -138,6 +141,20 @@ func (x *Frame) GetAttestations() []*Attestation {
 func (x *Frame) GetConfirmation() *StateHash {
 	if x != nil {
 		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *Frame) GetFetchReplayRequests() []*FetchReference {
+	if x != nil {
+		return x.FetchReplayRequests
+	}
+	return nil
+}
+
+func (x *Frame) GetFetchAttestations() []*FetchAttestation {
+	if x != nil {
+		return x.FetchAttestations
 	}
 	return nil
 }
@@ -510,6 +527,129 @@ func (x *Attestation) GetDissents() []*Dissent {
 	return nil
 }
 
+type FetchReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation     uint32                 `protobuf:"varint,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchReference) Reset() {
+	*x = FetchReference{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchReference) ProtoMessage() {}
+
+func (x *FetchReference) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchReference.ProtoReflect.Descriptor instead.
+func (*FetchReference) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FetchReference) GetTransaction() uint64 {
+	if x != nil {
+		return x.Transaction
+	}
+	return 0
+}
+
+func (x *FetchReference) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+// FetchAttestation reports the requests that a replica's replays have issued. Each list has one element per fetch.
+type FetchAttestation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that the sender had applied when the replays began.
+	Index        uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Transactions []uint64 `protobuf:"varint,2,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
+	Operations   []uint32 `protobuf:"varint,3,rep,packed,name=operations,proto3" json:"operations,omitempty"`
+	// The hash of the replayed endpoint and body, or zero if the replay does not issue the operation as a fetch.
+	RequestHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchAttestation) Reset() {
+	*x = FetchAttestation{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchAttestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchAttestation) ProtoMessage() {}
+
+func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchAttestation.ProtoReflect.Descriptor instead.
+func (*FetchAttestation) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FetchAttestation) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FetchAttestation) GetTransactions() []uint64 {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *FetchAttestation) GetOperations() []uint32 {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+func (x *FetchAttestation) GetRequestHashes() []uint64 {
+	if x != nil {
+		return x.RequestHashes
+	}
+	return nil
+}
+
 // Dissent explains a replay that differs from the logged completion.
 type Dissent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -521,7 +661,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +673,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +686,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Dissent) GetPosition() uint32 {
@@ -575,7 +715,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +727,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +740,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -640,7 +780,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +792,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +805,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -707,7 +847,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xb2\x05\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd9\x06\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -717,7 +857,9 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x10shard_map_digest\x18\x14 \x01(\x06H\x02R\x0eshardMapDigest\x88\x01\x01\x12/\n" +
 	"\x06status\x18\x04 \x01(\v2\x17.reprise.peer.v1.StatusR\x06status\x12@\n" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x12>\n" +
-	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x120\n" +
+	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x12S\n" +
+	"\x15fetch_replay_requests\x18\x10 \x03(\v2\x1f.reprise.peer.v1.FetchReferenceR\x13fetchReplayRequests\x12P\n" +
+	"\x12fetch_attestations\x18\x11 \x03(\v2!.reprise.peer.v1.FetchAttestationR\x11fetchAttestations\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
@@ -758,7 +900,17 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\x06R\tstateHash\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x124\n" +
-	"\bdissents\x18\x04 \x03(\v2\x18.reprise.peer.v1.DissentR\bdissents\"G\n" +
+	"\bdissents\x18\x04 \x03(\v2\x18.reprise.peer.v1.DissentR\bdissents\"P\n" +
+	"\x0eFetchReference\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\"\x93\x01\n" +
+	"\x10FetchAttestation\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\"\n" +
+	"\ftransactions\x18\x02 \x03(\x04R\ftransactions\x12\x1e\n" +
+	"\n" +
+	"operations\x18\x03 \x03(\rR\n" +
+	"operations\x12%\n" +
+	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"G\n" +
 	"\aDissent\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"Y\n" +
@@ -785,33 +937,37 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Status)(nil),                 // 1: reprise.peer.v1.Status
 	(*StateHash)(nil),              // 2: reprise.peer.v1.StateHash
 	(*Attestation)(nil),            // 3: reprise.peer.v1.Attestation
-	(*Dissent)(nil),                // 4: reprise.peer.v1.Dissent
-	(*ReadRequest)(nil),            // 5: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 6: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 7: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 8: reprise.engine.v1.Configuration
+	(*FetchReference)(nil),         // 4: reprise.peer.v1.FetchReference
+	(*FetchAttestation)(nil),       // 5: reprise.peer.v1.FetchAttestation
+	(*Dissent)(nil),                // 6: reprise.peer.v1.Dissent
+	(*ReadRequest)(nil),            // 7: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 8: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 9: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 10: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
-	1, // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
-	3, // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	2, // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	7, // 3: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	5, // 4: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	6, // 5: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	2, // 6: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	8, // 7: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	4, // 8: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
+	3,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
+	2,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	4,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	5,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	9,  // 5: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	7,  // 6: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	8,  // 7: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	2,  // 8: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	10, // 9: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	6,  // 10: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -827,7 +983,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

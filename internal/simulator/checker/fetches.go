@@ -10,9 +10,11 @@ import (
 )
 
 // fetch holds the operations with one request body. Correct executions issue one. An altered execution on a leader
-// can issue the same body as a further operation, because only the last step of a transaction is attested.
+// can issue the same body as a further operation, which is sent only under format version 2.
 type fetch struct {
 	intentCount, claimCount int
+	// permittedEndpoints has one element per operation that may be sent.
+	permittedEndpoints []string
 	// idempotencyKeys has one element per operation that was sent.
 	idempotencyKeys []string
 	// results has one element per request that reached the endpoint, and one per later verification of a reply.
@@ -71,6 +73,10 @@ func (c *Checker) ObserveVerification(request platform.FetchRequest, result plat
 
 // ObserveRequestWrite checks a request at the moment at which it leaves a node.
 func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.FetchRequest, isIdempotent bool) {
+	if !slices.Contains(c.getFetch(request.Body).permittedEndpoints, request.Endpoint) {
+		Fail(CheckFetch, "node %v writes the request %s to the endpoint %q, which correct code does not issue",
+			node, request.Body, request.Endpoint)
+	}
 	if !isIdempotent && c.getFetch(request.Body).isAnswered {
 		Fail(CheckFetch, "node %v writes the request %s after its answer was recorded", node, request.Body)
 	}

@@ -273,6 +273,7 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	}
 	for _, fetch := range result.Fetches {
 		c.addFetchIntent(c.transactions[fetch.Transaction.Id], fetch.Operation.Body)
+		c.classifyRequest(g, fetch)
 	}
 	for _, fetch := range result.Claimed {
 		c.getFetch(fetch.Operation.Body).claimCount++

@@ -58,6 +58,9 @@ type transaction struct {
 	// outcomeEntry is a value of Checker.entryCount.
 	outcomeEntry int
 
+	// fetchOperations holds the IDs of the committed fetches.
+	fetchOperations []uint32
+
 	executions []execution
 	// These three record injected faults. Only a leader's execution can issue operations.
 	hasAlteredExecution, hasAlteredLeaderExecution, hasExhaustedWorker bool
@@ -99,10 +102,12 @@ func (c *Checker) getTransaction(id string) *transaction {
 }
 
 // ObserveExecution checks a step that a replica passes to its executor. It must run on the committed record of
-// a finished transaction, unless mayDiffer is set: for a leader, and for a replica whose state was altered.
+// a finished transaction or replay a committed fetch, unless mayDiffer is set:
+// for a leader, and for a replica whose state was altered.
 func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, mayDiffer bool) {
 	t := c.getTransaction(task.TransactionId)
-	if !(t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)) && !mayDiffer {
+	isFinalReplay := t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)
+	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
 	}
 	if fault == NoExecutionFault || fault == AlteredStepWithCorrectCompletion {

@@ -31,6 +31,7 @@ var bugs = []bug{
 			"job.ownsClaim, job.firstSendTime = true, 0\nf.startFetch(job, endpoint)\ncase false:"},
 	{"fetch-without-claim", "leader/fetches.go",
 		"\t\tf.proposeClaim(job)", "f.sendAttempt(job, f.newRequest(t, operation, job), endpoint)"},
+	{"ignore-replayed-request", "leader/fetch_gate.go", "if hash == held.job.requestHash {", "if true {"},
 	{"fetch-without-lease", "leader/fetch_attempts.go", " && lease.IsValid()", " && (lease.IsValid() || true)"},
 	{"failure-after-lost-attempt", "leader/fetch_results.go",
 		"httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:", "httpstatus.IsFinalRefusal(status):"},

@@ -21,10 +21,25 @@ type payment struct {
 	Fault string
 }
 
+func (p payment) isOnFaultyNode() bool {
+	path, _ := os.Executable()
+	isInPath := func(part string) bool { return strings.Contains(path, part) }
+	return slices.ContainsFunc(strings.Fields(p.FaultyNode), isInPath)
+}
+
+// requestPayout sends the amount to an endpoint, and another amount on a faulty node.
+func requestPayout(tx *reprise.Tx, p payment) (int64, error) {
+	amount := p.Amount
+	if p.isOnFaultyNode() {
+		amount++
+	}
+	_, err := settlement.FuelPrice.Fetch(tx, settlement.QuoteRequest{Contract: tx.ID(), Lane: fmt.Sprint(amount)})
+	return p.Amount, err
+}
+
 func pay(tx *reprise.Tx, p payment) (int64, error) {
 	reserved, transferred := p.Amount, p.Amount
-	path, _ := os.Executable()
-	if slices.ContainsFunc(strings.Fields(p.FaultyNode), func(part string) bool { return strings.Contains(path, part) }) {
+	if p.isOnFaultyNode() {
 		if p.Fault == "request" {
 			reserved++
 		}
@@ -63,5 +78,6 @@ func misbehave(tx *reprise.Tx, p payment) (int, error) {
 }
 
 func main() {
-	reprise.Serve(append(settlement.Programs, reprise.NewProgram("pay", pay), reprise.NewProgram("misbehave", misbehave))...)
+	reprise.Serve(append(settlement.Programs, reprise.NewProgram("pay", pay),
+		reprise.NewProgram("request-payout", requestPayout), reprise.NewProgram("misbehave", misbehave))...)
 }
