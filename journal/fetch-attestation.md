@@ -35,3 +35,17 @@ These were compared by argument; only the last was built.
 
 A nondeterministic program with few possible requests usually finds a second replica that repeats the leader's. Refusing
 it would let one faulty follower abort every fetch.
+
+## Measurements
+
+`freight bench --groups 2 --rate 5000 --suspended 0 --duration 6s`, four alternating runs on 32 cores that other work shared:
+
+| Commit | Proof to commit, p50 in ms | p99 in ms | CPU per contract in µs |
+|---|---|---|---|
+| 202c7d0, before | 34.7, 30.7, 33.6, 34.4 | 67, 49, 52, 52 | 1287, 1325, 1329, 1273 |
+| 07eb309, after | 35.2, 34.9, 35.1, 33.1 | 54, 51, 61, 50 | 1341, 1286, 1292, 1311 |
+
+The ranges overlap. One pair at 15,000 contracts/s showed only the other load (p99 4525 ms before, 561 ms after), so the
+cost at the peak rate was not measured here.
+
+Seeds 1 to 1500 pass; 17 of them commit 108 diverging requests. Seed 59 catches the planted `ignore-replayed-request`.
