@@ -125,7 +125,7 @@ func TestTransactionCommandsKeepIntegersAndTextExact(t *testing.T) {
 	h.requireNoError(os.WriteFile(path, []byte("\ufeff{\r\n  \"account\": \"a,\\\"b\\u001b\",\r\n  \"amount\": "+beyondFloat+"\r\n}\r\n"), 0o600))
 	h.requireOutput(0, []string{"tx", "start", "deposit", hostileID, "--wait", "--input-file", path})
 	h.requireOutput(0, []string{"tx", "start", "await", "waiter", `--input="key"`}, `Started transaction "waiter"`)
-	h.requireOutput(0, []string{"tx", "start", "await", "waiter", "--json"}, `"duplicate": true`)
+	h.requireOutput(0, []string{"tx", "start", "await", "waiter", `--input="key"`, "--json"}, `"duplicate": true`)
 	h.requireOutput(5, []string{"tx", "wait", "waiter", "--timeout=1s"}, "is still open")
 	h.runCLI(0, beyondFloat+"\r\n", "tx", "send", "signals", "key", "--sender=trusted", "--attribute=color=green", "--payload-file=-")
 
