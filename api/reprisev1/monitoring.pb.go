@@ -945,8 +945,10 @@ type Activity struct {
 	OutcomeLatency *LatencyHistogram `protobuf:"bytes,5,opt,name=outcome_latency,json=outcomeLatency,proto3" json:"outcome_latency,omitempty"`
 	// From the proposal of a log entry until the leader has applied it.
 	LogCommitLatency *LatencyHistogram `protobuf:"bytes,6,opt,name=log_commit_latency,json=logCommitLatency,proto3" json:"log_commit_latency,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The part of commit_count that all five replicas attested before the verdict.
+	FullyAttestedCommitCount uint64 `protobuf:"varint,7,opt,name=fully_attested_commit_count,json=fullyAttestedCommitCount,proto3" json:"fully_attested_commit_count,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -1019,6 +1021,13 @@ func (x *Activity) GetLogCommitLatency() *LatencyHistogram {
 		return x.LogCommitLatency
 	}
 	return nil
+}
+
+func (x *Activity) GetFullyAttestedCommitCount() uint64 {
+	if x != nil {
+		return x.FullyAttestedCommitCount
+	}
+	return 0
 }
 
 type LatencyHistogram struct {
@@ -1310,7 +1319,7 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"\x14data_directory_bytes\x18\x01 \x01(\x04R\x12dataDirectoryBytes\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\xa9\x02\n" +
+	"\x0favailable_bytes\x18\x03 \x01(\x04R\x0eavailableBytes\"\xe8\x02\n" +
 	"\bActivity\x12\x1f\n" +
 	"\vstart_count\x18\x01 \x01(\x04R\n" +
 	"startCount\x12!\n" +
@@ -1319,7 +1328,8 @@ const file_reprise_v1_monitoring_proto_rawDesc = "" +
 	"abortCount\x12%\n" +
 	"\x0eoverload_count\x18\x04 \x01(\x04R\roverloadCount\x12E\n" +
 	"\x0foutcome_latency\x18\x05 \x01(\v2\x1c.reprise.v1.LatencyHistogramR\x0eoutcomeLatency\x12J\n" +
-	"\x12log_commit_latency\x18\x06 \x01(\v2\x1c.reprise.v1.LatencyHistogramR\x10logCommitLatency\"I\n" +
+	"\x12log_commit_latency\x18\x06 \x01(\v2\x1c.reprise.v1.LatencyHistogramR\x10logCommitLatency\x12=\n" +
+	"\x1bfully_attested_commit_count\x18\a \x01(\x04R\x18fullyAttestedCommitCount\"I\n" +
 	"\x10LatencyHistogram\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x1d\n" +
 	"\n" +

@@ -743,6 +743,11 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FullyAttestedCommitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FullyAttestedCommitCount))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LogCommitLatency != nil {
 		size, err := m.LogCommitLatency.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1305,6 +1310,9 @@ func (m *Activity) SizeVT() (n int) {
 	if m.LogCommitLatency != nil {
 		l = m.LogCommitLatency.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FullyAttestedCommitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FullyAttestedCommitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3490,6 +3498,25 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullyAttestedCommitCount", wireType)
+			}
+			m.FullyAttestedCommitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullyAttestedCommitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6125,6 +6152,25 @@ func (m *Activity) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FullyAttestedCommitCount", wireType)
+			}
+			m.FullyAttestedCommitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FullyAttestedCommitCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ func ObserveLatency(histogram *reprisev1.LatencyHistogram, latency time.Duration
 func AddIncrease(total, earlier, later *reprisev1.Activity) {
 	total.StartCount += later.GetStartCount() - earlier.GetStartCount()
 	total.CommitCount += later.GetCommitCount() - earlier.GetCommitCount()
+	total.FullyAttestedCommitCount += later.GetFullyAttestedCommitCount() - earlier.GetFullyAttestedCommitCount()
 	total.AbortCount += later.GetAbortCount() - earlier.GetAbortCount()
 	total.OverloadCount += later.GetOverloadCount() - earlier.GetOverloadCount()
 	addHistogramIncrease(total.OutcomeLatency, earlier.GetOutcomeLatency(), later.GetOutcomeLatency())

@@ -31,6 +31,8 @@ type Result struct {
 	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
+	// FullyAttestedCommitCount is the number of commits in Block that every replica attested.
+	FullyAttestedCommitCount int
 	// LastHeld is the last transaction that the entry put on hold, or nil.
 	LastHeld *Transaction
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
@@ -127,6 +129,7 @@ func (s *State) beginEntry() {
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
 	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
+	r.FullyAttestedCommitCount = 0
 }
 
 // truncateSlice empties a slice for reuse without keeping its elements reachable.

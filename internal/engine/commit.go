@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/formatversion"
 	"github.com/gendry-freight/reprise/internal/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/wire"
 )
 
@@ -127,6 +128,9 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	outcome := s.recordOutcome(t)
 	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, findResult(t.Ending.Completion)
+	if t.Ending.Attesters == 1<<platform.GroupSize-1 {
+		s.result.FullyAttestedCommitCount++
+	}
 }
 
 // abortTransaction decides the outcome at once. It is reported when the participants have released their holds, so

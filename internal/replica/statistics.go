@@ -106,6 +106,7 @@ func (s *Statistics) recordOwnEntryLocked(entry *enginepb.Entry, result *engine.
 	total := s.counts.Activity
 	activity.ObserveLatency(total.LogCommitLatency, commitDelay, 1)
 	total.StartCount += uint64(len(entry.Starts))
+	total.FullyAttestedCommitCount += uint64(result.FullyAttestedCommitCount)
 	s.sampler.adaptPeriod(now, len(entry.Starts)+len(result.Resumed))
 	for _, start := range entry.Starts {
 		s.sampler.recordResumption(start.Id, now-commitDelay)
