@@ -14,7 +14,6 @@ import (
 
 // Results are comparable across commits only while these defaults and the generator's stay the same.
 const (
-	benchSuspended        = 3_000_000
 	benchDuration         = 20 * time.Second
 	benchStartRate        = 10_000
 	benchMaxP99           = 100 * time.Millisecond
@@ -23,7 +22,7 @@ const (
 
 func newBenchCommand() *cobra.Command {
 	config := bench.Config{Workload: generator.NewOptions()}
-	config.Workload.Suspended, config.Workload.Duration = benchSuspended, benchDuration
+	config.Workload.Duration = benchDuration
 	var fixedRate, startRate int
 	var precisionPercent float64
 	command := &cobra.Command{

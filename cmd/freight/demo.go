@@ -17,6 +17,7 @@ func newDemoCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			workload := generator.NewOptions()
 			workload.Rate, workload.Duration, workload.Suspended, workload.LoadRate, workload.Shippers = 300, 10*time.Second, 900, 1800, 500
+			workload.Carriers = 100
 			workload.Events = []trace.Event{
 				{At: 4 * trace.Second, Operation: trace.OperationFault, Fault: &trace.Fault{Action: trace.ActionKill, Leader: true}},
 				{At: 8 * trace.Second, Operation: trace.OperationFault, Fault: &trace.Fault{Action: trace.ActionRecover}},

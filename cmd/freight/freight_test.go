@@ -221,9 +221,40 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	assertContains(t, runFreight(t, 1, text, "check", "-", directories[0]), "has no line")
 }
 
+func TestBenchTrialsShareSuspendedContracts(t *testing.T) {
+	directory := t.TempDir()
+	// No trial meets this p99, so the search halves the rate once and ends.
+	runFreight(t, 1, "", "bench", "--start-rate=200", "--max-p99=1ms", "--duration=1s", "--suspended=300", "--groups=1",
+		"--shippers=20", "--carriers=5", "--proof-delay=200ms", "--out", directory)
+	var previous map[string]string
+	for _, name := range []string{"load", "rate-200", "rate-100"} {
+		assertContains(t, readFile(t, directory, name, "summary.json"), `"violation_counts": {}`)
+		outcomes, suspendedCount, inheritedCount, resumedCount := map[string]string{}, 0, 0, 0
+		for text := range strings.Lines(readFile(t, directory, name, "outcomes.jsonl")) {
+			var line struct{ ID, Outcome string }
+			testkit.RequireNoError(t, json.Unmarshal([]byte(text), &line))
+			outcomes[line.ID] = line.Outcome
+			if line.Outcome == "suspended" {
+				suspendedCount++
+			}
+			if previous[line.ID] == "suspended" {
+				inheritedCount++
+				if line.Outcome == "committed" {
+					resumedCount++
+				}
+			}
+		}
+		if suspendedCount != 300 || previous != nil && (inheritedCount != 300 || resumedCount < 60) {
+			t.Errorf("%s leaves %d contracts suspended, inherits %d and commits %d of those; expected 300, 300 and at least 60",
+				name, suspendedCount, inheritedCount, resumedCount)
+		}
+		previous = outcomes
+	}
+}
+
 func TestBenchEndsWithResultLine(t *testing.T) {
 	command := newCommand(t, "bench", "--rate=100", "--duration=1s", "--suspended=200", "--groups=1", "--shippers=20", "--proof-delay=200ms", "--max-p99=1m",
-		"--history=500", "--setting=batch_interval=2ms", "--setting=max_open_transactions=100000")
+		"--carriers=5", "--history=500", "--setting=batch_interval=2ms", "--setting=max_open_transactions=100000")
 	var log bytes.Buffer
 	command.Stderr = &log
 	output, err := command.Output()
@@ -231,8 +262,12 @@ func TestBenchEndsWithResultLine(t *testing.T) {
 		Passed bool
 		Rate   int
 		P99    float64 `json:"p99_ms"`
+
+		AttestedPercent *float64 `json:"attested_by_all_percent"`
+		StealSeconds    *float64 `json:"steal_cpu_s"`
 	}
-	if err != nil || json.Unmarshal(output, &result) != nil || !result.Passed || result.Rate != 100 || result.P99 < 5 {
+	if err != nil || json.Unmarshal(output, &result) != nil || !result.Passed || result.Rate != 100 || result.P99 < 5 ||
+		result.AttestedPercent == nil || *result.AttestedPercent == 0 || result.StealSeconds == nil {
 		t.Errorf("bench returned %v and printed %s after:\n%s", err, output, &log)
 	}
 }

@@ -10,18 +10,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/soak"
 )
 
-// With these defaults a run needs less than 40 GB of disk and 24 GiB of memory. See docs/freight.md.
 const (
-	soakDuration  = 2 * time.Hour
-	soakInterval  = 2 * time.Minute
-	soakFaultGap  = time.Minute
-	soakRate      = 5000
-	soakSuspended = 1_000_000
+	soakDuration = 2 * time.Hour
+	soakInterval = 5 * time.Minute
+	soakFaultGap = time.Minute
+	soakRate     = 5000
 )
 
 func newSoakCommand() *cobra.Command {
 	config := soak.Config{Workload: generator.NewOptions()}
-	config.Workload.Duration, config.Workload.Suspended = soakDuration, soakSuspended
+	config.Workload.Duration = soakDuration
 	command := &cobra.Command{
 		Use: "soak --out DIR --deploy EXECUTABLE", Short: "Run for hours with random faults and a deployment, and report resource trends", Args: cobra.NoArgs,
 		Long: "Soak suspends contracts, plays and checks one trace per interval on top of them under random faults, deploys\n" +
@@ -33,7 +31,7 @@ func newSoakCommand() *cobra.Command {
 	flags.StringVar(&config.OutputDirectory, "out", "", "new `directory` for the progress, the report and the cluster's data (required)")
 	flags.StringVar(&config.NextExecutablePath, "deploy", "", "`executable` with the settlement programs to deploy in the middle (required)")
 	flags.IntVar(&config.Workload.Rate, "rate", soakRate, "contracts per second")
-	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "suspended contracts that are loaded, and settled, per second (default: twice --rate, at least 10000)")
+	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "suspended contracts that are loaded, and settled, per second (default: loaded without a limit, and settled at twice --rate, at least 10000)")
 	flags.DurationVar(&config.Interval, "interval", soakInterval, "length of each checked trace, and of each row of the report")
 	flags.DurationVar(&config.FaultGap, "fault-gap", soakFaultGap, "mean time from a recovery to the next fault; 0 disables faults")
 	environment := addEnvironmentFlags(flags)

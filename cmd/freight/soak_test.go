@@ -23,18 +23,18 @@ func listSoakArguments(outputDirectory string, arguments ...string) []string {
 func TestSoakSettlesSuspendedContractsOnNextRelease(t *testing.T) {
 	directory := t.TempDir()
 	output := runFreight(t, 0, "", listSoakArguments(directory, "--duration=12s", "--fault-gap=500ms")...)
-	assertContains(t, output, "fault: ", "middle third", "200 contracts that were suspended at the start committed", `"refund":`, "check passed: 600 contracts in 6 intervals")
+	assertContains(t, output, "fault: ", "middle third", "200 contracts that were still suspended committed", `"refund":`, "check passed: 600 contracts in 6 intervals")
 	assertContains(t, readFile(t, directory, "progress.log"), "i0005: check passed: true", "check passed: 600 contracts")
 	var report struct {
 		Passed    bool
-		Recheck   struct{ Balances, Outcomes int }
+		Recheck   struct{ Outcomes int }
 		Intervals []struct {
 			AllNodes map[string]struct{ Max float64 } `json:"all_nodes"`
 		}
 	}
 	testkit.RequireNoError(t, json.Unmarshal([]byte(readFile(t, directory, "report.json")), &report))
-	if !report.Passed || report.Recheck.Balances != 7*27 || report.Recheck.Outcomes != 800 {
-		t.Errorf("the report is %+v; expected a pass with 189 balances and 800 outcomes", report)
+	if !report.Passed || report.Recheck.Outcomes != 800 {
+		t.Errorf("the report is %+v; expected a pass with 800 outcomes", report)
 	}
 	// No snapshot exists yet at this rate.
 	for _, resource := range []string{"node_resident_bytes", "worker_resident_bytes", "state_bytes", "open_transactions", "goroutines", "open_files", "log_bytes", "history_bytes"} {

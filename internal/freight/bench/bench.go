@@ -1,7 +1,7 @@
 // Package bench measures the main job: the highest rate at which contracts settle with a bounded p99.
 //
-// A cluster is loaded with suspended contracts once. Each trial then plays and checks a trace of its
-// own, with its own accounts, on top of them. The loaded contracts are checked when the cluster stops.
+// A cluster is loaded with accounts and suspended contracts once. Each trial then plays and checks a trace that
+// inherits them from the previous one, settles random contracts among them, and replaces those by new ones.
 package bench
 
 import (
@@ -20,12 +20,8 @@ import (
 )
 
 const (
-	resultVersion    = 1
+	resultVersion    = 2
 	progressInterval = 5 * time.Second
-	// unlimitedLoadRate is above what a cluster accepts, so the client's bounded queues pace the load.
-	unlimitedLoadRate = 5_000_000
-	// maxTrialSuspended limits the suspended contracts that a trial loads itself, to settle and replace them.
-	maxTrialSuspended = 10_000
 )
 
 // Config describes a benchmark.
@@ -67,7 +63,7 @@ type Result struct {
 	Version int `json:"version"`
 	// Passed means that the trial passed its check and met MaxP99.
 	Passed bool `json:"passed"`
-	// CheckPassed means that the trial and the loaded contracts passed their checks.
+	// CheckPassed means that the trial passed its check, which covers all suspended contracts.
 	CheckPassed       bool       `json:"check_passed"`
 	Rate              int        `json:"rate"`
 	SettledRate       float64    `json:"settled_per_second"`
@@ -79,13 +75,16 @@ type Result struct {
 	GroupCount        int        `json:"groups"`
 	SuspendedCount    int        `json:"suspended"`
 	DurationSeconds   float64    `json:"duration_s"`
+	// AttestedByAllPercent and StealSeconds are those of the trial's summary.
+	AttestedByAllPercent *float64 `json:"attested_by_all_percent"`
+	StealSeconds         float64  `json:"steal_cpu_s"`
 }
 
 type benchmark struct {
 	Config
-	// environment and loadRun are nil while there is no loaded cluster.
+	// environment and sequence are nil while there is no loaded cluster.
 	environment       *runner.Environment
-	loadRun           *runner.Run
+	sequence          *runner.Sequence
 	bytesPerSuspended float64
 	trialCount        int
 }
@@ -93,11 +92,7 @@ type benchmark struct {
 // Run runs the benchmark. A wrong answer at any rate is an error.
 func Run(ctx context.Context, config Config) (Result, error) {
 	b := &benchmark{Config: config}
-	defer func() {
-		if b.environment != nil {
-			b.environment.Close()
-		}
-	}()
+	defer b.stopCluster()
 	var best Result
 	rates := search{precision: config.Precision}
 	for rate := config.Workload.Rate; rate != 0; {
@@ -113,18 +108,17 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		}
 		// Contracts that are still due would load the next trial, and a fault may not have been undone.
 		hasFaults := slices.ContainsFunc(config.Workload.Events, func(event trace.Event) bool { return event.Fault != nil })
-		if isLocal := len(config.Environment.ClusterAddresses) == 0; rate == 0 || isLocal && (!result.CheckPassed || hasFaults) {
-			if err := b.stopCluster(ctx, result.CheckPassed); err != nil {
-				return Result{}, err
+		if !result.CheckPassed || hasFaults {
+			b.stopCluster()
+			if rate != 0 && len(config.Environment.ClusterAddresses) > 0 {
+				config.Environment.Logf("the search ends early: the cluster of --cluster has unfinished contracts")
+				break
 			}
 		}
 	}
 	best.BytesPerSuspended = b.bytesPerSuspended
 	return best, nil
 }
-
-// getTrialSuspended returns the part of the suspended contracts that each trial loads.
-func (b *benchmark) getTrialSuspended() int { return min(b.Workload.Suspended/10, maxTrialSuspended) }
 
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	if b.environment, err = runner.StartEnvironment(ctx, b.Environment); err != nil {
@@ -133,30 +127,23 @@ func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
 		return err
 	}
-	load := b.Workload
-	load.Prefix, load.Suspended = load.Prefix+"load-", load.Suspended-b.getTrialSuspended()
-	load.LoadRate = cmp.Or(load.LoadRate, unlimitedLoadRate)
-	load.Duration, load.WakeCount, load.ExpiryCount, load.Events, load.Percents.Replace = 0, 0, 0, nil, 0
-	config, err := b.newRunConfig(ctx, load, "load")
-	if err == nil {
-		b.loadRun, err = b.environment.PlayTrace(ctx, config)
-	}
-	return err
-}
-
-// stopCluster checks the loaded contracts. After an overload they may fail only by being unanswered.
-func (b *benchmark) stopCluster(ctx context.Context, mustAnswer bool) error {
-	loaded, err := b.loadRun.Finish(ctx)
+	b.sequence = b.environment.NewSequence()
+	loaded, err := b.runTrace(ctx, b.Workload.GetLoadOptions(), "load")
 	if err != nil {
 		return err
 	}
-	if loaded.Error != "" || loaded.Check.HasWrongAnswer() || mustAnswer && !loaded.Passed {
+	if !loaded.Passed {
 		return errors.New("the loaded contracts failed:\n" + loaded.FormatText())
 	}
 	b.bytesPerSuspended = cmp.Or(b.bytesPerSuspended, loaded.Memory.BytesPerSuspended)
-	b.environment.Close()
-	b.environment, b.loadRun = nil, nil
 	return nil
+}
+
+func (b *benchmark) stopCluster() {
+	if b.environment != nil {
+		b.environment.Close()
+	}
+	b.environment, b.sequence = nil, nil
 }
 
 func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
@@ -168,20 +155,14 @@ func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
 	b.trialCount++
 	b.Environment.Logf("trial %d: %d contracts/s for %v", b.trialCount, rate, b.Workload.Duration)
 	workload, subdirectory := b.Workload, ""
-	workload.Rate, workload.Prefix, workload.Suspended = rate, fmt.Sprintf("%st%d-", workload.Prefix, b.trialCount), b.getTrialSuspended()
+	workload.Rate, workload.Suspended = rate, 0 // The trial inherits its suspended contracts.
 	if b.IsSearch {
 		subdirectory = fmt.Sprintf("rate-%d", rate)
 	}
-	config, err := b.newRunConfig(ctx, workload, subdirectory)
+	trial, err := b.runTrace(ctx, workload, subdirectory)
 	if err != nil {
 		return Result{}, err
 	}
-	trial, err := b.environment.RunTrace(ctx, config)
-	if err != nil {
-		return Result{}, err
-	}
-	// The trial's own few contracts say nothing about memory; the load does.
-	trial.Memory.BytesPerSuspended = 0
 	if trial.Error != "" || trial.Check.HasWrongAnswer() {
 		return Result{}, fmt.Errorf("the trial at %d contracts/s failed:\n%s", rate, trial.FormatText())
 	}
@@ -192,25 +173,25 @@ func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
 
 func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
 	latency := trial.Latency.Settlement
-	if b.Workload.WakeCount > 0 {
-		latency = trial.Latency.Proof // A mass wake-up is judged by its effect on the other contracts.
+	if b.Workload.WakeCount > 0 && len(trial.Bursts) > 0 {
+		latency = trial.Latency.Ordinary // A mass wake-up is judged by its effect on the other contracts.
 	}
 	return Result{
 		Version: resultVersion, Passed: trial.Passed && latency.Count > 0 && latency.P99 <= trace.NewTime(b.MaxP99), CheckPassed: trial.Passed,
 		Rate: rate, SettledRate: trial.Steady.SettledRate, P50: latency.P50, P99: latency.P99,
 		CPUPerContract: trial.CPU.Cluster, PeakMemoryBytes: trial.Memory.PeakBytes,
 		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: b.Workload.Duration.Seconds(),
+		AttestedByAllPercent: trial.AttestedByAllPercent, StealSeconds: trial.StealSeconds,
 	}
 }
 
-func (b *benchmark) newRunConfig(ctx context.Context, workload generator.Options, subdirectory string) (config runner.RunConfig, err error) {
-	config = runner.RunConfig{Source: generator.NewSource(workload), DrainTimeout: b.DrainTimeout, Prefix: workload.Prefix, ProgressInterval: progressInterval}
+func (b *benchmark) runTrace(
+	ctx context.Context, workload generator.Options, subdirectory string,
+) (*summary.Summary, error) {
+	config := runner.RunConfig{DrainTimeout: b.DrainTimeout, ProgressInterval: progressInterval}
 	if b.OutputDirectory != "" {
 		config.OutputDirectory = filepath.Join(b.OutputDirectory, subdirectory)
-		if err := runner.PrepareOutputDirectory(config.OutputDirectory); err != nil {
-			return config, err
-		}
 	}
-	config.Index, err = b.Environment.BuildIndex(ctx, config.Source)
-	return config, err
+	result, _, err := b.sequence.RunTrace(ctx, workload, config)
+	return result, err
 }

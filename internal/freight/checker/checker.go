@@ -86,6 +86,8 @@ type Result struct {
 	FeedRequestCount int
 	// AccountGroups holds the owner of each account that has a final balance.
 	AccountGroups []uint16
+	// FinalBalances has the indexes of the accounts. It is complete if the verdict passed and is not partial.
+	FinalBalances []int64
 }
 
 type checker struct {
@@ -105,6 +107,7 @@ func Check(ctx context.Context, index *trace.Index, directories []string, option
 	c := &checker{Options: options, ctx: ctx, index: index}
 	c.Verdict = Verdict{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
 	c.AccountGroups = make([]uint16, index.AccountNames.Len())
+	c.FinalBalances = make([]int64, index.AccountNames.Len())
 	if err := c.loadDirectories(directories); err != nil {
 		return nil, err
 	}

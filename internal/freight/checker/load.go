@@ -136,10 +136,12 @@ func loadContractFile[T any](c *checker, path string, getID func(*T) string, add
 		record.index, _ = c.index.ContractIDs.Find(getID(&record.line))
 		return err
 	}
+	// A former leader that resumes after a pause can repeat the request of a contract that an earlier trace settled.
+	allowsOtherContracts := c.index.IsContinuation && filepath.Base(path) == observation.FeedFile
 	return loadFile(c.ctx, path, parse, func(record *contractLine[T]) {
 		if record.index >= 0 {
 			add(record.index, &record.line)
-		} else {
+		} else if !allowsOtherContracts {
 			c.reportViolation(RuleRecord, "%s names contract %q, which is not in the trace", filepath.Base(path), getID(&record.line))
 		}
 	})
@@ -238,6 +240,6 @@ func (c *checker) addBalance(line *observation.BalanceLine) {
 		c.reportViolation(RuleUnfinished, "account %q has no final balance: %s", line.Account, line.Error)
 	default:
 		c.balances[account] = finalBalance{amount: *line.Balance, hasLine: true, hasAmount: true}
-		c.AccountGroups[account] = uint16(line.Group)
+		c.AccountGroups[account], c.FinalBalances[account] = uint16(line.Group), *line.Balance
 	}
 }

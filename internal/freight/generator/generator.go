@@ -3,23 +3,21 @@ package generator
 import (
 	"math/rand/v2"
 	"slices"
-	"strconv"
 
+	"github.com/gendry-freight/reprise/internal/freight/compact"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
 const (
-	// zipfExponent gives the first of 1,000 accounts 20% of the draws.
-	zipfExponent    = 1.14
 	minimumLoadRate = 10_000
 	pauseAfterLoad  = trace.Second
-	longDeadline    = 48 * 3600 * trace.Second
 	// raceWindow bounds the distance between two events that are meant to race.
 	raceWindow = 40 * trace.Millisecond
 
-	// maxEscrow is above every escrow that newContract draws.
-	maxEscrow = 250_000
+	// The shipper of rank N starts with topShipperBalance/N, which covers its share of several billion contracts.
+	// The sum of all balances stays below 2^53, so it is exact in any JSON parser.
+	topShipperBalance = 400_000_000_000_000
 	// A shipper with a low balance can pay for one or two contracts.
 	lowBalance             = maxEscrow
 	lowBalanceShipperCount = 2
@@ -27,41 +25,36 @@ const (
 	lowEscrowPrice = feed.MinPrice + 20
 )
 
-var lanes = []string{"CNSHA-NLRTM", "SGSIN-DEHAM", "USLAX-JPYOK", "BRSSZ-BEANR", "INNSA-GBFXT", "KRPUS-USSEA"}
-
 // NewSource returns the trace that options describe. They must be valid.
 func NewSource(options Options) trace.Source {
 	return func(consume func(*trace.Event) error) error {
-		random := rand.New(rand.NewPCG(options.Seed, 0))
-		g := &generator{
-			Options: options, random: random,
-			schedule:     schedule{consume: consume, buckets: map[trace.Time][]trace.Event{}},
-			shipperRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Shippers-1)),
-			carrierRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Carriers-1)),
-			voyages:      map[int]voyage{},
-			proofDelay:   trace.NewTime(options.ProofDelay),
-		}
-		return g.generateTrace()
+		return newGenerator(options, checkpoint{}, consume).generateTrace()
 	}
 }
 
 type generator struct {
 	Options
 	schedule
-	random                     *rand.Rand
-	shipperRanks, carrierRanks *rand.Zipf
-	proofDelay                 trace.Time
-
-	shipperNames, carrierNames, lowBalanceNames []string
-	// serial numbers contracts, proofs and voyages.
-	serial int
-	// suspended is a queue of the contracts that can be replaced, oldest first.
-	suspended []suspendedContract
+	checkpoint
+	population      *population
+	random          *rand.Rand
+	proofDelay      trace.Time
+	lowBalanceNames compact.StringList
 	// voyages holds the latest voyage of each carrier rank.
 	voyages map[int]voyage
 }
 
-type suspendedContract struct{ serial, carrier int }
+func newGenerator(options Options, start checkpoint, consume func(*trace.Event) error) *generator {
+	start.suspended = slices.Clone(start.suspended)
+	return &generator{
+		Options: options, checkpoint: start, population: newPopulation(&options),
+		schedule:        schedule{consume: consume, buckets: map[trace.Time][]trace.Event{}},
+		random:          rand.New(rand.NewPCG(options.Seed, start.serial)),
+		proofDelay:      trace.NewTime(options.ProofDelay),
+		lowBalanceNames: newNames(options.Prefix+"low-balance-shipper-", lowBalanceShipperCount),
+		voyages:         map[int]voyage{},
+	}
+}
 
 type voyage struct {
 	name string
@@ -70,21 +63,13 @@ type voyage struct {
 }
 
 func (g *generator) generateTrace() error {
-	g.shipperNames = g.newNames("shipper-", g.Shippers)
-	g.carrierNames = g.newNames("carrier-", g.Carriers)
-	g.lowBalanceNames = g.newNames("low-balance-shipper-", lowBalanceShipperCount)
-	steadyCount := int(float64(g.Rate)*g.Duration.Seconds() + 0.5)
-	// One shipper could pay for every contract, unless the sum of all balances would then overflow.
-	shipperBalance := min(maxEscrow*int64(1+steadyCount+g.Suspended+g.WakeCount+g.ExpiryCount), 1<<62/int64(g.Shippers))
-	for _, class := range []struct {
-		names   []string
-		balance int64
-	}{{g.shipperNames, shipperBalance}, {g.lowBalanceNames, lowBalance}, {g.carrierNames, 0}} {
-		for _, name := range class.names {
-			if err := g.consume(&trace.Event{Operation: trace.OperationAccount, Account: name, Balance: class.balance}); err != nil {
-				return err
-			}
-		}
+	err := g.emitAccounts()
+	if err != nil {
+		return err
+	}
+	err = g.emitInheritedContracts()
+	if err != nil {
+		return err
 	}
 	g.addEvent(0, trace.Event{
 		Operation: trace.OperationFeed,
@@ -97,27 +82,67 @@ func (g *generator) generateTrace() error {
 	for _, event := range g.Events {
 		g.addEvent(steadyAt+event.At, event)
 	}
+	steadyCount := int(float64(g.Rate)*g.Duration.Seconds() + 0.5)
 	for index := range steadyCount {
 		if err := g.advanceTo(steadyAt + getOffset(index, g.Rate)); err != nil {
 			return err
 		}
 		g.addSteadyContract()
 	}
-	if g.SettleSuspendedAt > 0 {
-		if err := g.settleSuspended(steadyAt + trace.NewTime(g.SettleSuspendedAt)); err != nil {
+	if g.SettlesSuspended {
+		if err := g.settleSuspended(steadyAt + trace.NewTime(g.Duration)); err != nil {
 			return err
 		}
 	}
 	return g.emitRemaining()
 }
 
+func (g *generator) emitAccounts() error {
+	account, accountIndex := trace.Event{Operation: trace.OperationAccount, IsInherited: g.balances != nil}, 0
+	for _, class := range []struct {
+		names      compact.StringList
+		getBalance func(rank int) int64
+	}{
+		{g.population.shipperNames, func(rank int) int64 { return topShipperBalance / int64(rank+1) }},
+		{g.lowBalanceNames, func(int) int64 { return lowBalance }},
+		{g.population.carrierNames, func(int) int64 { return 0 }},
+	} {
+		for rank := range class.names.Len() {
+			account.Account, account.Balance = class.names.Get(rank), class.getBalance(rank)
+			if account.IsInherited {
+				account.Balance = g.balances[accountIndex]
+			}
+			accountIndex++
+			err := g.consume(&account)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *generator) emitInheritedContracts() error {
+	var contract trace.Event
+	for _, serial := range g.suspended {
+		contract, _ = g.population.deriveContract(serial)
+		contract.IsInherited = true
+		err := g.consume(&contract)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // settleSuspended adds a proof for each suspended contract, the first one at startAt.
 func (g *generator) settleSuspended(startAt trace.Time) error {
-	for index, contract := range g.suspended {
+	for index, serial := range g.suspended {
 		if err := g.advanceTo(startAt + getOffset(index, g.getLoadRate())); err != nil {
 			return err
 		}
-		g.addProof(g.now, g.formatName("c-", contract.serial), contract.carrier)
+		contract, carrier := g.population.deriveContract(serial)
+		g.addProof(g.now, contract.Contract, carrier)
 	}
 	return nil
 }
@@ -140,17 +165,12 @@ func (g *generator) generateLoadPhase() (steadyAt trace.Time, err error) {
 		if err := g.advanceTo(getOffset(index, rate)); err != nil {
 			return 0, err
 		}
-		contract, carrier := g.newContract()
+		contract, _ := g.newContract()
 		switch {
 		case index < g.Suspended:
-			if g.Percents.Replace > 0 || g.SettleSuspendedAt > 0 {
-				g.suspended = append(g.suspended, suspendedContract{g.serial, carrier})
-			}
-			if g.drawPercent(g.Percents.Voyage) {
-				contract.Voyage = g.Prefix + "v-at-sea"
-			}
+			g.suspended = append(g.suspended, g.serial)
 		case index < g.Suspended+g.WakeCount:
-			contract.Carrier, contract.Voyage = g.carrierNames[0], wakeVoyage
+			contract.Carrier, contract.Voyage = g.population.carrierNames.Get(0), wakeVoyage
 		default:
 			contract.Deadline = burstAt - g.now
 		}
@@ -167,9 +187,10 @@ func (g *generator) addSteadyContract() {
 	contractSerial, percents := g.serial, &g.Percents
 	isFunded := !g.drawPercent(percents.InsufficientFunds)
 	if !isFunded {
-		contract.Shipper = g.lowBalanceNames[g.random.IntN(lowBalanceShipperCount)]
+		contract.Shipper = g.lowBalanceNames.Get(g.random.IntN(lowBalanceShipperCount))
 	}
-	if g.drawPercent(percents.EscrowExceeded) {
+	hasLowEscrow := g.drawPercent(percents.EscrowExceeded)
+	if hasLowEscrow {
 		contract.Escrow = contract.Base + contract.FuelLitres*lowEscrowPrice
 	}
 	startAt, delay := g.now, g.drawDelay()
@@ -178,6 +199,8 @@ func (g *generator) addSteadyContract() {
 		scenarioSample -= percent
 		return scenarioSample < 0
 	}
+	// resumed is the contract that this step settles: the new one, or the suspended one that it replaces.
+	resumed, resumedCarrier := contract, carrier
 	switch {
 	case selectsScenario(percents.EarlyProof):
 		g.addProof(g.now, contract.Contract, carrier)
@@ -192,18 +215,20 @@ func (g *generator) addSteadyContract() {
 	case selectsScenario(percents.Expiry):
 		contract.Deadline = max(delay-delay%trace.Millisecond, trace.Millisecond)
 		g.maybeAddRacingProof(startAt+delay, contract.Contract, carrier)
-	case selectsScenario(percents.Replace) && isFunded && len(g.suspended) > 0:
-		oldest := g.suspended[0]
-		g.suspended = append(g.suspended[1:], suspendedContract{contractSerial, carrier})
-		g.addProof(startAt+delay, g.formatName("c-", oldest.serial), oldest.carrier)
 	default:
-		g.addProof(startAt+delay, contract.Contract, carrier)
+		// A contract that may abort gets its own proof, so that every suspended contract can commit.
+		if isFunded && !hasLowEscrow && len(g.suspended) > 0 {
+			index := g.random.IntN(len(g.suspended))
+			resumed, resumedCarrier = g.population.deriveContract(g.suspended[index])
+			g.suspended[index] = contractSerial
+		}
+		g.addProof(startAt+delay, resumed.Contract, resumedCarrier)
 	}
 	g.addEvent(startAt, contract)
 
 	if g.drawPercent(percents.WrongCarrier) {
-		otherCarrier := (carrier + 1 + g.random.IntN(g.Carriers-1)) % g.Carriers
-		g.addProof(startAt+g.drawTime(delay), contract.Contract, otherCarrier)
+		otherCarrier := (resumedCarrier + 1 + g.random.IntN(g.Carriers-1)) % g.Carriers
+		g.addProof(startAt+g.drawTime(delay), resumed.Contract, otherCarrier)
 	}
 	if g.drawPercent(percents.Repeat) {
 		repeated, _ := g.newContract()
@@ -211,26 +236,18 @@ func (g *generator) addSteadyContract() {
 		g.addEvent(startAt+g.drawTime(delay+raceWindow), repeated)
 	}
 	if g.drawPercent(percents.Read) {
-		accounts := []string{contract.Carrier, contract.Shipper}
+		accounts := []string{resumed.Carrier, resumed.Shipper}
 		if g.drawPercent(50) {
-			accounts = append(accounts, g.carrierNames[0], g.shipperNames[0])
+			accounts = append(accounts, g.population.carrierNames.Get(0), g.population.shipperNames.Get(0))
 		}
 		slices.Sort(accounts)
 		g.addEvent(startAt+delay+g.drawTime(raceWindow), trace.Event{Operation: trace.OperationRead, Accounts: slices.Compact(accounts)})
 	}
 }
 
-// newContract returns a contract whose escrow covers every price, and the rank of its carrier.
 func (g *generator) newContract() (contract trace.Event, carrier int) {
-	carrier = int(g.carrierRanks.Uint64())
-	contract = trace.Event{
-		Operation: trace.OperationContract, Contract: g.newID("c-"),
-		Shipper: g.shipperNames[g.shipperRanks.Uint64()], Carrier: g.carrierNames[carrier],
-		Lane: lanes[g.random.IntN(len(lanes))],
-		Base: 20_000 + g.random.Int64N(100_000), FuelLitres: 50 + g.random.Int64N(450), Deadline: longDeadline,
-	}
-	contract.Escrow = contract.Base + contract.FuelLitres*feed.MaxPrice + g.random.Int64N(10_000)
-	return contract, carrier
+	g.serial++
+	return g.population.deriveContract(g.serial)
 }
 
 func (g *generator) getOpenVoyage(carrier int) string {
@@ -249,11 +266,11 @@ func (g *generator) maybeAddRacingProof(at trace.Time, contract string, carrier 
 }
 
 func (g *generator) addProof(at trace.Time, contract string, carrier int) {
-	g.addMessage(at, trace.Event{Operation: trace.OperationProof, MessageID: g.newID("p-"), Contract: contract, Carrier: g.carrierNames[carrier]})
+	g.addMessage(at, trace.Event{Operation: trace.OperationProof, MessageID: g.newID("p-"), Contract: contract, Carrier: g.population.carrierNames.Get(carrier)})
 }
 
 func (g *generator) addArrival(at trace.Time, voyage string, carrier int) {
-	g.addMessage(at, trace.Event{Operation: trace.OperationArrival, MessageID: g.newID("a-"), Voyage: voyage, Carrier: g.carrierNames[carrier]})
+	g.addMessage(at, trace.Event{Operation: trace.OperationArrival, MessageID: g.newID("a-"), Voyage: voyage, Carrier: g.population.carrierNames.Get(carrier)})
 }
 
 // addMessage schedules a message and perhaps a duplicate, which has a new ID half of the time.
@@ -261,7 +278,7 @@ func (g *generator) addMessage(at trace.Time, message trace.Event) {
 	g.addEvent(at, message)
 	if g.drawPercent(g.Percents.Duplicate) {
 		if g.drawPercent(50) {
-			message.MessageID += "-again"
+			message.MessageID = g.newID("d-")
 		}
 		g.addEvent(at+g.drawTime(raceWindow), message)
 	}
@@ -279,18 +296,5 @@ func (g *generator) drawDelay() trace.Time { return g.proofDelay - g.drawTime(g.
 
 func (g *generator) newID(kind string) string {
 	g.serial++
-	return g.formatName(kind, g.serial)
-}
-
-func (g *generator) formatName(kind string, number int) string {
-	var digits [20]byte
-	return g.Prefix + kind + string(strconv.AppendInt(digits[:0], int64(number), 10))
-}
-
-func (g *generator) newNames(kind string, count int) []string {
-	names := make([]string, count)
-	for index := range names {
-		names[index] = g.formatName(kind, index+1)
-	}
-	return names
+	return g.population.formatID(kind, g.serial)
 }

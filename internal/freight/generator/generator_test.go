@@ -43,7 +43,7 @@ func countContracts(index *trace.Index, isSelected func(*trace.Contract) bool) (
 
 func TestSeedDeterminesTrace(t *testing.T) {
 	options := NewOptions()
-	options.Duration, options.Suspended, options.Shippers = time.Second, 100, 10
+	options.Duration, options.Suspended, options.Shippers, options.Carriers = time.Second, 100, 10, 10
 	first := generateText(t, options)
 	if generateText(t, options) != first {
 		t.Error("equal options gave different traces")
@@ -56,6 +56,7 @@ func TestSeedDeterminesTrace(t *testing.T) {
 func TestDefaultTraceHasExpectedShares(t *testing.T) {
 	options := NewOptions()
 	options.Rate, options.Duration, options.Suspended = 5000, 4*time.Second, 2000
+	options.Shippers = 1000
 	index := generateIndex(t, options)
 	topCarrier, _ := index.AccountNames.Find("carrier-1")
 	for _, test := range []struct {
@@ -84,7 +85,7 @@ func TestDefaultTraceHasExpectedShares(t *testing.T) {
 func TestBurstsAndEventsCountFromSteadyPhase(t *testing.T) {
 	options := NewOptions()
 	options.Duration, options.LoadRate, options.WakeCount, options.ExpiryCount = 2*time.Second, 1000, 300, 200
-	options.Percents = Percents{}
+	options.Percents, options.Suspended, options.Shippers, options.Carriers = Percents{}, 0, 10, 10
 	for _, text := range []string{"1s,Kill,group=1-2,leader,followers=1", "1500ms,partition,group=0,sizes=2+3", "2s,feed,latency_ms=50"} {
 		events, err := ParseEvents(text)
 		if err != nil {
@@ -122,8 +123,9 @@ func TestInvalidInputIsRefused(t *testing.T) {
 
 func TestSuspendedContractsGetProofsAtSettleTime(t *testing.T) {
 	options := NewOptions()
-	options.Duration, options.Suspended, options.LoadRate, options.SettleSuspendedAt = 0, 100, 100, time.Minute
-	index, offset := generateIndex(t, options), trace.NewTime(options.GetLoadDuration()+time.Minute)
+	options.Duration, options.Suspended, options.LoadRate, options.SettlesSuspended = 0, 100, 100, true
+	options.Shippers, options.Carriers = 10, 10
+	index, offset := generateIndex(t, options), trace.NewTime(options.GetLoadDuration())
 	if count := countContracts(index, func(contract *trace.Contract) bool { return contract.TriggerAt == contract.At+offset }); count != 100 {
 		t.Errorf("%d contracts have their proof %v after their start; expected 100", count, offset)
 	}

@@ -24,7 +24,7 @@ type Options struct {
 	// at least 10,000.
 	LoadRate           int
 	Shippers, Carriers int
-	// ProofDelay is the longest time from a contract to its proof, arrival, cancel or short deadline.
+	// ProofDelay is the longest time from a new contract to the proof, arrival, cancel or deadline that it schedules.
 	ProofDelay  time.Duration
 	FeedLatency time.Duration
 	Percents    Percents
@@ -34,28 +34,28 @@ type Options struct {
 	ExpiryCount int
 	// BurstAt counts from the start of the steady phase. Zero selects its middle.
 	BurstAt time.Duration
-	// SettleSuspendedAt, if positive, is when the contracts that are still suspended start to get their proofs,
-	// at the rate of the load phase. It counts from the start of the steady phase, and is at least Duration.
-	SettleSuspendedAt time.Duration
+	// SettlesSuspended gives every suspended contract its proof after the steady phase, at the rate of the load phase.
+	SettlesSuspended bool
 	// Events are fault and feed events whose At counts from the start of the steady phase.
 	Events []trace.Event
 }
 
 // Percents are shares of the contracts in the steady phase.
 type Percents struct {
-	// A contract has at most one of these scenarios. Otherwise its proof follows it.
-	EarlyProof, Voyage, Cancel, Expiry, Replace float64
+	// A contract has at most one of these scenarios. Otherwise it replaces a random suspended contract, which gets
+	// the proof.
+	EarlyProof, Voyage, Cancel, Expiry float64
 	// These are independent of the scenario and of each other.
 	Duplicate, WrongCarrier, Repeat, InsufficientFunds, EscrowExceeded, Read float64
 }
 
-// NewOptions returns the defaults. Benchmark results are comparable only while these stay the same.
+// NewOptions returns the standard profile. Benchmark results are comparable only while it stays the same.
 func NewOptions() Options {
 	return Options{
-		Seed: 1, Rate: 1000, Duration: 10 * time.Second, Shippers: 10_000, Carriers: 1000,
+		Seed: 1, Rate: 1000, Duration: 10 * time.Second, Suspended: 3_000_000, Shippers: 900_000, Carriers: 100_000,
 		ProofDelay: time.Second, FeedLatency: trace.DefaultFeedLatency.ToDuration(),
 		Percents: Percents{
-			EarlyProof: 2, Voyage: 5, Cancel: 0.5, Expiry: 0.5, Replace: 1,
+			EarlyProof: 2, Voyage: 5, Cancel: 0.5, Expiry: 0.5,
 			Duplicate: 1, WrongCarrier: 1, Repeat: 0.5, InsufficientFunds: 0.2, EscrowExceeded: 0.2, Read: 0.5,
 		},
 	}
@@ -74,6 +74,14 @@ func (o *Options) GetLoadDuration() time.Duration {
 	return (getOffset(count, o.getLoadRate()) + pauseAfterLoad).ToDuration().Truncate(time.Millisecond)
 }
 
+// GetLoadOptions returns the options of a trace that only loads the suspended contracts: at LoadRate or, if that is
+// zero, as fast as the cluster accepts them.
+func (o Options) GetLoadOptions() Options {
+	o.LoadRate = cmp.Or(o.LoadRate, maxRate)
+	o.Duration, o.WakeCount, o.ExpiryCount, o.Events = 0, 0, 0, nil
+	return o
+}
+
 // PercentField describes one field of Percents.
 type PercentField struct {
 	Name, Description string
@@ -87,7 +95,6 @@ func (p *Percents) ListFields() []PercentField {
 		{"voyage-percent", "contracts that an arrival settles", &p.Voyage},
 		{"cancel-percent", "contracts that are cancelled; in half of them a proof races the cancel", &p.Cancel},
 		{"expiry-percent", "contracts with a short deadline; in half of them a proof races the deadline", &p.Expiry},
-		{"replace-percent", "contracts that stay suspended while the oldest suspended one is settled", &p.Replace},
 		{"duplicate-percent", "proofs and arrivals that are sent twice", &p.Duplicate},
 		{"wrong-carrier-percent", "contracts that also get a proof from another carrier", &p.WrongCarrier},
 		{"repeat-percent", "contracts whose ID is repeated with other terms", &p.Repeat},
@@ -124,8 +131,8 @@ func (o *Options) Validate() error {
 	for _, field := range p.ListFields() {
 		problems = append(problems, checkRange(field.Name, *field.Value, 0, 100))
 	}
-	if sum := p.EarlyProof + p.Voyage + p.Cancel + p.Expiry + p.Replace; sum > 100 {
-		problems = append(problems, fmt.Errorf("the early, voyage, cancel, expiry and replace percents sum to %v; the limit is 100", sum))
+	if sum := p.EarlyProof + p.Voyage + p.Cancel + p.Expiry; sum > 100 {
+		problems = append(problems, fmt.Errorf("the early, voyage, cancel and expiry percents sum to %v; the limit is 100", sum))
 	}
 	if len(o.Prefix) > maxPrefixBytes {
 		problems = append(problems, fmt.Errorf("--prefix has %d bytes; the limit is %d", len(o.Prefix), maxPrefixBytes))

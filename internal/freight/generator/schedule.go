@@ -8,15 +8,16 @@ type schedule struct {
 	// now is the earliest millisecond that has not been emitted.
 	now     trace.Time
 	buckets map[trace.Time][]trace.Event
-	spare   []trace.Event
+	// spareBuckets holds the emptied buckets for reuse.
+	spareBuckets [][]trace.Event
 }
 
 // addEvent schedules event at the given time, or now if that has passed.
 func (s *schedule) addEvent(at trace.Time, event trace.Event) {
 	event.At = max(at-at%trace.Millisecond, s.now)
 	bucket, found := s.buckets[event.At]
-	if !found {
-		bucket, s.spare = s.spare, nil
+	if last := len(s.spareBuckets) - 1; !found && last >= 0 {
+		bucket, s.spareBuckets = s.spareBuckets[last], s.spareBuckets[:last]
 	}
 	s.buckets[event.At] = append(bucket, event)
 }
@@ -32,7 +33,7 @@ func (s *schedule) advanceTo(at trace.Time) error {
 		}
 		if bucket != nil {
 			delete(s.buckets, s.now)
-			s.spare = bucket[:0]
+			s.spareBuckets = append(s.spareBuckets, bucket[:0])
 		}
 	}
 	return nil

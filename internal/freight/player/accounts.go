@@ -16,13 +16,13 @@ import (
 
 const (
 	accountsPerQuery    = 2000
-	concurrentQueries   = 8
+	concurrentQueries   = 32
 	depositPollInterval = 20 * time.Millisecond
 	depositIDFormat     = "deposit-%x"
 )
 
 // CreateAccounts deposits the initial balances of the shard's accounts, and verifies that the cluster
-// is in the state in which the trace begins. Repeating it has no second effect.
+// is in the state in which the trace begins. Repeating it has no second effect. A continuation needs no deposits.
 func (p *Player) CreateAccounts(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentQueries)
@@ -31,8 +31,11 @@ func (p *Player) CreateAccounts(ctx context.Context) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, p.QueryTimeout)
 			defer cancel()
-			if err := p.depositBalances(ctx, accounts); err != nil {
-				return err
+			if !p.Index.IsContinuation {
+				err := p.depositBalances(ctx, accounts)
+				if err != nil {
+					return err
+				}
 			}
 			return p.verifyBalances(ctx, accounts)
 		})
@@ -53,12 +56,12 @@ func (p *Player) listOwnAccounts() (accounts []int32) {
 }
 
 func (p *Player) checkTraceIsNew(ctx context.Context) error {
-	if p.Index.Contracts.Len() == 0 {
+	if p.Index.Contracts.Len() == p.Index.InheritedCount {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.QueryTimeout)
 	defer cancel()
-	id := p.Index.ContractIDs.Get(0)
+	id := p.Index.ContractIDs.Get(p.Index.InheritedCount)
 	transactions, err := p.Cluster.Lookup(ctx, id)
 	if err == nil && transactions[0].Status != client.StatusNotFound {
 		return fmt.Errorf("the cluster already has contract %q; generate the trace with a new --prefix", id)

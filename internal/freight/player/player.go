@@ -37,8 +37,6 @@ type Config struct {
 	DrainTimeout time.Duration
 	// QueryTimeout limits each query outside the trace.
 	QueryTimeout time.Duration
-	// MessageTTL is the TTL of proofs and arrivals. Zero selects the cluster's default.
-	MessageTTL time.Duration
 	// QuoteTimeout limits each contract's wait for a valid quote. Zero means no limit.
 	QuoteTimeout time.Duration
 }
@@ -97,22 +95,43 @@ func (p *Player) Play(ctx context.Context, startClock func(context.Context) (tra
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	var err error
-	if p.clock, err = startClock(ctx); err != nil {
-		return err
-	}
-	close(clockStarted)
 
+	// The source passes the accounts before time 0, because a million of them would delay the first events.
 	var isSent atomic.Bool
-	tasks.Go(func() { p.reads.sendReads(ctx) })
+	sourceReady := make(chan struct{})
+	reportSourceReady := sync.OnceFunc(func() { close(sourceReady) })
 	tasks.Go(func() {
-		if err := newSender(ctx, p, stop).sendTrace(); err != nil {
+		defer reportSourceReady()
+		err := newSender(ctx, p, stop).sendTrace(func() error {
+			reportSourceReady()
+			return waitUntilClosed(ctx, clockStarted)
+		})
+		if err != nil {
 			stop(err)
 		}
 		isSent.Store(true)
 	})
+	err := waitUntilClosed(ctx, sourceReady)
+	if err != nil {
+		return err
+	}
+	p.clock, err = startClock(ctx)
+	if err != nil {
+		return err
+	}
+	close(clockStarted)
+
+	tasks.Go(func() { p.reads.sendReads(ctx) })
 	p.drainContracts(ctx, isSent.Load)
 	p.unansweredWriteCount = int(p.sentCount.Load() - p.answeredCount.Load())
+	return context.Cause(ctx)
+}
+
+func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+	case <-ctx.Done():
+	}
 	return context.Cause(ctx)
 }
 

@@ -96,6 +96,24 @@ func listOutcomes(result *checker.Result) (outcomes []string) {
 	return outcomes
 }
 
+func TestSlowAccountLinesDelayNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := func(consume func(*trace.Event) error) error {
+			time.Sleep(time.Minute)
+			return newTextSource(accountLine + formatContract("c", 10))(consume)
+		}
+		cluster := newFakeCluster(time.Millisecond)
+		player := newTestPlayer(t, cluster, source, trace.Shard{})
+		testkit.RequireNoError(t, player.CreateAccounts(t.Context()))
+		testkit.RequireNoError(t, player.Play(t.Context(), func(context.Context) (trace.Clock, error) {
+			return trace.Clock{Origin: time.Now()}, nil
+		}))
+		if record, _ := player.records.getRecord(0); record.startedAt > trace.Second {
+			t.Errorf("the contract started at %v; expected less than 1 s", record.startedAt)
+		}
+	})
+}
+
 func TestGeneratedRacesRaiseNoFalseAlarm(t *testing.T) {
 	options := generator.NewOptions()
 	options.Duration, options.Suspended, options.Shippers, options.Carriers, options.ProofDelay = 2*time.Second, 100, 5, 5, 100*time.Millisecond

@@ -64,6 +64,9 @@ func newRecordTable(index *trace.Index) *recordTable {
 	for _, name := range []string{observation.Unanswered, observation.NotFound, observation.Suspended, observation.Committed} {
 		table.outcomeNames.Insert(name)
 	}
+	for contractIndex := range index.InheritedCount {
+		table.recordStart(contractIndex, 0)
+	}
 	return table
 }
 

@@ -35,15 +35,23 @@ type sender struct {
 
 func newSender(ctx context.Context, player *Player, stop context.CancelCauseFunc) *sender {
 	s := &sender{Player: player, ctx: ctx, stop: stop, reachedAt: -1, sequences: map[int][]func(){}}
+	s.nextContract = player.Index.InheritedCount
 	s.onMessage = func(_ client.WriteResult, err error) { s.finishWrite("a proof or arrival", "", err) }
 	return s
 }
 
 // sendTrace runs the source on this goroutine. A file's lines are parsed ahead on others.
-func (s *sender) sendTrace() error {
+// It calls waitForClock before the first event, and reads the clock only afterwards.
+func (s *sender) sendTrace(waitForClock func() error) error {
 	return s.Source(func(event *trace.Event) error {
-		if event.Operation == trace.OperationAccount {
+		if event.Operation == trace.OperationAccount || event.IsInherited {
 			return nil
+		}
+		if s.reachedAt < 0 {
+			err := waitForClock()
+			if err != nil {
+				return err
+			}
 		}
 		if event.At > s.reachedAt {
 			if !s.clock.SleepUntil(s.ctx, event.At) {
@@ -71,7 +79,7 @@ func (s *sender) sendEvent(event *trace.Event) error {
 
 func (s *sender) sendMessage(send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string) {
 	s.sentCount.Add(1)
-	if err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier, TTL: s.MessageTTL}, s.onMessage); err != nil {
+	if err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}, s.onMessage); err != nil {
 		s.onMessage(client.WriteResult{}, err)
 	}
 }

@@ -3,9 +3,12 @@ package runner
 import (
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
@@ -27,8 +30,9 @@ func (r *Run) monitorRun(ctx context.Context, clock trace.Clock) {
 	for at := sampleInterval; clock.SleepUntil(ctx, at); at = (clock.GetTime()/sampleInterval + 1) * sampleInterval {
 		if at-loggedAt >= trace.NewTime(r.ProgressInterval) {
 			current := r.player.TakeProgress()
+			openCount := r.Index.InheritedCount + current.StartedCount - current.CommittedCount - current.AbortedCount
 			line := fmt.Sprintf("%6.1f s  started %8d  suspended %8d  aborted %6d  settled %8d",
-				at.ToDuration().Seconds(), current.StartedCount, max(current.StartedCount-current.CommittedCount-current.AbortedCount, 0),
+				at.ToDuration().Seconds(), current.StartedCount, max(openCount, 0),
 				current.AbortedCount, current.CommittedCount)
 			if len(current.Latencies) > 0 {
 				rate := float64(current.CommittedCount-loggedCommitCount) / (at - loggedAt).ToDuration().Seconds()
@@ -47,11 +51,25 @@ func (r *Run) addSample(ctx context.Context, clock trace.Clock) {
 		return // The cost is interpolated from the other samples.
 	}
 	sample := summary.Sample{At: clock.GetTime(), FeedCPU: status.CPUTime, PlayerCPU: feed.GetProcessCPUTime()}
+	sample.StealCPU = readStealTime()
 	if cluster := r.environment.cluster; cluster != nil {
 		usage := cluster.GetUsage()
 		sample.ClusterCPU, sample.ResidentBytes, sample.PeakResidentBytes = trace.NewTime(usage.CPUTime), usage.ResidentBytes, usage.PeakResidentBytes
 	}
 	r.samples = append(r.samples, sample)
+}
+
+// readStealTime returns the steal time of all CPUs since boot, or zero if /proc/stat cannot be read.
+func readStealTime() trace.Time {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, err := fileSystem.Stat()
+	if err != nil {
+		return 0
+	}
+	return trace.Time(math.Round(statistics.CPUTotal.Steal * float64(trace.Second)))
 }
 
 // setGarbageAllowance replaces the collector's default of doubling the heap, unless GOGC is set. The

@@ -43,8 +43,6 @@ type RunConfig struct {
 	ProgressInterval time.Duration
 	// LogPrefix starts each line of progress, to tell concurrent runs apart.
 	LogPrefix string
-	// MessageTTL is the TTL of proofs and arrivals. Zero selects the cluster's default.
-	MessageTTL time.Duration
 	// BeforeStart, unless nil, is called when the accounts exist. Time 0 follows its return at a fixed delay.
 	BeforeStart func(context.Context)
 }
@@ -59,6 +57,9 @@ type Run struct {
 	clockUncertainty time.Duration
 	samples          []summary.Sample
 	restarts         []*summary.Restart
+	attestations     attestationCounter
+	// finalBalances is set by Finish.
+	finalBalances []int64
 	// failure is why the trace was not played to its end.
 	failure error
 }
@@ -88,7 +89,7 @@ func (e *Environment) RunTrace(ctx context.Context, config RunConfig) (*summary.
 func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, error) {
 	r := &Run{RunConfig: config, environment: e, player: player.New(player.Config{
 		Cluster: e.client, Source: config.Source, Index: config.Index, DrainTimeout: config.DrainTimeout, QueryTimeout: queryTimeout,
-		MessageTTL: config.MessageTTL, QuoteTimeout: e.quoteTimeout,
+		QuoteTimeout: e.quoteTimeout,
 	})}
 	playContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -102,7 +103,11 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		}
 		stop(e.findUnexpectedExit())
 	}()
-	r.logProgress("creating %d accounts", len(config.Index.Balances))
+	if config.Index.IsContinuation {
+		r.logProgress("verifying %d accounts", len(config.Index.Balances))
+	} else {
+		r.logProgress("creating %d accounts", len(config.Index.Balances))
+	}
 	if err := r.player.CreateAccounts(playContext); err != nil {
 		return nil, cmp.Or(context.Cause(playContext), err)
 	}
@@ -115,6 +120,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		clock, err := r.startClock(ctx)
 		if isStarted = err == nil; isStarted {
 			monitor.Go(func() { r.monitorRun(monitorContext, clock) })
+			monitor.Go(func() { r.attestations.pollCluster(monitorContext, e.client) })
 			applyFaults := func(ctx context.Context, clock trace.Clock) error {
 				return r.applyFaults(ctx, clock, catchUpRecorder{e.cluster, monitorContext, &monitor, clock, r})
 			}
@@ -175,7 +181,8 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 	if r.Prefix == "" && e.FeedAddress != "" {
 		r.logQuery.Prefix = findCommonPrefix(r.Index)
 	}
-	r.logProgress("playing %d contracts for %.1f s", r.Index.Contracts.Len(), r.Index.EndAt.ToDuration().Seconds())
+	newContractCount := r.Index.Contracts.Len() - r.Index.InheritedCount
+	r.logProgress("playing %d contracts for %.1f s", newContractCount, r.Index.EndAt.ToDuration().Seconds())
 	return trace.Clock{Origin: epoch.Add(r.logQuery.Origin.ToDuration())}, err
 }
 
@@ -230,7 +237,8 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 		result.Verdict.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
 	runSummary := summary.NewSummary(r.Index, result, r.samples)
-	runSummary.Restarts = r.restarts
+	runSummary.Restarts, runSummary.AttestedByAllPercent = r.restarts, r.attestations.getPercent()
+	r.finalBalances = result.FinalBalances
 	if failure != nil {
 		runSummary.Passed, runSummary.Error = false, failure.Error()
 	}

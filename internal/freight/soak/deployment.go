@@ -48,8 +48,8 @@ func readNextExecutable(path string) ([]byte, error) {
 	return next, err
 }
 
-// deployNextRelease deploys and migrates while the load and the faults continue, and then closes deployed.
-func (s *soakRun) deployNextRelease(ctx context.Context, deployed chan<- struct{}) error {
+// deployNextRelease deploys and migrates while the load and the faults continue.
+func (s *soakRun) deployNextRelease(ctx context.Context) error {
 	startAt := trace.NewTime(s.Workload.Duration / 2)
 	if !s.clock.SleepUntil(ctx, startAt) {
 		return context.Cause(ctx)
@@ -75,25 +75,7 @@ func (s *soakRun) deployNextRelease(ctx context.Context, deployed chan<- struct{
 	}
 	deployment.Duration, s.report.Deployment = s.clock.GetTime()-startAt, deployment
 	s.Environment.Logf("%s", deployment.formatText())
-	close(deployed)
 	return nil
-}
-
-// delayProofs returns a source that emits no proof before deployed is closed. In a short run, a fault could
-// otherwise delay the migration until the suspended contracts have settled.
-func delayProofs(ctx context.Context, source trace.Source, deployed <-chan struct{}) trace.Source {
-	return func(consume func(*trace.Event) error) error {
-		return source(func(event *trace.Event) error {
-			if event.Operation == trace.OperationProof {
-				select {
-				case <-deployed:
-				case <-ctx.Done():
-					return context.Cause(ctx)
-				}
-			}
-			return consume(event)
-		})
-	}
 }
 
 // attemptDeployment reports whether every open transaction is on the next release afterwards.

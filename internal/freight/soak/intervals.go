@@ -9,75 +9,78 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-// maxConcurrentIntervals bounds the player's memory if the cluster falls behind. Later intervals then start late.
-const maxConcurrentIntervals = 16
-
-// playIntervals starts each interval on schedule, whether or not the earlier ones have been checked.
+// playIntervals plays one interval at a time, because a check needs balances that no other trace changes.
 func (s *soakRun) playIntervals(ctx context.Context) error {
-	intervals, intervalContext := errgroup.WithContext(ctx)
-	intervals.SetLimit(maxConcurrentIntervals)
-	rows := make([]*Interval, s.getIntervalCount())
-	for index := range rows {
-		startAt := trace.Time(index) * trace.NewTime(s.Interval)
-		if !s.clock.SleepUntil(intervalContext, startAt-preparationTime) {
-			break
+	for index := range s.getIntervalCount() {
+		err := s.playInterval(ctx, index)
+		if err != nil {
+			return err
 		}
-		intervals.Go(func() (err error) {
-			rows[index], err = s.playInterval(intervalContext, index, startAt)
+	}
+	return nil
+}
+
+// playInterval adds a row to the report whenever the interval was checked, also if it returns an error.
+func (s *soakRun) playInterval(ctx context.Context, index int) error {
+	workload, name := s.Workload, fmt.Sprintf("i%04d", index)
+	workload.Duration, workload.Suspended = s.Interval, 0
+	var startAt trace.Time
+	var result *summary.Summary
+	var resources Resources
+	tasks, ctx := errgroup.WithContext(ctx)
+	startSampler := func(context.Context) {
+		startAt = s.clock.GetTime()
+		tasks.Go(func() (err error) {
+			resources, err = s.sampler.sampleInterval(ctx, startAt)
 			return err
 		})
 	}
-	err := intervals.Wait()
-	for _, row := range rows {
-		if row != nil {
-			s.report.Intervals = append(s.report.Intervals, *row)
-		}
-	}
-	return errors.Join(err, context.Cause(ctx))
-}
-
-// playInterval returns a row whenever the interval was checked, also with an error.
-func (s *soakRun) playInterval(ctx context.Context, index int, startAt trace.Time) (*Interval, error) {
-	workload := s.Workload
-	workload.Seed, workload.Duration, workload.Suspended = workload.Seed+uint64(index)+1, s.Interval, 0
-	config, err := s.newRunConfig(ctx, workload, fmt.Sprintf("i%04d", index))
-	if err != nil {
-		return nil, err
-	}
-	var startDelay trace.Time
-	config.BeforeStart = func(ctx context.Context) {
-		s.clock.SleepUntil(ctx, startAt)
-		startDelay = s.clock.GetTime() - startAt
-	}
-	result, err := s.runTrace(ctx, config)
+	tasks.Go(func() (err error) {
+		result, _, err = s.runTrace(ctx, workload, name, startSampler)
+		return err
+	})
+	err := tasks.Wait()
 	if result == nil {
-		return nil, err
+		return err
 	}
-	row := newInterval(index, startAt, result, s.sampler.takeInterval(index))
-	row.StartDelay = startDelay
-	s.Environment.Logf("%s%s", config.LogPrefix, row.formatText())
-	return row, errors.Join(err, s.appendInterval(row))
+	row := newInterval(index, startAt, result, resources)
+	if index > 0 {
+		row.StartDelay = startAt - s.report.Intervals[index-1].StartAt - trace.NewTime(s.Interval)
+	}
+	s.report.Intervals = append(s.report.Intervals, *row)
+	s.Environment.Logf("%s: %s", name, row.formatText())
+	return errors.Join(err, s.appendInterval(row))
 }
 
 // runTrace plays and checks a trace. If it passes, its large output files are deleted. If not, they are kept,
 // and the summary is returned together with an error.
-func (s *soakRun) runTrace(ctx context.Context, config runner.RunConfig) (*summary.Summary, error) {
-	directory := config.OutputDirectory
-	result, err := s.environment.RunTrace(ctx, config)
+func (s *soakRun) runTrace(
+	ctx context.Context, workload generator.Options, name string, beforeStart func(context.Context),
+) (*summary.Summary, *trace.Index, error) {
+	directory := filepath.Join(s.OutputDirectory, name)
+	result, index, err := s.sequence.RunTrace(ctx, workload, runner.RunConfig{
+		DrainTimeout: s.DrainTimeout, ProgressInterval: s.Interval / 4,
+		OutputDirectory: directory, LogPrefix: name + ": ", BeforeStart: beforeStart,
+	})
 	if err != nil {
-		return nil, fmt.Errorf("the trace of %s: %w", directory, err)
+		return nil, nil, fmt.Errorf("the trace of %s: %w", directory, err)
 	}
 	if !result.Passed {
-		return result, fmt.Errorf("the trace of %s failed:\n%s", directory, result.FormatText())
+		return result, index, fmt.Errorf("the trace of %s failed:\n%s", directory, result.FormatText())
 	}
-	if err := s.results.addDirectory(directory, result.ContractCount); err != nil {
-		return result, err
+	err = s.results.addDirectory(directory, result.ContractCount-result.OutcomeCounts[observation.Suspended])
+	if err != nil {
+		return result, index, err
 	}
-	return result, errors.Join(os.Remove(filepath.Join(directory, observation.OutcomesFile)), os.Remove(filepath.Join(directory, observation.FeedFile)))
+	for _, fileName := range []string{observation.OutcomesFile, observation.FeedFile, observation.BalancesFile} {
+		err = errors.Join(err, os.Remove(filepath.Join(directory, fileName)))
+	}
+	return result, index, err
 }

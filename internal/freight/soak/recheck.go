@@ -6,13 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 )
@@ -20,67 +18,43 @@ import (
 const (
 	// outcomesPerTrace is about how many outcomes of each trace are queried again.
 	outcomesPerTrace = 1000
-	accountsPerRead  = 2000
 	queryTimeout     = 30 * time.Second
 )
 
 // Recheck counts what was queried again at the end of the run, and found unchanged.
 type Recheck struct {
-	BalanceCount int `json:"balances"`
 	OutcomeCount int `json:"outcomes"`
 }
 
 // checkedResults refers to the results of the traces that have passed. Querying them again after the last
-// fault shows whether old data was lost, which no later trace would notice. It is safe for concurrent use.
+// fault shows whether old data was lost, which no later trace would notice.
 type checkedResults struct {
-	mutex       sync.Mutex
-	directories []string
-	outcomes    []observation.OutcomeLine
+	outcomes []observation.OutcomeLine
 }
 
-// addDirectory keeps an even sample of the outcomes in a trace's output. Its balances must stay on the disk.
-func (c *checkedResults) addDirectory(directory string, contractCount int) error {
-	outcomes, err := readLines[observation.OutcomeLine](filepath.Join(directory, observation.OutcomesFile), max(contractCount/outcomesPerTrace, 1))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.directories, c.outcomes = append(c.directories, directory), append(c.outcomes, outcomes...)
-	return err
-}
-
-// readLines returns the first line of each stride lines.
-func readLines[T any](path string, stride int) (lines []T, err error) {
-	file, err := os.Open(path)
+// addDirectory keeps an even sample of the finishedCount commits and aborts in a trace's output.
+func (c *checkedResults) addDirectory(directory string, finishedCount int) error {
+	file, err := os.Open(filepath.Join(directory, observation.OutcomesFile))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	lineCount := 0
-	err = jsonl.Scan(file, func(text []byte, line *T) error { return json.Unmarshal(text, line) }, func(line *T) error {
+	stride, lineCount := max(finishedCount/outcomesPerTrace, 1), 0
+	parseLine := func(text []byte, line *observation.OutcomeLine) error { return json.Unmarshal(text, line) }
+	return jsonl.Scan(file, parseLine, func(line *observation.OutcomeLine) error {
+		if line.Outcome == observation.Suspended {
+			return nil
+		}
 		if lineCount%stride == 0 {
-			lines = append(lines, *line)
+			c.outcomes = append(c.outcomes, *line)
 		}
 		lineCount++
 		return nil
 	})
-	return lines, err
 }
 
-// queryAgain fails at the first balance or outcome that has changed since its check.
+// queryAgain fails at the first outcome that has changed since its check.
 func (c *checkedResults) queryAgain(ctx context.Context, cluster *client.Client) (recheck Recheck, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, directory := range c.directories {
-		balances, err := readLines[observation.BalanceLine](filepath.Join(directory, observation.BalancesFile), 1)
-		if err != nil {
-			return recheck, err
-		}
-		for lines := range slices.Chunk(balances, accountsPerRead) {
-			if err := verifyBalances(ctx, cluster, lines); err != nil {
-				return recheck, err
-			}
-			recheck.BalanceCount += len(lines)
-		}
-	}
 	for lines := range slices.Chunk(c.outcomes, outcomesPerTrace) {
 		if err := verifyOutcomes(ctx, cluster, lines); err != nil {
 			return recheck, err
@@ -88,22 +62,6 @@ func (c *checkedResults) queryAgain(ctx context.Context, cluster *client.Client)
 		recheck.OutcomeCount += len(lines)
 	}
 	return recheck, nil
-}
-
-func verifyBalances(ctx context.Context, cluster *client.Client, lines []observation.BalanceLine) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	keys := make([]client.ReadKey, len(lines))
-	for index, line := range lines {
-		keys[index] = client.ReadKey{Counter: settlement.AccountsCounter, Key: line.Account}
-	}
-	snapshot, err := cluster.Read(ctx, keys...)
-	for index, value := range snapshot.Values {
-		if line := lines[index]; value.Amount != *line.Balance {
-			return fmt.Errorf("account %q has %d at the end, but had %d at the end of its trace", line.Account, value.Amount, *line.Balance)
-		}
-	}
-	return err
 }
 
 // verifyOutcomes compares the fields that outlast the retention period.

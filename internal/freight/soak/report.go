@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/faults"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
@@ -37,7 +38,7 @@ type Interval struct {
 	Version int        `json:"version"`
 	Index   int        `json:"index"`
 	StartAt trace.Time `json:"start_ms"`
-	// StartDelay is how long after StartAt the interval's accounts existed.
+	// StartDelay is the time since the end of the previous interval, which its check took.
 	StartDelay    trace.Time `json:"start_delay_ms"`
 	Passed        bool       `json:"passed"`
 	ContractCount int        `json:"contracts"`
@@ -47,6 +48,9 @@ type Interval struct {
 	Max trace.Time `json:"max_ms"`
 	// TypicalP99 is the median of the p99 of each second. Unlike P99, it does not depend on a short fault.
 	TypicalP99 trace.Time `json:"typical_p99_ms"`
+	// AttestedByAllPercent and StealSeconds are those of the interval's summary.
+	AttestedByAllPercent *float64 `json:"attested_by_all_percent"`
+	StealSeconds         float64  `json:"steal_cpu_s"`
 	Resources
 }
 
@@ -59,7 +63,9 @@ func newInterval(index int, startAt trace.Time, result *summary.Summary, resourc
 	}
 	latency := result.Latency.Settlement
 	return &Interval{
-		Version: reportVersion, Index: index, StartAt: startAt, Passed: result.Passed, ContractCount: result.ContractCount,
+		Version: reportVersion, Index: index, StartAt: startAt, Passed: result.Passed,
+		ContractCount:        result.ContractCount - result.OutcomeCounts[observation.Suspended],
+		AttestedByAllPercent: result.AttestedByAllPercent, StealSeconds: result.StealSeconds,
 		P50: latency.P50, P99: latency.P99, Max: latency.Max, TypicalP99: computeMedian(latencies), Resources: resources,
 	}
 }
@@ -108,10 +114,10 @@ func (r *Report) FormatText() string {
 		fmt.Fprintf(&text, "%s\nFAILED: the run was cut short by the error above\n", strings.TrimSpace(r.Error))
 		return text.String()
 	}
-	fmt.Fprintf(&text, "%d contracts that were suspended at the start committed at the end; the first receipt is %s\n",
+	fmt.Fprintf(&text, "%d contracts that were still suspended committed at the end; the first receipt is %s\n",
 		r.SuspendedOutcomeCounts[observation.Committed], r.Deployment.FirstReceipt)
-	fmt.Fprintf(&text, "check passed: %d contracts in %d intervals; %d balances and %d outcomes were unchanged at the end\n",
-		contractCount, len(r.Intervals), r.Recheck.BalanceCount, r.Recheck.OutcomeCount)
+	fmt.Fprintf(&text, "check passed: %d contracts in %d intervals; %d outcomes were unchanged at the end\n",
+		contractCount, len(r.Intervals), r.Recheck.OutcomeCount)
 	return text.String()
 }
 
@@ -123,7 +129,7 @@ func (r *Report) writeIntervalTable(text *strings.Builder) (contractCount int) {
 	}
 	for _, row := range r.Intervals {
 		contractCount += row.ContractCount
-		fmt.Fprintf(table, "\n%v\t", row.StartAt.ToDuration())
+		fmt.Fprintf(table, "\n%v\t", row.StartAt.ToDuration().Round(time.Second))
 		for _, quantity := range quantities {
 			fmt.Fprintf(table, "%.0f\t", quantity.getValue(&row))
 		}

@@ -79,54 +79,37 @@ type sampler struct {
 	cluster *localcluster.Cluster
 	clock   trace.Clock
 	config  *Config
-
-	mutex sync.Mutex
-	// intervals holds the samples by the index of their interval, until takeInterval.
-	intervals map[int]Resources
 }
 
-// takeSamples runs until the end of the last interval. It fails if the disk is nearly full.
-func (s *sampler) takeSamples(ctx context.Context) error {
+// sampleInterval runs until the end of the interval that starts at startAt. It fails if the disk is nearly full.
+func (s *sampler) sampleInterval(ctx context.Context, startAt trace.Time) (Resources, error) {
 	interval := trace.NewTime(s.config.Interval)
-	period := max(interval/samplesPerInterval, minSampleInterval)
-	for at := period / 2; at < trace.NewTime(s.config.Workload.Duration) && s.clock.SleepUntil(ctx, at); at = max(at+period, s.clock.GetTime()) {
-		if err := checkAvailableDisk(s.config.OutputDirectory); err != nil {
-			return err
+	period, endAt := max(interval/samplesPerInterval, minSampleInterval), startAt+interval
+	resources := Resources{Statistics{}, Statistics{}}
+	var mutex sync.Mutex
+	for at := startAt + period/2; at < endAt && s.clock.SleepUntil(ctx, at); at = max(at+period, s.clock.GetTime()) {
+		err := checkAvailableDisk(s.config.OutputDirectory)
+		if err != nil {
+			return resources, err
 		}
 		var measurements sync.WaitGroup
 		for id, usage := range s.cluster.GetUsage().Nodes {
 			measurements.Go(func() {
-				if values, isMeasured := s.measureNode(ctx, id, usage); isMeasured {
-					s.addSamples(int(at/interval), id, values)
+				values, isMeasured := s.measureNode(ctx, id, usage)
+				if !isMeasured {
+					return
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				resources.AllNodes.addSamples(values)
+				if id.Group >= s.config.getRestartableGroupCount() {
+					resources.UnrestartedNodes.addSamples(values)
 				}
 			})
 		}
 		measurements.Wait()
 	}
-	return context.Cause(ctx)
-}
-
-func (s *sampler) addSamples(index int, id platform.NodeID, values map[Resource]float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.intervals == nil {
-		s.intervals = map[int]Resources{}
-	}
-	if s.intervals[index].AllNodes == nil {
-		s.intervals[index] = Resources{Statistics{}, Statistics{}}
-	}
-	s.intervals[index].AllNodes.addSamples(values)
-	if id.Group >= s.config.getRestartableGroupCount() {
-		s.intervals[index].UnrestartedNodes.addSamples(values)
-	}
-}
-
-// takeInterval returns the samples of an interval that has ended, and forgets them.
-func (s *sampler) takeInterval(index int) Resources {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	defer delete(s.intervals, index)
-	return s.intervals[index]
+	return resources, context.Cause(ctx)
 }
 
 // measureNode skips a node that is down, paused or catching up, whose sizes say nothing about the trend.

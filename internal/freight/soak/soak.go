@@ -1,16 +1,15 @@
 // Package soak runs the main job for hours, with random faults and a deployment, and reports whether the
 // cluster's resource usage levels off.
 //
-// One trace spans the run: it loads the suspended contracts first and settles them last. In between, each
-// interval is a trace of its own, with its own accounts, which is checked while the next one plays. So the
-// player's memory does not grow with the duration, and a wrong answer ends the run within an interval.
+// The first trace loads the suspended contracts, and the last one settles all that are left. In between, each
+// interval is a trace that inherits the accounts and suspended contracts, and is checked before the next one plays.
+// So the player's memory does not grow with the duration, and a wrong answer ends the run within an interval.
 package soak
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -18,25 +17,23 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/freight/faults"
-	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
+// The names of the first and the last trace.
 const (
-	// suspendedName names the trace of the suspended contracts.
+	loadName      = "load"
 	suspendedName = "suspended"
-	// preparationTime is how long before its start an interval creates its accounts.
-	preparationTime = 5 * trace.Second
 )
 
 type soakRun struct {
 	Config
 	*output
 	environment    *runner.Environment
+	sequence       *runner.Sequence
 	nextExecutable []byte
-	// clock reads 0 at the start of the first interval.
+	// clock reads 0 when the suspended contracts are loaded.
 	clock   trace.Clock
 	sampler *sampler
 	// Each field of report has one writer at a time, and is read after all tasks have ended.
@@ -57,8 +54,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	defer s.closeFiles()
 	options := &s.Environment
 	options.Log, options.ClusterDirectory = s.output, filepath.Join(config.OutputDirectory, clusterDirectoryName)
-	options.Settings.Retention = cmp.Or(options.Settings.Retention, topology.Duration(2*s.getMinRetention()))
-	options.Logf("arguments: %q; retention and message TTL: %v", os.Args[1:], time.Duration(options.Settings.Retention))
+	options.Logf("arguments: %q", os.Args[1:])
 	if s.environment, err = runner.StartEnvironment(ctx, *options); err != nil {
 		return nil, err
 	}
@@ -74,33 +70,23 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 }
 
 func (s *soakRun) runTasks(ctx context.Context) error {
-	suspended := s.Workload
-	suspended.Duration, suspended.SettleSuspendedAt = 0, s.Workload.Duration
-	config, err := s.newRunConfig(ctx, suspended, suspendedName)
+	s.sequence = s.environment.NewSequence()
+	_, _, err := s.runTrace(ctx, s.Workload.GetLoadOptions(), loadName, nil)
 	if err != nil {
 		return err
 	}
-	config.ProgressInterval = max(s.Interval, suspended.GetLoadDuration())
+	s.clock = trace.Clock{Origin: time.Now()}
+	s.sampler = &sampler{cluster: s.environment.GetCluster(), clock: s.clock, config: &s.Config}
 	tasks, taskContext := errgroup.WithContext(ctx)
-	deployed := make(chan struct{})
-	config.Source = delayProofs(taskContext, config.Source, deployed)
-	config.BeforeStart = func(context.Context) {
-		s.clock = trace.Clock{Origin: time.Now().Add(suspended.GetLoadDuration())}
-		s.sampler = &sampler{cluster: s.environment.GetCluster(), clock: s.clock, config: &s.Config}
-		tasks.Go(func() error { return s.sampler.takeSamples(taskContext) })
-		tasks.Go(func() error { return s.playIntervals(taskContext) })
-		tasks.Go(func() error { return s.applyFaults(taskContext) })
-		tasks.Go(func() error { return s.deployNextRelease(taskContext, deployed) })
+	tasks.Go(func() error { return s.playIntervals(taskContext) })
+	tasks.Go(func() error { return s.applyFaults(taskContext) })
+	tasks.Go(func() error { return s.deployNextRelease(taskContext) })
+	err = tasks.Wait()
+	if err != nil {
+		return err
 	}
-	tasks.Go(func() error {
-		result, err := s.runTrace(taskContext, config)
-		if err != nil {
-			return err
-		}
-		s.report.SuspendedOutcomeCounts = result.OutcomeCounts
-		return s.verifySuspendedSettled(taskContext, config.Index)
-	})
-	if err := tasks.Wait(); err != nil {
+	err = s.settleSuspended(ctx)
+	if err != nil {
 		return err
 	}
 	s.report.Recheck, err = s.results.queryAgain(ctx, s.environment.GetClient())
@@ -123,17 +109,13 @@ func (s *soakRun) applyFaults(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *soakRun) newRunConfig(ctx context.Context, workload generator.Options, name string) (config runner.RunConfig, err error) {
-	workload.Prefix += name + "-"
-	config = runner.RunConfig{
-		Source: generator.NewSource(workload), DrainTimeout: s.DrainTimeout, Prefix: workload.Prefix, ProgressInterval: s.Interval / 4,
-		OutputDirectory: filepath.Join(s.OutputDirectory, name), LogPrefix: name + ": ",
-		// With the default TTL of days, unmatched messages and publications would accumulate for the whole run.
-		MessageTTL: time.Duration(s.Environment.Settings.Retention),
+func (s *soakRun) settleSuspended(ctx context.Context) error {
+	workload := s.Workload
+	workload.Duration, workload.Suspended, workload.SettlesSuspended = 0, 0, true
+	result, index, err := s.runTrace(ctx, workload, suspendedName, nil)
+	if err != nil {
+		return err
 	}
-	if err := runner.PrepareOutputDirectory(config.OutputDirectory); err != nil {
-		return config, fmt.Errorf("trace %s: %w", name, err)
-	}
-	config.Index, err = s.Environment.BuildIndex(ctx, config.Source)
-	return config, err
+	s.report.SuspendedOutcomeCounts = result.OutcomeCounts
+	return s.verifySuspendedSettled(ctx, index)
 }

@@ -47,6 +47,11 @@ func getBurstKey(terms *trace.Contract, endAt trace.Time) (burstKey, bool) {
 	return burstKey{"deadline", terms.At + terms.Deadline}, terms.At+terms.Deadline <= endAt
 }
 
+func isInBurst(terms *trace.Contract, endAt trace.Time, bursts []Burst) bool {
+	key, hasKey := getBurstKey(terms, endAt)
+	return hasKey && slices.ContainsFunc(bursts, func(burst Burst) bool { return key == burstKey{burst.Kind, burst.At} })
+}
+
 // newUnaffectedFilter returns whether the trace has faults, and none in a contract's home group or in the groups of
 // its accounts.
 func newUnaffectedFilter(index *trace.Index, result *checker.Result) func(contractIndex int) bool {

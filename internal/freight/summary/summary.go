@@ -38,6 +38,8 @@ type Summary struct {
 	LongestCommitGaps []trace.Time `json:"longest_commit_gap_ms"`
 	Bursts            []Burst      `json:"bursts,omitzero"`
 	Restarts          []*Restart   `json:"restarts,omitzero"`
+	// AttestedByAllPercent is the share of the cluster's commits that all replicas attested, or nil if none was counted.
+	AttestedByAllPercent *float64 `json:"attested_by_all_percent"`
 	Usage
 	Series []Second `json:"series"`
 }
@@ -59,6 +61,8 @@ type Latencies struct {
 	Settlement Percentiles `json:"settlement"`
 	Proof      Percentiles `json:"proof"`
 	Arrival    Percentiles `json:"arrival"`
+	// Ordinary is Settlement without the contracts that a Burst wakes. It is empty without a burst.
+	Ordinary Percentiles `json:"ordinary,omitzero"`
 	// Unaffected is Proof for the contracts that involve no group with a fault. It is empty without faults.
 	Unaffected Percentiles `json:"unaffected,omitzero"`
 	// LoadStart covers the contracts before the first one is ready, and Start the others.
@@ -95,9 +99,12 @@ func NewSummary(index *trace.Index, result *checker.Result, samples []Sample) *S
 	var firstReadyAt trace.Time
 	s.Steady, firstReadyAt = findSteadyPhase(index)
 	s.addCounts(index, result)
-	s.addLatencies(index, result, firstReadyAt)
 	s.Bursts = findBursts(index, result)
+	s.addLatencies(index, result, firstReadyAt) // It reads s.Bursts.
 	s.Usage = newUsage(samples, s.Steady, result, firstReadyAt)
+	if index.IsContinuation {
+		s.Memory.BytesPerSuspended = 0 // The first sample already includes the inherited contracts.
+	}
 	return s
 }
 
@@ -173,7 +180,7 @@ func (s *Summary) addCounts(index *trace.Index, result *checker.Result) {
 
 func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, firstReadyAt trace.Time) {
 	isUnaffected := newUnaffectedFilter(index, result)
-	var unaffected, proofs, arrivals, loadStarts, starts, reads []trace.Time
+	var ordinary, unaffected, proofs, arrivals, loadStarts, starts, reads []trace.Time
 	var latenciesBySecond [][]trace.Time
 	getSecond := func(at trace.Time) int {
 		second := int(min(max(at/trace.Second, 0), maxSeriesLength))
@@ -184,9 +191,11 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 	}
 	for contractIndex := range result.Contracts {
 		terms, contract := index.Contracts.Get(contractIndex), &result.Contracts[contractIndex]
-		if latency := getLatency(terms.At, contract.StartedAt); terms.At < firstReadyAt {
+		switch latency := getLatency(terms.At, contract.StartedAt); {
+		case contractIndex < index.InheritedCount:
+		case terms.At < firstReadyAt:
 			loadStarts = append(loadStarts, latency)
-		} else {
+		default:
 			starts = append(starts, latency)
 		}
 		if !hasSettlementLatency(terms, contract) {
@@ -200,6 +209,9 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 			if isUnaffected(contractIndex) {
 				unaffected = append(unaffected, latency)
 			}
+		}
+		if len(s.Bursts) > 0 && !isInBurst(terms, index.EndAt, s.Bursts) {
+			ordinary = append(ordinary, latency)
 		}
 		second := getSecond(terms.GetReadyAt())
 		latenciesBySecond[second] = append(latenciesBySecond[second], latency)
@@ -219,6 +231,7 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 	s.Latency = Latencies{
 		Proof: NewPercentiles(proofs), Arrival: NewPercentiles(arrivals), Settlement: NewPercentiles(append(proofs, arrivals...)),
 		Unaffected: NewPercentiles(unaffected), LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
+		Ordinary: NewPercentiles(ordinary),
 	}
 }
 

@@ -28,9 +28,9 @@ func newRun() (*trace.Index, *checker.Result) {
 func TestSummaryMeasuresSteadyPhase(t *testing.T) {
 	index, result := newRun()
 	samples := []Sample{
-		{At: 0, ResidentBytes: 1_000_000},
+		{At: 0, ResidentBytes: 1_000_000, StealCPU: 100 * second},
 		{At: second, ClusterCPU: 9 * second, ResidentBytes: 3_500_000},
-		{At: 21 * second, ClusterCPU: 10 * second, PeakResidentBytes: 7},
+		{At: 21 * second, ClusterCPU: 10 * second, PeakResidentBytes: 7, StealCPU: 102_500 * millisecond},
 	}
 	s := NewSummary(index, result, samples)
 	if s.Steady.SettledRate != 100 || s.Steady.StartAt != 2500*millisecond || s.OutcomeCounts["committed"] != 1000 {
@@ -39,11 +39,28 @@ func TestSummaryMeasuresSteadyPhase(t *testing.T) {
 	if s.Latency.Proof.P99 != 20*millisecond || s.Latency.Start.Max != 3*millisecond || s.Latency.LoadStart.Max != 50*millisecond || s.Latency.Arrival.Count != 0 {
 		t.Errorf("the latencies are %+v", s.Latency)
 	}
-	if s.CPU.Cluster != 500 || s.Memory != (Memory{7, 1000, 500}) {
+	if s.CPU.Cluster != 500 || s.Memory != (Memory{7, 1000, 500}) || s.StealSeconds != 2.5 {
 		t.Errorf("the usage is %+v", s.Usage)
 	}
 	if s.Series[5] != (Second{5, 100, 20 * millisecond}) || !slices.Equal(s.LongestCommitGaps, []trace.Time{10 * millisecond}) {
 		t.Errorf("second 5 is %+v, and the gaps are %v", s.Series[5], s.LongestCommitGaps)
+	}
+}
+
+func TestOrdinaryLatencyOmitsOnlyBursts(t *testing.T) {
+	index, result := newRun()
+	addArrival := func(contractCount int, at, latency trace.Time) {
+		for range contractCount {
+			index.Contracts.Append(trace.Contract{TriggerAt: at, IsTriggeredByArrival: true})
+			committed := checker.Contract{Outcome: checker.OutcomeCommitted, FinishedAt: at + latency}
+			result.Contracts = append(result.Contracts, committed)
+		}
+	}
+	addArrival(minBurstSize, 5*second, 900*millisecond)
+	addArrival(50, 6*second, 70*millisecond)
+	ordinary := NewSummary(index, result, nil).Latency.Ordinary
+	if ordinary.Count != 1050 || ordinary.P99 != 70*millisecond {
+		t.Errorf("the ordinary latency is %+v; expected 1050 contracts and a p99 of 70 ms", ordinary)
 	}
 }
 

@@ -50,6 +50,12 @@ func (s *Summary) FormatText() string {
 	for _, restart := range s.Restarts {
 		fmt.Fprintf(table, "restart of node %s\tcaught up in %s, with history in %s\n", restart.Node, FormatLatency(restart.CatchUp), FormatLatency(restart.HistoryCatchUp))
 	}
+	if s.AttestedByAllPercent != nil {
+		fmt.Fprintf(table, "attested by all replicas\t%.2f%% of commits\n", *s.AttestedByAllPercent)
+	}
+	if s.StealSeconds > 0 {
+		fmt.Fprintf(table, "CPU steal time\t%.2f s\n", s.StealSeconds)
+	}
 	if s.CPU.Cluster > 0 {
 		fmt.Fprintf(table, "CPU per contract\tnodes and workers %.0f µs, feed %.0f µs, player %.0f µs\n", s.CPU.Cluster, s.CPU.Feed, s.CPU.Player)
 	}

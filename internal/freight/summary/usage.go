@@ -14,12 +14,16 @@ type Sample struct {
 	At                               trace.Time
 	ClusterCPU, FeedCPU, PlayerCPU   trace.Time
 	ResidentBytes, PeakResidentBytes int64
+	// StealCPU is the time that the hypervisor withheld from all CPUs of the player's machine.
+	StealCPU trace.Time
 }
 
 // Usage holds the costs of a run. A cost that could not be measured is zero.
 type Usage struct {
 	CPU    CPUPerContract `json:"cpu_us_per_contract"`
 	Memory Memory         `json:"memory"`
+	// StealSeconds is the increase of Sample.StealCPU over the run.
+	StealSeconds float64 `json:"steal_cpu_s"`
 }
 
 // CPUPerContract is the CPU time of the steady phase in microseconds, divided by its commits.
@@ -48,6 +52,7 @@ func newUsage(samples []Sample, steady SteadyPhase, result *checker.Result, firs
 	if len(samples) == 0 {
 		return usage
 	}
+	usage.StealSeconds = float64(samples[len(samples)-1].StealCPU-samples[0].StealCPU) / float64(trace.Second)
 	if steady.SettledCount > 0 {
 		getCost := func(getCPU func(*Sample) trace.Time) float64 {
 			return roundTenths((interpolateCPU(samples, steady.EndAt, getCPU) - interpolateCPU(samples, steady.StartAt, getCPU)) / float64(steady.SettledCount))

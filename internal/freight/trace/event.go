@@ -59,6 +59,10 @@ type Event struct {
 	Accounts []string
 	Feed     *FeedChange
 	Fault    *Fault
+
+	// IsInherited marks an account or a suspended contract that an earlier trace left in the cluster. Such events
+	// precede all others. They are checked but not sent, and have no form in a file.
+	IsInherited bool
 }
 
 // FeedChange sets the behavior of the feed. A nil field keeps its previous value.

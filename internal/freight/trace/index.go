@@ -10,8 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/compact"
 )
 
-// Index is what a trace implies about each contract, account and read. It needs about 100 bytes per
-// contract and none per proof. It is immutable, and so safe for concurrent use.
+// Index is what a trace implies about each contract, account and read. It needs about 100 bytes and the ID per
+// contract, and none per proof. It is immutable, and so safe for concurrent use.
 type Index struct {
 	// Shard selects the contracts in the index. Everything else covers the whole trace.
 	Shard Shard
@@ -26,6 +26,9 @@ type Index struct {
 	FeedChanges, Faults []Event
 	// EndAt is the time of the last event.
 	EndAt Time
+	// IsContinuation means that the accounts and the first InheritedCount contracts come from an earlier trace.
+	IsContinuation bool
+	InheritedCount int
 }
 
 // Contract holds the terms of the first line with an ID, and the events that concern it.
@@ -165,7 +168,7 @@ func (b *indexBuilder) addAccount(event *Event) error {
 	if _, isNew := b.AccountNames.Insert(event.Account); !isNew {
 		return fmt.Errorf("account %q is declared twice", event.Account)
 	}
-	b.Balances = append(b.Balances, event.Balance)
+	b.Balances, b.IsContinuation = append(b.Balances, event.Balance), event.IsInherited
 	return nil
 }
 
@@ -206,6 +209,9 @@ func (b *indexBuilder) addContract(event *Event) {
 		contract.voyage = int32(b.insertVoyage(event))
 	}
 	b.Contracts.Append(contract)
+	if event.IsInherited {
+		b.InheritedCount++
+	}
 }
 
 func (b *indexBuilder) addProof(event *Event) {

@@ -1,0 +1,97 @@
+package generator
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/freight/compact"
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
+
+const (
+	// zipfExponent gives the first of 100,000 accounts 20% of the draws.
+	zipfExponent = 1.205
+	longDeadline = 48 * 3600 * trace.Second
+	// maxEscrow is above every escrow that deriveContract draws.
+	maxEscrow = 250_000
+)
+
+// ContractIDPrefix follows Options.Prefix in every contract ID.
+const ContractIDPrefix = "c-"
+
+var lanes = []string{"CNSHA-NLRTM", "SGSIN-DEHAM", "USLAX-JPYOK", "BRSSZ-BEANR", "INNSA-GBFXT", "KRPUS-USSEA"}
+
+// population derives IDs and contracts from serial numbers, so a suspended contract costs the generator 8 bytes.
+type population struct {
+	seed                       uint64
+	prefix, distantVoyage      string
+	voyagePercent              float64
+	shipperNames, carrierNames compact.StringList
+	// source is seeded anew for each contract. random and both distributions draw from it.
+	source                     *rand.PCG
+	random                     *rand.Rand
+	shipperRanks, carrierRanks *rand.Zipf
+}
+
+func newPopulation(options *Options) *population {
+	source := rand.NewPCG(0, 0)
+	random := rand.New(source)
+	return &population{
+		seed: options.Seed, prefix: options.Prefix, source: source, random: random,
+		distantVoyage: options.Prefix + "v-at-sea", voyagePercent: options.Percents.Voyage,
+		shipperNames: newNames(options.Prefix+"shipper-", options.Shippers),
+		carrierNames: newNames(options.Prefix+"carrier-", options.Carriers),
+		shipperRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Shippers-1)),
+		carrierRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Carriers-1)),
+	}
+}
+
+func newNames(prefix string, count int) (names compact.StringList) {
+	for index := range count {
+		names.Append(prefix + strconv.Itoa(index+1))
+	}
+	return names
+}
+
+func (p *population) hashSerial(serial uint64) xxh3.Uint128 {
+	var input [16]byte
+	binary.LittleEndian.PutUint64(input[:], p.seed)
+	binary.LittleEndian.PutUint64(input[8:], serial)
+	return xxh3.Hash128(input[:])
+}
+
+// formatID returns the prefix, kind, and 128 pseudorandom bits in the form of a UUID.
+func (p *population) formatID(kind string, serial uint64) string {
+	hash := p.hashSerial(serial).Bytes()
+	text := [36]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	hex.Encode(text[0:], hash[0:4])
+	hex.Encode(text[9:], hash[4:6])
+	hex.Encode(text[14:], hash[6:8])
+	hex.Encode(text[19:], hash[8:10])
+	hex.Encode(text[24:], hash[10:])
+	return p.prefix + kind + string(text[:])
+}
+
+// deriveContract returns a contract whose escrow covers every price, and the rank of its carrier.
+// Its voyage, if it has one, never arrives.
+func (p *population) deriveContract(serial uint64) (contract trace.Event, carrier int) {
+	hash := p.hashSerial(serial)
+	p.source.Seed(hash.Hi, hash.Lo)
+	carrier = int(p.carrierRanks.Uint64())
+	contract = trace.Event{
+		Operation: trace.OperationContract, Contract: p.formatID(ContractIDPrefix, serial),
+		Shipper: p.shipperNames.Get(int(p.shipperRanks.Uint64())), Carrier: p.carrierNames.Get(carrier),
+		Lane: lanes[p.random.IntN(len(lanes))],
+		Base: 20_000 + p.random.Int64N(100_000), FuelLitres: 50 + p.random.Int64N(450), Deadline: longDeadline,
+	}
+	contract.Escrow = contract.Base + contract.FuelLitres*feed.MaxPrice + p.random.Int64N(10_000)
+	if 100*p.random.Float64() < p.voyagePercent {
+		contract.Voyage = p.distantVoyage
+	}
+	return contract, carrier
+}
