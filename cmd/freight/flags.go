@@ -25,12 +25,14 @@ const (
 // addWorkloadFlags takes the defaults from options. The caller adds --rate and --load-rate.
 func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the steady phase")
-	flags.IntVar(&options.Suspended, "suspended", options.Suspended, "contracts that are loaded first; new ones replace those that proofs resume")
+	flags.IntVar(&options.Suspended, "suspended", options.Suspended,
+		"contracts that are loaded first; new ones replace those that proofs resume")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of all random choices")
 	flags.StringVar(&options.Prefix, "prefix", "", "prefix of every ID and account, for a cluster that has been used before")
 	flags.IntVar(&options.Shippers, "shippers", options.Shippers, "shipper accounts, drawn by a Zipf distribution")
 	flags.IntVar(&options.Carriers, "carriers", options.Carriers, "carrier accounts, drawn by a Zipf distribution")
-	flags.DurationVar(&options.ProofDelay, "proof-delay", options.ProofDelay, "longest time from a new contract to the proof that it schedules; the shortest is half of it")
+	flags.DurationVar(&options.ProofDelay, "proof-delay", options.ProofDelay,
+		"longest time from a new contract to the proof that it schedules; the shortest is half of it")
 	flags.DurationVar(&options.FeedLatency, "feed-latency", options.FeedLatency, "initial latency of the feed")
 	for _, field := range options.Percents.ListFields() {
 		flags.Float64Var(field.Value, field.Name, *field.Value, "share of "+field.Description)
@@ -71,7 +73,8 @@ func addEnvironmentFlags(flags *pflag.FlagSet) *environmentFlags {
 	flags.StringVar(&e.options.FeedAddress, "feed", "", "use the running feed at this `host:port` address")
 	flags.BoolVar(&e.options.EnableProfiling, "enable-profiling", false, "serve pprof on the started nodes and print their addresses")
 	flags.IntVar(&e.options.FetchConcurrency, "fetch-concurrency", 0, "limit of quote requests in flight per started group (default: the node's)")
-	flags.IntVar(&e.options.FetchPipelineDepth, "fetch-pipeline-depth", 1, "quote requests that started nodes send in one write; 1 disables pipelining")
+	flags.IntVar(&e.options.FetchPipelineDepth, "fetch-pipeline-depth", 1,
+		"quote requests that started nodes send in one write; 1 disables pipelining")
 	flags.Func("setting", "a topology setting of the started nodes, as `NAME=VALUE`, such as batch_interval=5ms; repeatable", func(text string) error {
 		return parseSetting(text, &e.options.Settings)
 	})

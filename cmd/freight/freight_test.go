@@ -245,7 +245,7 @@ func TestBenchTrialsShareSuspendedContracts(t *testing.T) {
 			}
 		}
 		if suspendedCount != 300 || previous != nil && (inheritedCount != 300 || resumedCount < 60) {
-			t.Errorf("%s leaves %d contracts suspended, inherits %d and commits %d of those; expected 300, 300 and at least 60",
+			t.Errorf("%s leaves %d suspended, inherits %d and commits %d of those; expected 300, 300 and at least 60",
 				name, suspendedCount, inheritedCount, resumedCount)
 		}
 		previous = outcomes

@@ -31,7 +31,8 @@ func newSoakCommand() *cobra.Command {
 	flags.StringVar(&config.OutputDirectory, "out", "", "new `directory` for the progress, the report and the cluster's data (required)")
 	flags.StringVar(&config.NextExecutablePath, "deploy", "", "`executable` with the settlement programs to deploy in the middle (required)")
 	flags.IntVar(&config.Workload.Rate, "rate", soakRate, "contracts per second")
-	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "suspended contracts that are loaded, and settled, per second (default: loaded without a limit, and settled at twice --rate, at least 10000)")
+	flags.IntVar(&config.Workload.LoadRate, "load-rate", 0, "suspended contracts to load, and to settle, per second "+
+		"(default: loaded without a limit, and settled at twice --rate, at least 10000)")
 	flags.DurationVar(&config.Interval, "interval", soakInterval, "length of each checked trace, and of each row of the report")
 	flags.DurationVar(&config.FaultGap, "fault-gap", soakFaultGap, "mean time from a recovery to the next fault; 0 disables faults")
 	environment := addEnvironmentFlags(flags)

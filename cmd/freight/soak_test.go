@@ -23,7 +23,8 @@ func listSoakArguments(outputDirectory string, arguments ...string) []string {
 func TestSoakSettlesSuspendedContractsOnNextRelease(t *testing.T) {
 	directory := t.TempDir()
 	output := runFreight(t, 0, "", listSoakArguments(directory, "--duration=12s", "--fault-gap=500ms")...)
-	assertContains(t, output, "fault: ", "middle third", "200 contracts that were still suspended committed", `"refund":`, "check passed: 600 contracts in 6 intervals")
+	assertContains(t, output, "fault: ", "middle third", "200 contracts that were still suspended committed",
+		`"refund":`, "check passed: 600 contracts in 6 intervals")
 	assertContains(t, readFile(t, directory, "progress.log"), "i0005: check passed: true", "check passed: 600 contracts")
 	var report struct {
 		Passed    bool

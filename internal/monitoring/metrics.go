@@ -88,8 +88,8 @@ func (w metricWriter) writeCounts(counts replica.Counts) {
 	for code, count := range counts.AbortCounts {
 		w.writeCounter(outcomesName, outcomesHelp, count, "status", "aborted", "code", code)
 	}
-	w.writeCounter("reprise_fully_attested_commits_total", "Commits that all five replicas attested while this node led.",
-		counts.Activity.FullyAttestedCommitCount)
+	w.writeCounter("reprise_fully_attested_commits_total",
+		"Commits that all five replicas attested while this node led.", counts.Activity.FullyAttestedCommitCount)
 	for number := range reprisev1.ErrorCode_name {
 		if code := reprisev1.ErrorCode(number); code != reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 			w.writeCounter("reprise_write_errors_total", "Writes that this node, as leader, answered with an error.",

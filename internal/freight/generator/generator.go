@@ -266,11 +266,17 @@ func (g *generator) maybeAddRacingProof(at trace.Time, contract string, carrier 
 }
 
 func (g *generator) addProof(at trace.Time, contract string, carrier int) {
-	g.addMessage(at, trace.Event{Operation: trace.OperationProof, MessageID: g.newID("p-"), Contract: contract, Carrier: g.population.carrierNames.Get(carrier)})
+	g.addMessage(at, trace.Event{
+		Operation: trace.OperationProof, MessageID: g.newID("p-"),
+		Contract: contract, Carrier: g.population.carrierNames.Get(carrier),
+	})
 }
 
 func (g *generator) addArrival(at trace.Time, voyage string, carrier int) {
-	g.addMessage(at, trace.Event{Operation: trace.OperationArrival, MessageID: g.newID("a-"), Voyage: voyage, Carrier: g.population.carrierNames.Get(carrier)})
+	g.addMessage(at, trace.Event{
+		Operation: trace.OperationArrival, MessageID: g.newID("a-"),
+		Voyage: voyage, Carrier: g.population.carrierNames.Get(carrier),
+	})
 }
 
 // addMessage schedules a message and perhaps a duplicate, which has a new ID half of the time.

@@ -132,7 +132,8 @@ func (o *Options) Validate() error {
 		problems = append(problems, checkRange(field.Name, *field.Value, 0, 100))
 	}
 	if sum := p.EarlyProof + p.Voyage + p.Cancel + p.Expiry; sum > 100 {
-		problems = append(problems, fmt.Errorf("the early, voyage, cancel and expiry percents sum to %v; the limit is 100", sum))
+		problems = append(problems,
+			fmt.Errorf("the early, voyage, cancel and expiry percents sum to %v; the limit is 100", sum))
 	}
 	if len(o.Prefix) > maxPrefixBytes {
 		problems = append(problems, fmt.Errorf("--prefix has %d bytes; the limit is %d", len(o.Prefix), maxPrefixBytes))

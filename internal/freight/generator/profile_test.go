@@ -14,7 +14,8 @@ import (
 func assertPercent(t *testing.T, description string, count, totalCount int, minimum, maximum float64) {
 	t.Helper()
 	if percent := 100 * float64(count) / float64(totalCount); !(percent >= minimum && percent <= maximum) {
-		t.Errorf("%s: %d of %d, or %.2f%%; expected %v%% to %v%%", description, count, totalCount, percent, minimum, maximum)
+		t.Errorf("%s: %d of %d, or %.2f%%; expected %v%% to %v%%",
+			description, count, totalCount, percent, minimum, maximum)
 	}
 }
 
@@ -108,7 +109,8 @@ func TestSequenceInheritsSuspendedContractsAndBalances(t *testing.T) {
 			}
 			isInherited := contractIndex < index.InheritedCount
 			if isUsed[id] != isInherited || isInherited && inherited[id] != terms {
-				t.Fatalf("contract %q (inherited: %v) has %+v; earlier it had %+v", id, isInherited, terms, inherited[id])
+				t.Fatalf("contract %q (inherited: %v) has %+v; earlier it had %+v",
+					id, isInherited, terms, inherited[id])
 			}
 			isUsed[id] = true
 			if !contract.IsDue(index.EndAt + trace.Second) {

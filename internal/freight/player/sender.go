@@ -79,7 +79,8 @@ func (s *sender) sendEvent(event *trace.Event) error {
 
 func (s *sender) sendMessage(send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string) {
 	s.sentCount.Add(1)
-	if err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}, s.onMessage); err != nil {
+	err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}, s.onMessage)
+	if err != nil {
 		s.onMessage(client.WriteResult{}, err)
 	}
 }
