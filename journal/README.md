@@ -14,4 +14,4 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 | Performance | [baseline](baseline.md), [apply-cost](apply-cost.md), [batch-interval](batch-interval.md), [event-loop-timers](event-loop-timers.md), [scale-out](scale-out.md) |
 | Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [migration-readings](migration-readings.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
 | Operations | [credentials](credentials.md), [diagnostics](diagnostics.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [shard-map](shard-map.md), [replicated-configuration](replicated-configuration.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md) |
-| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [soak-run](soak-run.md) |
+| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md) |

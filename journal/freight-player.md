@@ -42,9 +42,8 @@ cancelled get a queue, so the common path has no lock.
 
 ## One load, many trials
 
-Loading 3 million contracts for each rate of a search would take longer than the trials. A single growing trace would have
-to be queried and checked in full after each trial. Instead each trial is its own trace with its own accounts, on top of the
-load, which is checked once at the end. The cost is that the hot accounts of a trial do not carry the load's reservations.
+Loading 3 million contracts for each rate of a search would take longer than the trials. Each trial therefore inherits the state
+of the previous one; see [standard-profile](standard-profile.md). At first a trial had its own accounts, which lacked the load's reservations.
 
 ## GOMAXPROCS of a local cluster
 

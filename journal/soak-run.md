@@ -2,6 +2,8 @@
 
 ## A run of two hours
 
+The overlapping traces and the short TTL below were replaced; see [standard-profile](standard-profile.md).
+
 **Problem.** `freight play` holds one trace in memory and checks it at its end. Two hours at 5,000 contracts/s are 36 million
 contracts. By the sizes of the index, the player's records and the checker's, that is about 10 GB, a wrong answer would be seen only at
 the end, and an interrupted run would prove nothing. Its final look-ups also need every result, so `retention` could not be shortened.
