@@ -23,8 +23,8 @@ test:
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.
-RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/,backup disk eventloop execution fetch inspection \
-	kv/pebblekv localcluster memory monitoring node registry restore routing server transfer transport wal workerpool)
+RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/,admin/backup platform/disk platform/eventloop program/execution node/fetch admin/inspection \
+	platform/kv/pebblekv localcluster replica/memory node/monitoring node auth/registry admin/restore rpc/routing node/server consensus/transfer node/transport consensus/wal program/workerpool)
 # These cover load, fetches, failover, a rebuild, metrics, a backup and a restore. A test that deploys a directory
 # cannot be listed, because that builds without cgo.
 RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuild|TestMetricsCountEachEventOnce

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 var errRefused = reprise.Errorf("refused", "the branch failed")

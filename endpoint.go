@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/httpstatus"
-	"github.com/gendry-freight/reprise/internal/payload"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // Endpoint is an external HTTP service with JSON bodies. The operator configures its URL, credentials,

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 var notifications = reprise.NewEndpoint[int, struct{}]("notifications")

@@ -3,8 +3,8 @@ package reprise
 import (
 	"fmt"
 
-	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // The errors that this package returns. Test for them with [errors.Is], which compares codes.

@@ -4,8 +4,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/worker"
+	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/program/worker"
 )
 
 // Program is a named transaction function. Its method GetName returns the name.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/limits"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // Message is a received message or publication.

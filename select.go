@@ -3,7 +3,7 @@ package reprise
 import (
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/execution"
+	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // Case is an alternative of [Tx.Select]: a [ChannelKey], a [TopicKey], a [Receiver], a

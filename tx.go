@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/execution"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution"
 )
 
 // Tx is a running transaction. All its branches share it. It must not be used by another goroutine or

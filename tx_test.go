@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 func TestIDAndNowComeFromTask(t *testing.T) {
@@ -150,9 +150,9 @@ func TestInvalidDeclarationPanics(t *testing.T) {
 func TestSDKLinksNoneOfTheServer(t *testing.T) {
 	const module = "github.com/gendry-freight/reprise"
 	allowedPackages := []string{
-		"", "/internal/abortcode", "/internal/execution", "/internal/keyspace", "/internal/limits",
-		"/internal/payload", "/internal/pb/programpb", "/internal/programtext", "/internal/wire",
-		"/internal/worker", "/internal/worker/protocol", "/internal/httpstatus",
+		"", "/abortcode", "/internal/program/execution", "/internal/format/keyspace", "/internal/format/limits",
+		"/internal/format/payload", "/internal/format/pb/programpb", "/internal/format/programtext", "/internal/format/wire",
+		"/internal/program/worker", "/internal/program/worker/protocol", "/internal/format/httpstatus",
 	}
 	forbiddenPrefixes := []string{"net/http", "go.etcd.io/", "github.com/cockroachdb/", "connectrpc.com/", "github.com/valyala/"}
 	output, err := exec.Command("go", "list", "-deps", module).Output()

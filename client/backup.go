@@ -6,7 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/backup"
+	"github.com/gendry-freight/reprise/internal/admin/backup"
 )
 
 // BackupOptions configures CreateBackup. Its functions may be nil, and are never called concurrently.

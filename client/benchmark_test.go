@@ -21,10 +21,10 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/node/server/servertest"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/server"
-	"github.com/gendry-freight/reprise/internal/server/servertest"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/routing"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // bindContext returns a context that also ends when the client is closed.

@@ -3,7 +3,7 @@ package client
 import (
 	"errors"
 
-	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/inspection"
+	"github.com/gendry-freight/reprise/internal/admin/inspection"
 )
 
 // The methods of this file are for administrators, because they show tentative state or all keys.

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/release"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
 // defaultMaxFailures is the default of MigrateOptions.MaxFailures.
@@ -46,9 +46,9 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 	if err != nil {
 		return MigrationReport{}, err
 	}
-	target, refusal := release.FindByPrefix(deployments, id)
+	target, refusal := deploy.FindByPrefix(deployments, id)
 	if refusal == nil {
-		refusal = release.CheckStored(target, c.router.GetGroupCount())
+		refusal = deploy.CheckStored(target, c.router.GetGroupCount())
 	}
 	if refusal != nil {
 		return MigrationReport{}, newError(refusal, nil)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 type writeState uint8

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // ReadKey names a key of a counter or of a map. Exactly one of Counter and Map is set.

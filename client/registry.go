@@ -6,7 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // registryTimeout limits one attempt. A write waits several seconds if a node is unreachable.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/release"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // Deployment is an executable that the cluster stores.
@@ -46,24 +46,24 @@ func (c *Client) ListDeployments(ctx context.Context) ([]*reprisev1.DeploymentSt
 // RollBack activates a stored deployment again. id is an ID, a unique prefix, or empty for the previous
 // deployment. Open transactions keep their deployment.
 func (c *Client) RollBack(ctx context.Context, id string) (Deployment, error) {
-	return c.changeDeployment(ctx, id, release.RollBack)
+	return c.changeDeployment(ctx, id, deploy.RollBack)
 }
 
 // PauseDeployment stops the steps of a deployment's transactions, and makes starts of its programs fail with
 // ErrFailedPrecondition. Messages are still accepted, and deadlines still pass. id may be a unique prefix.
 func (c *Client) PauseDeployment(ctx context.Context, id string) (Deployment, error) {
-	return c.changeDeployment(ctx, id, release.Pause)
+	return c.changeDeployment(ctx, id, deploy.Pause)
 }
 
 // ResumeDeployment ends a pause. id may be a unique prefix.
 func (c *Client) ResumeDeployment(ctx context.Context, id string) (Deployment, error) {
-	return c.changeDeployment(ctx, id, release.Resume)
+	return c.changeDeployment(ctx, id, deploy.Resume)
 }
 
 // RemoveDeployment deletes a deployment and its executable. It fails with ErrFailedPrecondition while a route or
 // an open transaction uses it. id may be a unique prefix.
 func (c *Client) RemoveDeployment(ctx context.Context, id string) (Deployment, error) {
-	return c.changeDeployment(ctx, id, release.Remove)
+	return c.changeDeployment(ctx, id, deploy.Remove)
 }
 
 func (c *Client) changeDeployment(ctx context.Context, id string, action reprisev1.DeploymentAction) (Deployment, error) {

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/limits"
-	"github.com/gendry-freight/reprise/internal/payload"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
-	"github.com/gendry-freight/reprise/internal/programtext"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // minWaitTimeout bounds the number of polls shortly before the deadline of a Wait.

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/server/servertest"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/node/server/servertest"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestResultWithoutACommitDoesNotDecode(t *testing.T) {

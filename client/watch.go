@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // WatchOptions selects the outcomes that WatchOutcomes delivers. The zero value selects all history.

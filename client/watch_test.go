@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/node/server/servertest"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/server/servertest"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestWatchNeitherSkipsNorRepeatsAcrossLeaders(t *testing.T) {

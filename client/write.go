@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/payload"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
-	"github.com/gendry-freight/reprise/internal/routing"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // StartRequest describes a new transaction.

@@ -18,7 +18,7 @@ account once per entry, although nothing but a checkpoint is ever read after a r
 
 ## Measurements
 
-`go test ./internal/datastore -run '^$' -bench Counter`: Zipf accounts with exponent 1.1, the default cache of
+`go test ./internal/replica/datastore -run '^$' -bench Counter`: Zipf accounts with exponent 1.1, the default cache of
 48 MiB, three runs on a shared 32-core AMD EPYC virtual machine under load. Background writes are included.
 
 | Accounts | `Get` | `Get` and `Put` |

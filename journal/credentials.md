@@ -19,7 +19,7 @@
 ## Measured
 
 On 16 cores that other work was using too. A signature check with decoding takes 87 µs, a cached token 43 ns, and a scope check 62 ns per write without
-allocation (`go test ./internal/token -bench .`).
+allocation (`go test ./internal/auth/token -bench .`).
 
 `freight bench --groups 2 --suspended 5000 --duration 6s --rate 4000`, alternating:
 

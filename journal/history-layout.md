@@ -77,7 +77,7 @@ CPU per second: one core for 240 nodes. Without the timer it is 2 µs per second
 
 ## Result
 
-`go test ./internal/history -run '^$' -bench Contract -benchtime 3000000x`, with audits of about 390 bytes:
+`go test ./internal/replica/history -run '^$' -bench Contract -benchtime 3000000x`, with audits of about 390 bytes:
 
 | Role, contracts per block | Outcomes | µs per contract | Live heap, MiB |
 |---|---|---|---|

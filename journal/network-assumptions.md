@@ -50,5 +50,5 @@ verification, topology files, the hosts of a machines file, trace lines, audit f
 failures beyond its seeds. The topology targets write files, so they reached only 37,000 and 81,000 inputs; the others reached 0.27 to 3.5 million.
 
 ```sh
-go test ./internal/fetch -run '^$' -fuzz FuzzReadReplies -fuzztime 60s
+go test ./internal/node/fetch -run '^$' -fuzz FuzzReadReplies -fuzztime 60s
 ```

@@ -31,7 +31,7 @@ wrong, so it is back. The runs alternated on a machine at a load of 15 to 40 on 
 
 | | Protocol 1 | Without the flat codec | With it |
 |---|---|---|---|
-| Encode a contract, ns (`-bench Contract` in `internal/payload`) | 383, 348, 380 | 820, 800, 728 | 384, 355, 343 |
+| Encode a contract, ns (`-bench Contract` in `internal/format/payload`) | 383, 348, 380 | 820, 800, 728 | 384, 355, 343 |
 | Decode it, ns | 460, 471, 341 | 843, 879, 925 | 469, 467, 442 |
 | One contract in process, µs (`-bench InProcess/contract`): median and range of 15 | 35 (24-44) | 48 (27-58) | 40 (26-44) |
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Random schedules reach a narrow race only by chance, and they check safety and eventual progress. They do not check that a
-limit holds in time, that a status is truthful, or that the right requests are refused. `internal/simulator/schedules` therefore
+limit holds in time, that a status is truthful, or that the right requests are refused. `internal/testing/simulator/schedules` therefore
 steers the same simulator into each known race, and asserts both that it got there and what must follow.
 
 All figures are from a shared 32-core machine with a load average of 35 to 80. Simulated times do not depend on that.

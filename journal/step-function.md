@@ -47,7 +47,7 @@ Generated decoders could remove most of the first two, at the price of a build s
 
 Re-execution is quadratic in the number of suspensions. From 16 choices on, main runs on a coroutine
 that stays alive in an LRU cache of 32 MiB (estimated; about 2,000 executions).
-`go test -bench Long -cpu 1 ./internal/execution`, all steps of one transaction, three runs:
+`go test -bench Long -cpu 1 ./internal/program/execution`, all steps of one transaction, three runs:
 
 | Suspensions | Every step misses the cache | With the cache |
 |---|---|---|

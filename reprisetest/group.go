@@ -3,8 +3,8 @@ package reprisetest
 import (
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/engine"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // group is the state machine of one group, with what its leader has not logged yet.

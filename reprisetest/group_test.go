@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 func TestDefaultClusterExchangesChunksBetweenAllGroups(t *testing.T) {

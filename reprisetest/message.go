@@ -6,10 +6,10 @@ import (
 	"math"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/deduplication"
-	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 )
 
 // messageReceipt deduplicates a message ID. Its expiryTime is unlimited until the message is applied.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/programtext"
-	"github.com/gendry-freight/reprise/internal/readingcheck"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/program/readingcheck"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
 // Migrate moves an open or held transaction to the version of the latest [Cluster.Deploy], by the rules of

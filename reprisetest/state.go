@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
 // The test's own access to counters, maps and message keys goes through the SDK, in a program of a

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/cmd/internal/versioncommand"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/buildinfo/versioncommand"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
 // errFailureReported ends a command whose output already says why it failed.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/restore"
+	"github.com/gendry-freight/reprise/internal/admin/restore"
 )
 
 // defaultBackupTimeout is the longest time for which a node keeps a checkpoint.

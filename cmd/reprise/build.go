@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gendry-freight/reprise/internal/programbuild"
+	"github.com/gendry-freight/reprise/internal/program/programbuild"
 )
 
 const skipVetFlag = "skip-vet"

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 )
 
 // These limits keep the outage of a large cluster readable.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestStatusOfLargeClusterIsShortAndBeginsWithTheWorstProblem(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/release"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
 const defaultChangeTimeout = 30 * time.Second
@@ -87,7 +87,7 @@ func printDeploymentTable(command *cobra.Command, deployments []*reprisev1.Deplo
 		}
 		fmt.Fprintf(table, "%.12s\t%s\t%s\t%d\t%d\t%s\n",
 			status.Id, status.State, activationTime, status.OpenTransactionCount, status.HeldTransactionCount, strings.Join(status.Programs, ", "))
-		if status.State == release.StatePartial {
+		if status.State == deploy.StatePartial {
 			for _, group := range status.Groups {
 				fmt.Fprintf(table, "  group %d\t%s\t\t%d\t%d\t%s\n",
 					group.Group, group.State, group.OpenTransactionCount, group.HeldTransactionCount, strings.Join(group.RoutedPrograms, ", "))

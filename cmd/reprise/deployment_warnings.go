@@ -9,7 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/release"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
 // warnAboutDeployments names what keeps the transactions of the deployment with the complete ID id from running: a
@@ -24,7 +24,7 @@ func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *
 		if status.Id != id && (id != "" || !slices.ContainsFunc(status.Groups, runsTransactions)) {
 			continue
 		}
-		if status.State == release.StatePaused {
+		if status.State == deploy.StatePaused {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s is paused, so its starts are refused and its transactions take no steps until 'reprise deployment resume %.12[1]s'.\n", status.Id)
 		}
 		var names []string

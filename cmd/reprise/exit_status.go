@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 )
 
 // The exit statuses of the tx and counter commands, besides 0 and 1. docs/inspection.md lists them.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/audit"
+	"github.com/gendry-freight/reprise/internal/admin/audit"
 )
 
 func newExportCommand() *cobra.Command {

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/loopback"
+	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
 )
 
 const migrationTimeoutUsage = "the time limit; for a migration, the limit without progress"

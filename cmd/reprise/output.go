@@ -15,8 +15,8 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/programtext"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/node/server"
 )
 
 func printJSON(command *cobra.Command, value any) error {

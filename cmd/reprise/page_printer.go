@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/node/server"
 )
 
 // pagePrinter prints the items of a paged list as they arrive: as a table, or as the first field of a JSON object.

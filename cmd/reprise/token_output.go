@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 )
 
 // checkTokenOutput returns an error if writing a token to path would destroy anything but an expired token, or, if

@@ -11,8 +11,8 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
-	"github.com/gendry-freight/reprise/internal/programtext"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
 func newDescribeCommand(flags *clusterFlags) *cobra.Command {

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/programtext"
-	"github.com/gendry-freight/reprise/internal/validation"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // The names of the enums' values from 1 on.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gendry-freight/reprise/internal/audit"
-	"github.com/gendry-freight/reprise/internal/programbuild"
-	"github.com/gendry-freight/reprise/internal/signing"
+	"github.com/gendry-freight/reprise/internal/admin/audit"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/program/programbuild"
 )
 
 type verifyOptions struct {

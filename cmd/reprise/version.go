@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/gendry-freight/reprise/internal/buildinfo/versioncommand"
+	"github.com/gendry-freight/reprise/cmd/internal/versioncommand"
 )
 
 func addVersion(root *cobra.Command) { versioncommand.AddTo(root) }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/gendry-freight/reprise/internal/programbuild"
+	"github.com/gendry-freight/reprise/internal/program/programbuild"
 )
 
 func newVetCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/transfer"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // testState is the replicated state of the test application: a hash chain over all entries.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
 // BenchmarkCommit measures one entry from its proposal to its application on all five replicas. The

@@ -14,11 +14,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/consensus/transfer"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/simulation"
-	"github.com/gendry-freight/reprise/internal/transfer"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
 var isLogEnabled = flag.Bool("log", false, "print the logs of the simulated nodes")

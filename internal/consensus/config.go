@@ -12,8 +12,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/transfer"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // Paths in the data directory. The identity file is what makes the other files a replica: without

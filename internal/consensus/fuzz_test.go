@@ -8,10 +8,10 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/wire"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // FuzzIdentityAndMarker starts a node on arbitrary payloads with valid checksums.

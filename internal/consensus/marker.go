@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"path"
 
-	"github.com/gendry-freight/reprise/internal/disk"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 const markerVersion = 1

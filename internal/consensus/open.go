@@ -9,10 +9,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/consensus/wal"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/snapshot"
-	"github.com/gendry-freight/reprise/internal/wal"
 )
 
 // position identifies a log entry.

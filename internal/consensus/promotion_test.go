@@ -8,7 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
 // The leader commits the end of a swap, and crashes with one other node before all have heard of the commit.

@@ -32,7 +32,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/simulation"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
 func TestRebootedNodeRejoinsFromItsLog(t *testing.T) {

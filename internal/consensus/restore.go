@@ -3,8 +3,8 @@ package consensus
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/snapshot"
 )
 
 // InitializeFromSnapshot formats a directory that holds no replica as one of the five original voters of a group

@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/snapshot"
 )
 
 const (

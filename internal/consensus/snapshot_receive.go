@@ -5,9 +5,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/snapshot"
 )
 
 // incomingSnapshot is a leader's snapshot on its way into this replica. It is downloaded, verified,

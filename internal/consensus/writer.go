@@ -7,9 +7,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/pb/consensuspb"
+	"github.com/gendry-freight/reprise/internal/consensus/wal"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/wal"
 )
 
 // faultGraceTicks is how long a leader with a disk fault keeps running Raft to transfer its leadership.

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/buildinfo"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 )
 
 // A version becomes part of file names.

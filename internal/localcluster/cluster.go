@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/gendry-freight/reprise/internal/credentials"
-	"github.com/gendry-freight/reprise/internal/loopback"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )

@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/loopback"
+	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 var leaderID = platform.NodeID{Slot: fakeLeaderSlot}

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 )
 
 // partitionTimeout limits how long a node may take to start listening and accept its partition.

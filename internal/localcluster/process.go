@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/childprocess"
-	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/childprocess"
 )
 
 // logTailBytes limits Exit.LogTail.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/disk"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/registry"
-	"github.com/gendry-freight/reprise/internal/routing"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/leader"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // backend implements server.Backend by posting calls to the loop of the present replica instance.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/historyhash"
-	"github.com/gendry-freight/reprise/internal/outcomecursor"
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 

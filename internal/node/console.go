@@ -3,8 +3,8 @@ package node
 import (
 	"net/http"
 
-	"github.com/gendry-freight/reprise/internal/console"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/node/console"
+	"github.com/gendry-freight/reprise/internal/node/server"
 )
 
 // addConsoleRoutes serves the console without credentials: its files hold no data, and its API calls carry the token.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/contexttime"
-	"github.com/gendry-freight/reprise/internal/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/node/server"
 )
 
 const maxDebugRequestBytes = 1 << 10

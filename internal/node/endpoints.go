@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/node/fetch"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

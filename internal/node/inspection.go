@@ -7,8 +7,8 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/inspection"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/admin/inspection"
+	"github.com/gendry-freight/reprise/internal/node/server"
 )
 
 func (n *node) addInspectionRoutes(routes *server.Routes) {

@@ -6,16 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/contexttime"
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/eventloop"
-	"github.com/gendry-freight/reprise/internal/fetch"
-	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/node/fetch"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/platform/eventloop"
+	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/program/workerpool"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/topology"
-	"github.com/gendry-freight/reprise/internal/workerpool"
 )
 
 // restartDelay separates two replica instances, so that a lasting failure does not spin.

@@ -14,15 +14,15 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gendry-freight/reprise/internal/buildinfo"
-	"github.com/gendry-freight/reprise/internal/credentials"
-	"github.com/gendry-freight/reprise/internal/monitoring"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/node/monitoring"
+	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/node/transport"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/registry"
-	"github.com/gendry-freight/reprise/internal/routing"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
-	"github.com/gendry-freight/reprise/internal/transport"
 )
 
 // Config describes one node.

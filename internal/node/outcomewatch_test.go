@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/wire"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 func TestGetBlockIgnoresLostLeadership(t *testing.T) {

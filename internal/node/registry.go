@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/gendry-freight/reprise/internal/registry"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
 )
 
 // openRegistryStore keeps the registry's runtime file beside the marker, which has the same purpose for the log.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/monitoring"
+	"github.com/gendry-freight/reprise/internal/node/monitoring"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 

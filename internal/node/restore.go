@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/gendry-freight/reprise/internal/admin/restore"
 	"github.com/gendry-freight/reprise/internal/consensus"
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/restore"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
 // Restore fills an empty data directory from a backup, as an original member of a new cluster's group.

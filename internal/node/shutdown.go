@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/fetch"
+	"github.com/gendry-freight/reprise/internal/node/fetch"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 

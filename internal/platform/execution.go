@@ -3,8 +3,8 @@ package platform
 import (
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 // Executor runs user code. Its methods are called on the loop, never block, and call back on the loop

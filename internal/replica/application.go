@@ -3,9 +3,9 @@ package replica
 import (
 	"fmt"
 
-	"github.com/gendry-freight/reprise/internal/formatversion"
-	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // application implements consensus.Application, without adding those methods to Replica's own.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 // maxEpochStep keeps a wrong request from using up the epochs, which never decrease.

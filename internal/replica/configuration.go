@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/formatversion"
-	"github.com/gendry-freight/reprise/internal/history"
-	"github.com/gendry-freight/reprise/internal/leader"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

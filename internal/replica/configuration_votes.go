@@ -9,11 +9,11 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
-	"github.com/gendry-freight/reprise/internal/wire"
 )
 
 // digestedConfiguration is immutable. Its zero value stands for no configuration.

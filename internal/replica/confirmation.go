@@ -3,8 +3,8 @@ package replica
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/snapshot"
 )
 
 // snapshotConfirmation holds a snapshot back until a peer has had the same state hash after its index.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/engine"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/taskqueue"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // fetchReplayer executes transactions with pending fetches from their committed records, and tells the leader which

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/simulator"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
 )
 
 // After a failed read of the data store, the Leader's state can hold a wrong answer, so nothing may leave it.

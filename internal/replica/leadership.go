@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/clusterid"
 	"github.com/gendry-freight/reprise/internal/consensus"
-	"github.com/gendry-freight/reprise/internal/executables"
-	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/taskqueue"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 const (

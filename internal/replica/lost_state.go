@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 

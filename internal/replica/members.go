@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // roundTripSampleCount statuses span one second.

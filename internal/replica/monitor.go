@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/formatversion"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 

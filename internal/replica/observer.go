@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"github.com/gendry-freight/reprise/internal/engine"
-	"github.com/gendry-freight/reprise/internal/history"
-	"github.com/gendry-freight/reprise/internal/leader"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // Observer lets the simulator check a replica from outside. Its methods are called on the loop, and must not

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/formatversion"
-	"github.com/gendry-freight/reprise/internal/historyhash"
-	"github.com/gendry-freight/reprise/internal/outcomecursor"
-	"github.com/gendry-freight/reprise/internal/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 )
 
 // outcomeBatchBytes is the amount of history behind one batch of the outcome stream.

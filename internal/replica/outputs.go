@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 )
 
 // holdAnswer returns a done callback that passes an answer on only once a peer has confirmed the state that it was

@@ -5,10 +5,10 @@ import (
 	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/executables"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
-	"github.com/gendry-freight/reprise/internal/release"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
 func convertDeployment(deployment *enginepb.Deployment) *reprisev1.Deployment {
@@ -64,7 +64,7 @@ func (r *Replica) ListDeployments(done func(*reprisev1.ListDeploymentsResponse, 
 	})
 }
 
-// describeDeployment leaves the totals to release.MergeLists.
+// describeDeployment leaves the totals to deploy.MergeLists.
 func (r *Replica) describeDeployment(deployment *enginepb.Deployment) *reprisev1.DeploymentStatus {
 	group := &reprisev1.GroupDeploymentStatus{
 		Group: uint32(r.config.Self.Group), OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
@@ -75,7 +75,7 @@ func (r *Replica) describeDeployment(deployment *enginepb.Deployment) *reprisev1
 			group.MissingEndpoints = append(group.MissingEndpoints, name)
 		}
 	}
-	group.State = release.GetState(deployment.Paused, len(group.RoutedPrograms) > 0, deployment.OpenTransactionCount, deployment.ActivationTime)
+	group.State = deploy.GetState(deployment.Paused, len(group.RoutedPrograms) > 0, deployment.OpenTransactionCount, deployment.ActivationTime)
 	return &reprisev1.DeploymentStatus{
 		Id: hex.EncodeToString(deployment.Digest), Programs: deployment.Manifest.Programs,
 		ActivationTimeMicros: deployment.ActivationTime, Groups: []*reprisev1.GroupDeploymentStatus{group},
@@ -88,11 +88,11 @@ func (r *Replica) ChangeDeployment(request *reprisev1.ChangeDeploymentRequest, d
 	switch action := request.Action; {
 	case err != nil:
 		done(nil, err)
-	case action == release.RollBack:
+	case action == deploy.RollBack:
 		r.ActivateDeployment(request.Id, done)
-	case action == release.Pause:
+	case action == deploy.Pause:
 		r.changeDeployment(&enginepb.DeploymentChange{Digest: deployment.Digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE}, done)
-	case action == release.Resume:
+	case action == deploy.Resume:
 		r.changeDeployment(&enginepb.DeploymentChange{Digest: deployment.Digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_RESUME}, done)
 	default:
 		r.removeDeployment(deployment, done)
@@ -100,7 +100,7 @@ func (r *Replica) ChangeDeployment(request *reprisev1.ChangeDeploymentRequest, d
 }
 
 func (r *Replica) removeDeployment(deployment *enginepb.Deployment, done func(*reprisev1.Deployment, *reprisev1.Error)) {
-	if err := release.CheckRemoval(r.describeDeployment(deployment)); err != nil {
+	if err := deploy.CheckRemoval(r.describeDeployment(deployment)); err != nil {
 		done(nil, err)
 		return
 	}

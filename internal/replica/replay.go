@@ -9,11 +9,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/abortcode"
-	"github.com/gendry-freight/reprise/internal/engine"
-	"github.com/gendry-freight/reprise/internal/pb/peerpb"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/taskqueue"
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // A replica that is further behind than these limits skips replays: the verdicts will not wait for it, and

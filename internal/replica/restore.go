@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/engine"
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // overdueTimersPerEvent bounds the time for which GetRestoreStatus occupies the loop.

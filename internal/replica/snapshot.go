@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/gendry-freight/reprise/internal/datastore"
-	"github.com/gendry-freight/reprise/internal/disk"
-	"github.com/gendry-freight/reprise/internal/engine"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // The contents of a snapshot directory.

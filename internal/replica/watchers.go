@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/engine"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // AnyTransaction in WatchOutcome stands for the next block of the history, whatever it holds.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 )
 
 // GroupHeader holds the group and the shard map that the caller expects at the address, as DescribeGroup writes them.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestOnlyQueriesUseHTTP2WithTLS(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
 // QuerySecretName stands for the query of the URL among the secret names of a declaration.

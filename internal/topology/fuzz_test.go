@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // FuzzLoad requires that a valid document can be saved and loaded again.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/textfile"
+	"github.com/gendry-freight/reprise/internal/platform/textfile"
 )
 
 // ResolveHeaders returns all headers of the endpoint name, with those from files and environment variables.

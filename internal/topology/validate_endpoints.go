@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/limits"
-	"github.com/gendry-freight/reprise/internal/signing"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/signing"
 )
 
 const (

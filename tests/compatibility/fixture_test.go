@@ -16,10 +16,10 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/audit"
-	"github.com/gendry-freight/reprise/internal/signing"
-	"github.com/gendry-freight/reprise/internal/testkit"
-	"github.com/gendry-freight/reprise/internal/token"
+	"github.com/gendry-freight/reprise/internal/admin/audit"
+	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (

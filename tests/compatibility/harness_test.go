@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/previousrelease"
-	"github.com/gendry-freight/reprise/internal/signing"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -32,7 +32,7 @@ const (
 	// workerName is the file that a launcher looks for.
 	workerName      = "compatibility-worker"
 	workerPackage   = "tests/compatibility/testdata/program"
-	wallClockOffset = "github.com/gendry-freight/reprise/internal/eventloop.wallClockOffsetText"
+	wallClockOffset = "github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText"
 )
 
 // launcherFormat is the deployed executable. It keeps a Go executable of several megabytes out of each data

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 )
 
 // step is one call of the client with its expected answer. Exactly one of its pointers is set.

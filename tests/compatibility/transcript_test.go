@@ -15,12 +15,12 @@ import (
 	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/payload"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/testkit"
-	"github.com/gendry-freight/reprise/internal/wire"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
-	"github.com/gendry-freight/reprise/internal/workerpool"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/program/workerpool"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // The files of one worker process in transcriptsName. The last two hold the bytes of its pipes.

@@ -17,7 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

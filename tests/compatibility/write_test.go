@@ -21,11 +21,11 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/keyspace"
-	"github.com/gendry-freight/reprise/internal/limits"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
-	"github.com/gendry-freight/reprise/internal/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
-	"github.com/gendry-freight/reprise/internal/activity"
-	"github.com/gendry-freight/reprise/internal/console"
-	"github.com/gendry-freight/reprise/internal/server"
+	"github.com/gendry-freight/reprise/internal/node/console"
+	"github.com/gendry-freight/reprise/internal/node/server"
+	"github.com/gendry-freight/reprise/internal/replica/activity"
 )
 
 // buildMockStatus returns the status of 48 groups at a given second. Each group commits 100 transactions per second

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const fetchProgramPath = "./testdata/fetches"

@@ -12,7 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/auction/capacity"
 	"github.com/gendry-freight/reprise/examples/shipment/multileg"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // runShipments settles shipmentCount shipments with fees of 100, 500 and 200 and a duty of 50. Of every ten,

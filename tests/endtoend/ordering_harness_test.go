@@ -12,12 +12,12 @@ import (
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (
 	// backdatingFlag puts a node's clock back by more than the default TTL of a message.
-	backdatingFlag   = "-X github.com/gendry-freight/reprise/internal/eventloop.wallClockOffsetText=-192h"
+	backdatingFlag   = "-X github.com/gendry-freight/reprise/internal/platform/eventloop.wallClockOffsetText=-192h"
 	orderingDeadline = 30 * 24 * time.Hour
 )
 

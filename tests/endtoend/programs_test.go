@@ -12,8 +12,8 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/programbuild"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/program/programbuild"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // programCluster is a cluster with the programs of one source directory or executable. It also serves benchmarks.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/backup"
-	"github.com/gendry-freight/reprise/internal/restore"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/admin/backup"
+	"github.com/gendry-freight/reprise/internal/admin/restore"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

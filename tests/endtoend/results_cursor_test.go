@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/backup"
+	"github.com/gendry-freight/reprise/internal/admin/backup"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 )

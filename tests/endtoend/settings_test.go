@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/backup"
-	"github.com/gendry-freight/reprise/internal/clusterid"
+	"github.com/gendry-freight/reprise/internal/admin/backup"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"

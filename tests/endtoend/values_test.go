@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/payload/payloadtest"
+	"github.com/gendry-freight/reprise/internal/format/payload/payloadtest/relay"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/payload/payloadtest"
-	"github.com/gendry-freight/reprise/internal/payload/payloadtest/relay"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 

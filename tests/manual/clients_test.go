@@ -15,7 +15,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (

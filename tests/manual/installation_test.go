@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const installationPage = "installation.md"

@@ -18,8 +18,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/loopback"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const (

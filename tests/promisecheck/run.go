@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/previousrelease"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/tests/promisecheck/cluster"
 	"github.com/gendry-freight/reprise/tests/promisecheck/feed"
 	"github.com/gendry-freight/reprise/tests/promisecheck/operator"

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/wire"
-	"github.com/gendry-freight/reprise/internal/workerpool"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/workerpool"
 )
 
 // tasksPerContract counts the leader's four steps, the validation of the proof, and four replays.

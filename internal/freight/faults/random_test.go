@@ -11,7 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // applySchedule returns the calls of an hour of faults in two groups, of which only group 0 is restartable.

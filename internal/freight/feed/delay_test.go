@@ -12,7 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {

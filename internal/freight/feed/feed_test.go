@@ -15,9 +15,9 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/signing"
 )
 
 type testFeed struct {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func assertPercent(t *testing.T, description string, count, totalCount int, minimum, maximum float64) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/payload"
 )
 
 // fakeCluster follows the rules of a contract in memory, and delays every step at random.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/keyspace"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
-	"github.com/gendry-freight/reprise/internal/testkit"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // The tests run in the virtual time of package synctest.

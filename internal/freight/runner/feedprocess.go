@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"strings"
 
-	"github.com/gendry-freight/reprise/internal/childprocess"
+	"github.com/gendry-freight/reprise/internal/platform/childprocess"
 )
 
 // FeedAnnouncementFormat is the first line that `freight feed` prints, with its address and public key.

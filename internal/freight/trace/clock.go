@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/contexttime"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 )
 
 // Clock maps a trace's times to the local monotonic clock.

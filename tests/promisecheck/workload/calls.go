@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/payload/apipayload"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )

@@ -3,7 +3,7 @@ package main
 
 import (
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/payload/payloadtest/relay"
+	"github.com/gendry-freight/reprise/internal/format/payload/payloadtest/relay"
 )
 
 func main() { reprise.Serve(relay.Programs...) }

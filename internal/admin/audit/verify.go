@@ -1,0 +1,263 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// Trust is what the auditor knows from other sources than the file.
+type Trust struct {
+	// Verifiers holds the keys of each endpoint by its name.
+	Verifiers map[string]*signing.Verifier
+	// UnsignedEndpoints need no verifier. A reply of any other endpoint without one fails, so that
+	// removing a signature does not pass.
+	UnsignedEndpoints []string
+	// Hash, unless empty, is the transaction hash in hexadecimal.
+	Hash string
+}
+
+// Check is the result of one check.
+type Check struct {
+	Name, Detail string
+	Failed       bool
+}
+
+// String returns one line. It escapes control characters, which a file could use to forge other lines.
+func (c Check) String() string {
+	status := "ok"
+	if c.Failed {
+		status = "FAILED"
+	}
+	return fmt.Sprintf("%-7s %-11s %s", status, c.Name, programtext.EscapeText(c.Detail))
+}
+
+// Executor runs one task of the file's deployment.
+type Executor func(*programpb.Task) (*programpb.TaskResult, error)
+
+type verification struct {
+	file       *File
+	trust      Trust
+	record     *programpb.Record
+	completion *programpb.Completion
+	// operations holds the requests of the replay by their ID.
+	operations []*programpb.Operation
+	checks     []Check
+}
+
+func (v *verification) addCheck(name string, passed bool, format string, arguments ...any) {
+	v.checks = append(v.checks, Check{Name: name, Detail: fmt.Sprintf(format, arguments...), Failed: !passed})
+}
+
+// Verify runs every check, also after one has failed. An error means that execute could not run.
+func Verify(file *File, execute Executor, trust Trust) ([]Check, error) {
+	v := &verification{file: file, trust: trust}
+	v.checkHash()
+	var err error
+	if v.record, v.completion, err = file.decodeFields(); err != nil {
+		v.addCheck("encoding", false, "%v", err)
+		return v.checks, nil
+	}
+	v.checkSummary()
+	v.checkOutcome()
+	if err := v.checkReplay(execute); err != nil {
+		return nil, err
+	}
+	v.checkSignatures()
+	return v.checks, nil
+}
+
+func (f *File) computeHash() string {
+	digest, _ := hex.DecodeString(f.Deployment) // An invalid deployment gives another hash.
+	hash := engine.HashTransaction(engine.HashExecution(digest, f.TransactionID, f.Program, f.Input, f.Record), f.Completion)
+	return hex.EncodeToString(hash[:])
+}
+
+func (v *verification) checkHash() {
+	switch hash := v.file.computeHash(); {
+	case hash != v.file.Hash:
+		v.addCheck("hash", false, "the content has the hash %s, but the file states %s", hash, v.file.Hash)
+	case v.trust.Hash != "" && !strings.EqualFold(hash, strings.TrimSpace(v.trust.Hash)):
+		v.addCheck("hash", false, "the content has the hash %s, but the trusted hash is %s", hash, v.trust.Hash)
+	case v.trust.Hash != "":
+		v.addCheck("hash", true, "%s, which is the trusted hash", hash)
+	default:
+		v.addCheck("hash", true, "%s", hash)
+	}
+}
+
+func (v *verification) checkSummary() {
+	stated, actual := v.file.Summary, buildSummary(v.file.Input, v.record, v.completion)
+	for _, field := range []struct {
+		name, source   string
+		stated, actual []string
+	}{
+		{"input", "input", []string{stated.Input}, []string{actual.Input}},
+		{"choices", "record", stated.Choices, actual.Choices},
+		{"ending", "completion", []string{stated.Ending}, []string{actual.Ending}},
+		{"effects", "completion", stated.Effects, actual.Effects},
+	} {
+		for index := range max(len(field.stated), len(field.actual)) {
+			if statedText, actualText := formatElement(field.stated, index), formatElement(field.actual, index); statedText != actualText {
+				v.addCheck("summary", false, "summary.%s has %s, but the %s has %s", field.name, statedText, field.source, actualText)
+				return
+			}
+		}
+	}
+	v.addCheck("summary", true, "it matches the input, %d choices and %d effects", len(actual.Choices), len(actual.Effects))
+}
+
+func formatElement(elements []string, index int) string {
+	if index >= len(elements) {
+		return fmt.Sprintf("no element %d", index)
+	}
+	return "`" + elements[index] + "`"
+}
+
+// clusterAbortCodes can end a transaction whatever its program returns.
+var clusterAbortCodes = []string{
+	abortcode.Deadline, abortcode.Cancelled, abortcode.Overflow, abortcode.ReplayMismatch, abortcode.InvalidArgument,
+	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.MemoryLimit, abortcode.StackOverflow, abortcode.WorkerCrash,
+	abortcode.StartConflict,
+}
+
+func (v *verification) checkOutcome() {
+	switch outcome := v.file.Outcome; {
+	case outcome.Status == client.StatusCommitted && outcome.ErrorCode == "" && v.completion != nil && v.completion.ErrorCode == "":
+		v.addCheck("outcome", true, "committed")
+	case outcome.Status == client.StatusAborted && outcome.ErrorCode != "" && outcome.ErrorCode == v.completion.GetErrorCode():
+		v.addCheck("outcome", true, "the program aborted with %s", outcome.ErrorCode)
+	case outcome.Status == client.StatusAborted && slices.Contains(clusterAbortCodes, outcome.ErrorCode):
+		v.addCheck("outcome", true, "the cluster aborted with %s, which the hash does not cover", outcome.ErrorCode)
+	default:
+		v.addCheck("outcome", false, "status is %q with error_code %q, but the program %s",
+			outcome.Status, outcome.ErrorCode, buildSummary(nil, &programpb.Record{}, v.completion).Ending)
+	}
+}
+
+// checkReplay executes the program on each prefix of the record, as the cluster did, because only a
+// suspended execution reports its requests.
+func (v *verification) checkReplay(execute Executor) error {
+	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
+	var prefix []byte
+	for choiceCount := 0; ; choiceCount++ {
+		task.Record = appendRejections(slices.Clip(prefix), v.record.Choices[choiceCount:])
+		result, err := execute(task)
+		if err != nil {
+			return err
+		}
+		step, completion := &programpb.Step{}, &programpb.Completion{}
+		if err := errors.Join(step.UnmarshalVT(result.Step), completion.UnmarshalVT(step.Completion)); err != nil {
+			return fmt.Errorf("the executable returned a step that does not decode: %w", err)
+		}
+		isLast := choiceCount == len(v.record.Choices)
+		switch {
+		case result.FailureCode != "":
+			v.addCheck("replay", isLast && result.FailureCode == v.file.Outcome.ErrorCode,
+				"after %d choices the program fails with %s: %s", choiceCount, result.FailureCode, result.FailureMessage)
+		case result.Rejection != "":
+			// A start by another transaction has no client to refuse, so it aborts.
+			v.addCheck("replay", isLast && v.completion == nil && v.file.Outcome.ErrorCode == abortcode.InvalidArgument,
+				"the program rejects the start: %s", result.Rejection)
+		case completion.ErrorCode == abortcode.ReplayMismatch:
+			v.addMismatch(choiceCount-1, completion)
+		case isLast:
+			v.compareEnding(step, completion)
+		default:
+			v.operations = append(v.operations, step.Operations...)
+			if len(step.Completion) == 0 {
+				task.KnownOperationCount += uint32(len(step.Operations))
+				task.KnownCancellationCount += uint32(len(step.CancelledOperations))
+			}
+			prefix = protocol.AppendElement(prefix, v.record.Choices[choiceCount])
+			continue
+		}
+		return nil
+	}
+}
+
+// appendRejections appends the markers among laterChoices to record. A marker follows the choice that it concerns.
+// Without it, a deployment to which the transaction migrated later might accept the message.
+func appendRejections(record []byte, laterChoices []*programpb.Choice) []byte {
+	for _, choice := range laterChoices {
+		if choice.Rejection != nil {
+			record = protocol.AppendElement(record, choice)
+		}
+	}
+	return record
+}
+
+func (v *verification) findOperation(choice *programpb.Choice) *programpb.Operation {
+	if choice.Rejection != nil || int64(choice.Operation) >= int64(len(v.operations)) {
+		return nil
+	}
+	return v.operations[choice.Operation]
+}
+
+func (v *verification) addMismatch(choiceIndex int, completion *programpb.Completion) {
+	detail := completion.ErrorMessage
+	if choiceIndex >= 0 {
+		if operation := v.findOperation(v.record.Choices[choiceIndex]); operation != nil {
+			detail += "; the program requests " + programtext.FormatOperation(operation)
+		}
+	}
+	v.addCheck("replay", false, "%s", detail)
+}
+
+func (v *verification) compareEnding(step *programpb.Step, replayed *programpb.Completion) {
+	switch {
+	case v.completion == nil:
+		v.addCheck("replay", true, "all %d choices match; the cluster aborted the transaction before its program ended", len(v.record.Choices))
+	case len(step.Completion) == 0:
+		v.addCheck("replay", false, "the program has not ended after all %d choices, but the completion %s", len(v.record.Choices), programtext.FormatEnding(v.completion))
+	case !bytes.Equal(step.Completion, v.file.Completion) && bytes.Equal(step.Completion, wire.Encode(v.completion)):
+		v.addCheck("replay", false, "the completion is not canonically encoded")
+	case !bytes.Equal(step.Completion, v.file.Completion):
+		statedText, replayedText := programtext.FindDifference(v.completion, replayed)
+		v.addCheck("replay", false, "the file %s, but the replay %s", statedText, replayedText)
+	default:
+		v.addCheck("replay", true, "all %d choices and %d effects match, and the program %s", len(v.record.Choices), len(replayed.Effects), programtext.FormatEnding(replayed))
+	}
+}
+
+func (v *verification) checkSignatures() {
+	for index, choice := range v.record.Choices {
+		if choice.Kind != programpb.OperationKind_OPERATION_KIND_FETCH {
+			continue
+		}
+		request := v.findOperation(choice)
+		if request.GetKind() != choice.Kind {
+			v.addCheck("signature", false, "choice %d: the replay made no request for this reply", index)
+			continue
+		}
+		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
+		message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation), request.Body, choice.Value)
+		switch verifier := v.trust.Verifiers[request.Endpoint]; {
+		case choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK:
+			v.addCheck("signature", true, "%s: the fetch failed, and endpoints do not sign failures", subject)
+		case verifier == nil && slices.Contains(v.trust.UnsignedEndpoints, request.Endpoint):
+			v.addCheck("signature", true, "%s: not checked, because the endpoint is declared unsigned", subject)
+		case verifier == nil:
+			v.addCheck("signature", false, "%s: pass --public-key %s=BASE64, or --unsigned %[2]s", subject, request.Endpoint)
+		case len(choice.Signature) == 0:
+			v.addCheck("signature", false, "%s: the record has no signature", subject)
+		case !verifier.Verify(message, choice.Signature):
+			v.addCheck("signature", false, "%s: no given key signed the reply %s for this request, transaction and cluster", subject, choice.Value)
+		default:
+			v.addCheck("signature", true, "%s: %s", subject, choice.Value)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+// Package inspection implements InspectionService on top of the groups' GroupInspectionService. The Go client and
+// the nodes share it. proto/reprise/v1/inspection.proto documents the methods.
+package inspection
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+)
+
+const (
+	// optionalGroupTimeout is the wait for a group without which there is a partial answer. It outlasts an election.
+	optionalGroupTimeout = 4 * time.Second
+	// requiredGroupTimeout is the wait for any other group. It outlasts a read session.
+	requiredGroupTimeout = 10 * time.Second
+	maxReportedFailures  = 4
+)
+
+type groupClient = reprisev1connect.GroupInspectionServiceClient
+
+// Coordinator is safe for concurrent use. Its errors are like those of its router.
+type Coordinator struct {
+	// Router must not have a local node.
+	Router *routing.Router
+}
+
+// callGroup calls a method of the leader of group. Its error is a *reprisev1.Error.
+func callGroup[Request, Response any](ctx context.Context, c Coordinator, group int, timeout time.Duration,
+	method func(groupClient, context.Context, Request) (Response, error), request Request) (Response, error) {
+	startTime := time.Now()
+	callContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := routing.CallLeader(callContext, c.Router, group, 0, reprisev1connect.NewGroupInspectionServiceClient,
+		func(ctx context.Context, client groupClient) (Response, error) { return method(client, ctx, request) })
+	if _, namesCause := errors.AsType[*reprisev1.Error](err); err != nil && !namesCause {
+		err = reprisev1.NewError(rpc.Unavailable, "group %d has not answered within %v", group, time.Since(startTime).Round(100*time.Millisecond))
+	}
+	return response, err
+}
+
+// callAllGroups runs invoke for each group concurrently. Its error has the code of the first failure and the messages
+// of the first few, because one group may fail only for waiting on another.
+func (c Coordinator) callAllGroups(invoke func(group int) error) error {
+	failures := slices.DeleteFunc(c.Router.CallAllGroups(invoke), func(err error) bool { return err == nil })
+	if len(failures) == 0 {
+		return nil
+	}
+	var messages []string
+	for _, err := range failures[:min(len(failures), maxReportedFailures)] {
+		messages = append(messages, getErrorMessage(err))
+	}
+	return reprisev1.NewError(rpc.DecodeError(failures[0]).Code, "%s", strings.Join(slices.Compact(messages), "; "))
+}
+
+// getErrorMessage returns the text of an error of callGroup without its code.
+func getErrorMessage(err error) string { return rpc.DecodeError(err).Message }

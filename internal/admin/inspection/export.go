@@ -1,0 +1,78 @@
+package inspection
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+)
+
+// closeTimeout is short because a leader also ends an idle export by itself.
+const closeTimeout = time.Second
+
+// ExportCounters implements InspectionService as a snapshot read: it opens a session in each group, and reads all
+// of them at the highest clock. Calls of send are sequential, and an error of send is returned unchanged.
+func (c Coordinator) ExportCounters(ctx context.Context, request *reprisev1.ExportCountersRequest, send func(*reprisev1.CounterBatch) error) error {
+	err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter)
+	if err != nil {
+		return err
+	}
+	id := rand.Uint64()
+	defer c.Router.CallAllGroups(func(group int) error {
+		_, err := callGroup(context.WithoutCancel(ctx), c, group, closeTimeout, groupClient.CloseExport, &reprisev1.CloseExportRequest{Id: id})
+		return err
+	})
+	clocks := make([]int64, c.Router.GetGroupCount())
+	if err := c.callAllGroups(func(group int) error {
+		response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.OpenExport, &reprisev1.OpenExportRequest{Id: id, Counter: request.Counter})
+		clocks[group] = response.GetClock()
+		return err
+	}); err != nil {
+		return err
+	}
+
+	timestamp, pages := slices.Max(clocks), make(chan *reprisev1.ReadExportResponse)
+	tasks, taskContext := errgroup.WithContext(ctx)
+	for group := range clocks {
+		tasks.Go(func() error {
+			return c.readExport(taskContext, group, &reprisev1.ReadExportRequest{Id: id, Timestamp: timestamp}, pages)
+		})
+	}
+	tasks.Go(func() error {
+		for shardCount := uint32(0); shardCount < keyspace.ShardCount; {
+			select {
+			case <-taskContext.Done():
+				return taskContext.Err()
+			case page := <-pages:
+				shardCount += page.ShardCount
+				if err := send(&reprisev1.CounterBatch{Timestamp: timestamp, Values: page.Values, ExportedShardCount: shardCount}); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return tasks.Wait()
+}
+
+func (c Coordinator) readExport(ctx context.Context, group int, request *reprisev1.ReadExportRequest, pages chan<- *reprisev1.ReadExportResponse) error {
+	for request.FirstShard < keyspace.ShardCount {
+		page, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.ReadExport, request)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case pages <- page:
+			request.FirstShard = page.NextShard
+		}
+	}
+	return nil
+}

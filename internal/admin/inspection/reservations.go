@@ -1,0 +1,82 @@
+package inspection
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+// A cursor of ListReservations is this version, a group, a colon and that group's cursor.
+const reservationsCursorVersion = "1:"
+
+// ListReservations implements InspectionService.
+func (c Coordinator) ListReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
+	if err := validation.CheckReservationsRequest(request); err != nil {
+		return nil, err
+	}
+	if request.Cursor == "" {
+		err := routing.NewNameChecker(c.Router).CheckCounter(ctx, request.Counter)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(request.Keys) > 0 {
+		return c.readReservations(ctx, request)
+	}
+	position, hasVersion := strings.CutPrefix(cmp.Or(request.Cursor, reservationsCursorVersion+"0:"), reservationsCursorVersion)
+	groupText, groupCursor, _ := strings.Cut(position, ":")
+	group, err := strconv.Atoi(groupText)
+	if !hasVersion || err != nil || group < 0 || group >= c.Router.GetGroupCount() {
+		return nil, validation.NewError("cursor", "it is not from a response of ListReservations of this cluster")
+	}
+	response, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.ScanReservations,
+		&reprisev1.ListReservationsRequest{Counter: request.Counter, Cursor: groupCursor})
+	if err != nil {
+		return nil, err
+	}
+	if response.Cursor == "" {
+		group++
+	}
+	if group < c.Router.GetGroupCount() {
+		response.Cursor = fmt.Sprintf("%s%d:%s", reservationsCursorVersion, group, response.Cursor)
+	}
+	return response, nil
+}
+
+func (c Coordinator) readReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
+	groupCount := c.Router.GetGroupCount()
+	keysByGroup, indexesByGroup := make([][]string, groupCount), make([][]int, groupCount)
+	for index, key := range request.Keys {
+		group := keyspace.GetOwner(keyspace.NewAddress(keyspace.Counter, request.Counter, key), groupCount)
+		keysByGroup[group], indexesByGroup[group] = append(keysByGroup[group], key), append(indexesByGroup[group], index)
+	}
+	response := &reprisev1.ListReservationsResponse{Keys: make([]*reprisev1.CounterReservations, len(request.Keys))}
+	if err := c.callAllGroups(func(group int) error {
+		keys := keysByGroup[group]
+		if len(keys) == 0 {
+			return nil
+		}
+		share, err := callGroup(ctx, c, group, requiredGroupTimeout, groupClient.ScanReservations, &reprisev1.ListReservationsRequest{Counter: request.Counter, Keys: keys})
+		if err != nil {
+			return err
+		}
+		if len(share.Keys) != len(keys) {
+			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", group, len(share.Keys), len(keys))
+		}
+		for shareIndex, index := range indexesByGroup[group] {
+			response.Keys[index] = share.Keys[shareIndex]
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return response, nil
+}

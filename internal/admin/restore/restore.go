@@ -1,0 +1,249 @@
+// Package restore verifies a backup, and builds the data directory of a new cluster's node from it.
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/internal/admin/backup"
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// stagingName is the subdirectory of a data directory in which the replica is built. While it exists, the
+// restore is incomplete.
+const stagingName = "restore.tmp"
+
+// Source is a backup whose manifest is verified.
+type Source struct {
+	*backup.Manifest
+	directory string
+	// OnProgress, unless nil, gets the number of stored bytes that were just processed. It may be called concurrently.
+	OnProgress func(byteCount int)
+}
+
+// Open reads the manifest of the backup in directory, and checks that this release supports its format.
+func Open(directory string) (*Source, error) {
+	manifest, err := backup.ReadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	for index, group := range manifest.Groups {
+		if err := formatversion.CheckSupported(group.FormatVersion); err != nil {
+			return nil, fmt.Errorf("group %d of the backup: %w", index, err)
+		}
+	}
+	return &Source{Manifest: manifest, directory: directory}, nil
+}
+
+// GetRestoredClusterID returns the ID that a cluster restored from the backup has, apart from an optional label.
+func (s *Source) GetRestoredClusterID() string { return clusterid.NewRestored(s.ClusterID, s.ID) }
+
+// GetNodeBytes returns the stored bytes that RestoreNode processes for a node of group.
+func (s *Source) GetNodeBytes(group int) int64 {
+	return backup.SumStoredBytes(s.Groups[group].ListFiles()) + backup.SumStoredBytes(s.ListExecutables(group))
+}
+
+// GetRetention returns the longest retention of any group, including the default of one that had set none.
+func (s *Source) GetRetention() (retention time.Duration) {
+	for _, group := range s.Groups {
+		retention = max(retention, cmp.Or(time.Duration(group.RetentionMicros)*time.Microsecond, history.DefaultRetention))
+	}
+	return retention
+}
+
+// CheckTopology returns an error unless the backup can be restored to the cluster that target describes.
+func (s *Source) CheckTopology(target *topology.Topology) error {
+	if len(target.Groups) != len(s.Groups) {
+		return fmt.Errorf("the topology has %d groups, but the backup has %d; a restore cannot change their number", len(target.Groups), len(s.Groups))
+	}
+	if !clusterid.IsRestored(target.ClusterID, s.ClusterID, s.ID) {
+		return fmt.Errorf("the topology's cluster_id is %q, but a cluster that is restored from this backup needs the new ID %q, optionally followed by \"-LABEL\"",
+			target.ClusterID, s.GetRestoredClusterID())
+	}
+	if retention := s.GetRetention(); target.Settings.Retention == 0 && retention > history.DefaultRetention {
+		return fmt.Errorf("the source cluster had the retention %v, and the default of %v would delete older results; set retention in the topology's [settings]",
+			retention, history.DefaultRetention)
+	}
+	return nil
+}
+
+// RestoreNode fills the empty dataDirectory of the node self, which the caller has locked. It reads only the
+// files of that node's group. After a failure or a crash, the directory holds no replica and the call can be repeated.
+func (s *Source) RestoreNode(ctx context.Context, target *topology.Topology, self platform.NodeID, dataDirectory string) (err error) {
+	if err := s.CheckTopology(target); err != nil {
+		return err
+	}
+	stagingDirectory := filepath.Join(dataDirectory, stagingName)
+	if err := removeIncompleteReplica(dataDirectory); err != nil {
+		return err
+	}
+	if err := backup.CheckEmptyDirectory(dataDirectory); err != nil {
+		return err
+	}
+	if err := disk.MakeDirectoriesDurably(disk.OS{}, stagingDirectory); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, removeIncompleteReplica(dataDirectory)) }()
+
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
+	parts.Go(func() error {
+		config := history.Config{FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
+		return history.Import(config, func(add func([]byte) error) error { return s.readHistory(ctx, self.Group, add) })
+	})
+	parts.Go(func() error {
+		return consensus.InitializeFromSnapshot(disk.OS{}, stagingDirectory, target.ClusterID, self, func(stateDirectory string) error {
+			return s.loadState(ctx, self.Group, stateDirectory, stagingDirectory, func(loaded *replica.LoadedCheckpoint) error { return loaded.MarkRestored(s.ID) })
+		})
+	})
+	if err := parts.Wait(); err != nil {
+		return err
+	}
+	for _, name := range consensus.ListReplicaDirectories() {
+		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(dataDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := (disk.OS{}).SyncDirectory(dataDirectory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeIncompleteReplica deletes the staging directory, if there is one, and what was moved out of it unless that
+// is the whole replica.
+func removeIncompleteReplica(dataDirectory string) error {
+	stagingDirectory, names := filepath.Join(dataDirectory, stagingName), consensus.ListReplicaDirectories()
+	if exists, err := disk.Exists(disk.OS{}, stagingDirectory); !exists {
+		return err
+	}
+	isComplete, err := disk.Exists(disk.OS{}, filepath.Join(dataDirectory, names[len(names)-1]))
+	for _, name := range names {
+		if err == nil && !isComplete {
+			err = os.RemoveAll(filepath.Join(dataDirectory, name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(stagingDirectory)
+}
+
+// Verify reads every file, loads the state of one group at a time in a subdirectory of temporaryDirectory, and
+// checks each state hash and each history's hash chain.
+func (s *Source) Verify(ctx context.Context, temporaryDirectory string) error {
+	for _, file := range s.Executables {
+		err := file.Read(s.directory, s.newProgressWriter(ctx), func(content io.Reader) error {
+			_, err := io.Copy(io.Discard, content)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for group := range s.Groups {
+		if err := s.verifyGroup(ctx, group, temporaryDirectory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Source) verifyGroup(ctx context.Context, group int, temporaryDirectory string) error {
+	directory, err := os.MkdirTemp(temporaryDirectory, "reprise-verify-")
+	if err != nil {
+		return err
+	}
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return s.readHistory(ctx, group, func([]byte) error { return nil }) })
+	parts.Go(func() error {
+		return s.loadState(ctx, group, filepath.Join(directory, "state"), directory, func(*replica.LoadedCheckpoint) error { return nil })
+	})
+	return errors.Join(parts.Wait(), os.RemoveAll(directory))
+}
+
+func (s *Source) readHistory(ctx context.Context, group int, visit func([]byte) error) error {
+	part := &s.Groups[group]
+	return part.History.Read(backup.GetGroupDirectory(s.directory, group), s.newProgressWriter(ctx), func(content io.Reader) error {
+		return part.ReadHistory(content, visit)
+	})
+}
+
+func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirectory string) error {
+	// A node makes the files executable when it verifies them.
+	return s.extractFiles(ctx, s.directory, s.ListExecutables(group), dataDirectory)
+}
+
+// loadState extracts a group's state files into stateDirectory, loads them and compares them with the manifest.
+func (s *Source) loadState(ctx context.Context, group int, stateDirectory, workingDirectory string, use func(*replica.LoadedCheckpoint) error) error {
+	part := &s.Groups[group]
+	if err := s.extractFiles(ctx, backup.GetGroupDirectory(s.directory, group), part.StateFiles, stateDirectory); err != nil {
+		return err
+	}
+	loaded, err := replica.LoadCheckpoint(replica.Config{
+		Self: platform.NodeID{Group: group}, GroupCount: len(s.Groups), FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: workingDirectory,
+	}, stateDirectory)
+	if err != nil {
+		return fmt.Errorf("load the state of group %d: %w", group, err)
+	}
+	if cut := backup.NewCut(loaded.Describe()); !reflect.DeepEqual(cut, part.Cut) {
+		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
+	} else {
+		err = use(loaded)
+	}
+	return errors.Join(err, loaded.Close())
+}
+
+func (s *Source) extractFiles(ctx context.Context, sourceDirectory string, files []backup.File, targetDirectory string) error {
+	for _, file := range files {
+		path := filepath.Join(targetDirectory, file.Name)
+		if err := disk.MakeDirectoriesDurably(disk.OS{}, filepath.Dir(path)); err != nil {
+			return err
+		}
+		err := disk.StreamFileAtomically(disk.OS{}, path, func(output io.Writer) error {
+			return file.Read(sourceDirectory, s.newProgressWriter(ctx), func(content io.Reader) error {
+				_, err := io.Copy(output, content)
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// progressWriter reports the bytes that it gets, and fails once its context has ended.
+type progressWriter struct {
+	ctx        context.Context
+	onProgress func(int)
+}
+
+func (s *Source) newProgressWriter(ctx context.Context) io.Writer {
+	return progressWriter{ctx, s.OnProgress}
+}
+
+func (w progressWriter) Write(data []byte) (int, error) {
+	if w.onProgress != nil {
+		w.onProgress(len(data))
+	}
+	return len(data), w.ctx.Err()
+}

@@ -1,0 +1,110 @@
+package credentials
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Node holds the credentials of one node. It is safe for concurrent use.
+type Node struct {
+	// Tokens verifies the tokens of clients.
+	Tokens *token.Verifier
+
+	directory   string
+	clusterID   string
+	self        platform.NodeID
+	authorities *x509.CertPool
+	certificate atomic.Pointer[tls.Certificate]
+}
+
+// LoadNode reads the directory of the node self, and checks that its certificate is valid and is that node's.
+func LoadNode(directory, clusterID string, self platform.NodeID) (*Node, error) {
+	authority, _, authorityErr := readAuthority(directory)
+	tokenKey, keyErr := readBlock[ed25519.PublicKey](directory, tokenPublicKeyFileName, x509.ParsePKIXPublicKey)
+	if err := errors.Join(authorityErr, keyErr); err != nil {
+		return nil, err
+	}
+	node := &Node{Tokens: token.NewVerifier(tokenKey, clusterID), directory: directory, clusterID: clusterID, self: self, authorities: x509.NewCertPool()}
+	node.authorities.AddCert(authority)
+	if err := node.ReloadCertificate(); err != nil {
+		return nil, err
+	}
+	return node, nil
+}
+
+// ReloadCertificate reads the certificate again, for later connections. After an error the previous one stays in use.
+func (n *Node) ReloadCertificate() error {
+	path := filepath.Join(n.directory, nodeFileName)
+	content, err := readTextFile(path)
+	if err != nil {
+		return fmt.Errorf("%w; a node's credentials are in %s", err, GetNodeDirectory("CREDENTIALS", n.self))
+	}
+	certificate, err := tls.X509KeyPair(content, content)
+	if err == nil {
+		err = checkNodeID(certificate.Leaf, n.clusterID, n.self)
+	}
+	if err == nil {
+		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName})
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	n.certificate.Store(&certificate)
+	return nil
+}
+
+// GetExpiryTime returns the end of the validity of the certificate in use.
+func (n *Node) GetExpiryTime() time.Time { return n.certificate.Load().Leaf.NotAfter }
+
+func (n *Node) newTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
+		// Small first records would multiply the system calls of each batch.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// NewMutualTLSConfig returns the configuration for both ends of a connection between two nodes of the cluster.
+func (n *Node) NewMutualTLSConfig() *tls.Config {
+	config := n.newTLSConfig()
+	config.ServerName, config.RootCAs = nodeServerName, n.authorities
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, n.authorities
+	config.SessionTicketsDisabled = true
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := parseNodeID(state.PeerCertificates[0], n.clusterID)
+		return err
+	}
+	return config
+}
+
+// NewAPIServerTLSConfig returns the configuration of the client port. A connection has a verified
+// certificate chain only if it comes from a node of the cluster.
+func (n *Node) NewAPIServerTLSConfig() *tls.Config {
+	forClients, forNodes := n.newTLSConfig(), n.NewMutualTLSConfig()
+	forClients.MinVersion = tls.VersionTLS12
+	forClients.NextProtos = []string{"h2", "http/1.1"}
+	forNodes.NextProtos = forClients.NextProtos
+	forClients.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == nodeServerName {
+			return forNodes, nil
+		}
+		return nil, nil
+	}
+	return forClients
+}
+
+// VerifyPeer checks that the other end of a connection from NewMutualTLSConfig is the node peer.
+func (n *Node) VerifyPeer(state tls.ConnectionState, peer platform.NodeID) error {
+	return checkNodeID(state.PeerCertificates[0], n.clusterID, peer)
+}

@@ -1,0 +1,202 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+const (
+	// LeaseDuration is how long a node relies on a synchronization, counted from its start. A write that
+	// misses a node waits that long.
+	LeaseDuration = 5 * time.Second
+	// leaseMargin covers clocks that run at different rates.
+	leaseMargin     = 100 * time.Millisecond
+	roundInterval   = time.Second
+	retryInterval   = 100 * time.Millisecond
+	exchangeTimeout = 2 * time.Second
+	// maxLeaseWait is how long a request waits for a synchronization before it is refused.
+	maxLeaseWait = 2 * time.Second
+)
+
+// Peer is the registry of another node.
+type Peer interface {
+	ExchangeEntries(context.Context, *reprisev1.ExchangeEntriesRequest) (*reprisev1.ExchangeEntriesResponse, error)
+}
+
+// Config describes the registry of one node.
+type Config struct {
+	Store      *Store
+	Self       platform.NodeID
+	GroupCount int
+	// GetPeer is called for each exchange, so a node's address may change.
+	GetPeer func(platform.NodeID) Peer
+}
+
+// Registry keeps a Store synchronized with the other nodes. It is safe for concurrent use.
+//
+// Invariant: while IsCurrent holds, the store has every entry whose PutEntries has returned.
+type Registry struct {
+	*Store
+	config Config
+	lease  atomic.Pointer[lease]
+}
+
+// lease is immutable.
+type lease struct {
+	// startTime is the start of the latest successful synchronization.
+	startTime time.Time
+	// renewed is closed when the lease is replaced.
+	renewed chan struct{}
+}
+
+// New returns a Registry that is not current until Run has synchronized it.
+func New(config Config) *Registry {
+	registry := &Registry{Store: config.Store, config: config}
+	registry.lease.Store(&lease{renewed: make(chan struct{})})
+	return registry
+}
+
+// IsCurrent reports whether the store has every acknowledged entry.
+func (r *Registry) IsCurrent() bool { return r.GetRemainingLease() > 0 }
+
+// GetRemainingLease returns how long IsCurrent holds without a further synchronization.
+func (r *Registry) GetRemainingLease() time.Duration {
+	return LeaseDuration - min(time.Since(r.lease.Load().startTime), LeaseDuration)
+}
+
+// WaitUntilCurrent returns UNAVAILABLE if IsCurrent does not hold within a short time.
+func (r *Registry) WaitUntilCurrent(ctx context.Context) *reprisev1.Error {
+	if r.IsCurrent() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxLeaseWait)
+	defer cancel()
+	for renewed := r.lease.Load().renewed; !r.IsCurrent(); renewed = r.lease.Load().renewed {
+		select {
+		case <-renewed:
+		case <-ctx.Done():
+			return r.NewUnsynchronizedError()
+		}
+	}
+	return nil
+}
+
+// NewUnsynchronizedError describes a registry that is not current.
+func (r *Registry) NewUnsynchronizedError() *reprisev1.Error {
+	return reprisev1.NewError(rpc.Unavailable, "node %v reaches no majority of group %d or of another group, so it may not know every revoked token",
+		r.config.Self, r.config.Self.Group)
+}
+
+// Run synchronizes until ctx ends. A round costs one small request to each peer in the group and one to another group.
+func (r *Registry) Run(ctx context.Context) {
+	var gossip sync.WaitGroup
+	defer gossip.Wait()
+	for ctx.Err() == nil {
+		delay := retryInterval
+		if r.synchronizeStore(ctx) {
+			delay = roundInterval
+			if r.config.GroupCount > 1 {
+				gossip.Go(func() {
+					r.exchangeWithNode(ctx, platform.NodeID{Group: r.selectOtherGroup(), Slot: rand.N(platform.GroupSize)}, nil)
+				})
+			}
+		}
+		contexttime.Sleep(ctx, delay)
+	}
+}
+
+func (r *Registry) selectOtherGroup() int {
+	return (r.config.Self.Group + 1 + rand.N(r.config.GroupCount-1)) % r.config.GroupCount
+}
+
+// synchronizeStore reads a quorum of the node's group or, if that is not quick, of another, and renews the lease.
+func (r *Registry) synchronizeStore(ctx context.Context) bool {
+	startTime := time.Now()
+	results, pendingCount := make(chan bool, 2), 1
+	go func() { results <- r.readQuorum(ctx, r.config.Self.Group) }()
+	var fallback <-chan time.Time
+	if r.config.GroupCount > 1 {
+		fallback = time.After(retryInterval)
+	}
+	for pendingCount > 0 || fallback != nil {
+		select {
+		case <-fallback:
+			fallback, pendingCount = nil, pendingCount+1
+			go func() { results <- r.readQuorum(ctx, r.selectOtherGroup()) }()
+		case hasQuorum := <-results:
+			if pendingCount--; hasQuorum {
+				r.renewLease(startTime)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *Registry) renewLease(startTime time.Time) {
+	// A store that cannot be written is current all the same. It acknowledges no write.
+	_ = r.MarkIntact()
+	for {
+		previous := r.lease.Load()
+		if !startTime.After(previous.startTime) {
+			return
+		}
+		if r.lease.CompareAndSwap(previous, &lease{startTime: startTime, renewed: make(chan struct{})}) {
+			close(previous.renewed)
+			return
+		}
+	}
+}
+
+// readQuorum merges the entries of a majority of intact nodes of group. After a power cut no node is
+// intact, and all five are needed: at least one of them has each entry, unless three disks were lost.
+func (r *Registry) readQuorum(ctx context.Context, group int) bool {
+	answers := make(chan *reprisev1.ExchangeEntriesResponse, platform.GroupSize)
+	for slot := range platform.GroupSize {
+		go func() { answers <- r.exchangeWithNode(ctx, platform.NodeID{Group: group, Slot: slot}, nil) }()
+	}
+	answerCount, intactCount := 0, 0
+	for range platform.GroupSize {
+		if answer := <-answers; answer != nil {
+			if answerCount++; answer.Intact {
+				intactCount++
+			}
+		}
+		if intactCount >= platform.Majority {
+			return true
+		}
+	}
+	return answerCount == platform.GroupSize
+}
+
+// exchangeWithNode sends entries to the node id, merges what that node has, and gives it what it lacks. It returns
+// nil if the node did not answer.
+func (r *Registry) exchangeWithNode(ctx context.Context, id platform.NodeID, entries []*reprisev1.RegistryEntry) *reprisev1.ExchangeEntriesResponse {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	var peer Peer = r
+	if id != r.config.Self {
+		peer = r.config.GetPeer(id)
+	}
+	response, err := peer.ExchangeEntries(ctx, &reprisev1.ExchangeEntriesRequest{Version: formatVersion, Digest: r.state.Load().digest, Entries: entries})
+	if err != nil {
+		return nil
+	}
+	if len(response.Entries) > 0 {
+		_ = r.Merge(response.Entries) // ExchangeEntries reports and retries a failed write.
+	}
+	if current := r.state.Load(); !bytes.Equal(current.digest, response.Digest) {
+		// The next round repeats this if it fails.
+		_, _ = peer.ExchangeEntries(ctx, &reprisev1.ExchangeEntriesRequest{Version: formatVersion, Digest: current.digest, Entries: current.sorted})
+	}
+	return response
+}

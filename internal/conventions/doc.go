@@ -1,2 +1,0 @@
-// Package conventions holds the tests that enforce the layers of docs/architecture.md on the source code.
-package conventions

@@ -1,0 +1,73 @@
+// Package formatversion lists the versions of the replicated format: log entries, the behavior of Apply,
+// snapshots and the messages between groups.
+//
+// A group's active version is replicated state. Under each supported version, an executable must write the same
+// bytes and compute the same state hash as every other executable that supports it. A change to any of these
+// therefore gets a new constant here, and is guarded by engine.State.GetFormatVersion.
+package formatversion
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The format versions. docs/upgrade.md describes each.
+const (
+	// Min is the lowest version that this source tree supports.
+	Min = 1
+	// TimerMargins keeps a log time that lags from shortening new deadlines, timeouts and TTLs.
+	TimerMargins = 2
+	// Backups adds backup epochs and the pause after a restore.
+	Backups = 2
+	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
+	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
+	Ordering = 3
+	// StartReservations checks and reserves the ID of a program's start before its transaction commits.
+	StartReservations = 3
+	// Configuration replicates the shard map, the endpoint declarations and the settings that affect results.
+	Configuration = 3
+	// FetchStates replicates the progress of fetches.
+	FetchStates = 3
+	// WorkerProtocol2 admits executables of worker protocol 2, which a node of an earlier release cannot run.
+	WorkerProtocol2 = 3
+	// Confirmations hashes the outputs of each entry, which the leader releases once a peer has had the same hash.
+	Confirmations = 3
+	// FetchAttestations holds a request back until the executions of two replicas have issued it.
+	FetchAttestations = 3
+	// CheckedCursors makes the outcome stream issue cursors with a checksum, which an earlier release cannot read.
+	CheckedCursors = 3
+	// Latest is the highest version that this source tree implements.
+	Latest = 3
+)
+
+// limit, if the linker sets it, builds an executable that behaves like an earlier release. Upgrade tests use it.
+var limit string
+
+var maxVersion = parseLimit()
+
+func parseLimit() uint32 {
+	if limit == "" {
+		return Latest
+	}
+	version, err := strconv.ParseUint(limit, 10, 32)
+	if err != nil || version < Min || version > Latest {
+		panic(fmt.Sprintf("formatversion: the linker has set limit to %q, expected %d to %d", limit, Min, Latest))
+	}
+	return uint32(version)
+}
+
+// GetMax returns the highest version that the running executable supports.
+func GetMax() uint32 { return maxVersion }
+
+// CheckSupported returns an error that matches platform.ErrUnsupportedFormat unless the running executable
+// supports version.
+func CheckSupported(version uint32) error {
+	if version >= Min && version <= maxVersion {
+		return nil
+	}
+	return fmt.Errorf("%w: it has format version %d, but release %s supports %d to %d; the data is intact, so use a release that supports version %d",
+		platform.ErrUnsupportedFormat, version, buildinfo.GetVersion(), Min, maxVersion, version)
+}

@@ -1,0 +1,181 @@
+// Package programtext describes the operations and effects of programs, and the values in them, for people.
+package programtext
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+var kindNames = map[keyspace.Kind]string{
+	keyspace.Counter: "counter", keyspace.Map: "map", keyspace.Channel: "channel", keyspace.Topic: "topic",
+}
+
+// FormatAddressKind returns "counter", "map", "channel" or "topic".
+func FormatAddressKind(address []byte) string { return kindNames[keyspace.GetKind(address)] }
+
+// FormatAddress returns the kind, the name and the quoted key of an address.
+func FormatAddress(address []byte) string {
+	name, keyParts := keyspace.SplitAddress(address)
+	return FormatKey(FormatAddressKind(address), name, keyParts)
+}
+
+// FormatKey is FormatAddress for the parts of an address.
+func FormatKey(kind, name string, keyParts []string) string {
+	quoted := make([]string, len(keyParts))
+	for index, part := range keyParts {
+		quoted[index] = strconv.Quote(part)
+	}
+	return fmt.Sprintf("%s %s[%s]", kind, name, strings.Join(quoted, ", "))
+}
+
+// FormatPayload returns an encoded value as JSON, or in hexadecimal if it is malformed.
+func FormatPayload(data []byte) string {
+	text, err := payload.ToJSON(data)
+	if err != nil {
+		return fmt.Sprintf("0x%x", data)
+	}
+	return string(text)
+}
+
+// FormatFilters returns the sender and the attributes of a message or a receiver, each after a space.
+func FormatFilters(sender string, attributes []*programpb.Attribute) (text string) {
+	if sender != "" {
+		text = fmt.Sprintf(" from %q", sender)
+	}
+	for _, attribute := range attributes {
+		text += fmt.Sprintf(" with %s=%q", attribute.Name, attribute.Value)
+	}
+	return text
+}
+
+func convertDuration(microseconds int64) time.Duration {
+	return time.Duration(microseconds) * time.Microsecond
+}
+
+// FormatOperation returns a noun phrase for what an operation waits for.
+func FormatOperation(operation *programpb.Operation) string {
+	switch operation.Kind {
+	case programpb.OperationKind_OPERATION_KIND_RESERVE:
+		return fmt.Sprintf("a reservation of %d on %s", operation.Amount, FormatAddress(operation.Address))
+	case programpb.OperationKind_OPERATION_KIND_SELECT:
+		var cases []string
+		for _, c := range operation.Cases {
+			cases = append(cases, "a message on "+FormatAddress(c.Address)+FormatFilters(c.Sender, c.Attributes))
+		}
+		if operation.Timeout > 0 {
+			cases = append(cases, fmt.Sprint("a timeout of ", convertDuration(operation.Timeout)))
+		}
+		return strings.Join(cases, " or ")
+	case programpb.OperationKind_OPERATION_KIND_FETCH:
+		return fmt.Sprintf("the reply of endpoint %s to %s", operation.Endpoint, operation.Body)
+	case programpb.OperationKind_OPERATION_KIND_LOCK:
+		mode := "a shared"
+		if operation.Exclusive {
+			mode = "an exclusive"
+		}
+		if operation.Timeout == 0 {
+			return fmt.Sprintf("%s lock on %s", mode, FormatAddress(operation.Address))
+		}
+		return fmt.Sprintf("%s lock on %s within %v", mode, FormatAddress(operation.Address), convertDuration(operation.Timeout))
+	case programpb.OperationKind_OPERATION_KIND_READ:
+		return "the value of " + FormatAddress(operation.Address)
+	case programpb.OperationKind_OPERATION_KIND_NOW:
+		return "the time"
+	case programpb.OperationKind_OPERATION_KIND_RANDOM:
+		return "a random seed"
+	}
+	return operation.Kind.String()
+}
+
+// FormatEffect returns an imperative phrase for an effect.
+func FormatEffect(effect *programpb.Effect) string {
+	var text string
+	switch effect.Kind {
+	case programpb.EffectKind_EFFECT_KIND_ADD:
+		return fmt.Sprintf("add %d to %s", effect.Delta, FormatAddress(effect.Address))
+	case programpb.EffectKind_EFFECT_KIND_WRITE:
+		if len(effect.Value) == 0 {
+			return "delete " + FormatAddress(effect.Address)
+		}
+		return fmt.Sprintf("set %s to %s", FormatAddress(effect.Address), FormatPayload(effect.Value))
+	case programpb.EffectKind_EFFECT_KIND_MESSAGE:
+		text = fmt.Sprintf("send %s to %s%s", FormatPayload(effect.Value), FormatAddress(effect.Address), FormatFilters(effect.Sender, effect.Attributes))
+	case programpb.EffectKind_EFFECT_KIND_START:
+		text = fmt.Sprintf("start %s on %s", effect.Program, FormatPayload(effect.Value))
+	}
+	text += fmt.Sprintf(" with ID %q", effect.Id)
+	if effect.Consumers != 0 {
+		text += fmt.Sprintf(" for %d consumers", effect.Consumers)
+	}
+	if effect.Duration != 0 {
+		text += fmt.Sprint(", expiring after ", convertDuration(effect.Duration))
+	}
+	return text
+}
+
+// FormatEnding returns a verb phrase for the end of an execution, without its effects.
+func FormatEnding(completion *programpb.Completion) string {
+	if completion.ErrorCode != "" {
+		return fmt.Sprintf("aborts with %s (%s)", completion.ErrorCode, completion.ErrorMessage)
+	}
+	return "commits with the result " + FormatPayload(completion.Result)
+}
+
+// FindDifference returns a verb phrase for each of two completions, at the first part in which they differ.
+func FindDifference(first, second *programpb.Completion) (firstText, secondText string) {
+	if first.ErrorCode == "" && second.ErrorCode == "" {
+		for index := range max(len(first.Effects), len(second.Effects)) {
+			if index >= min(len(first.Effects), len(second.Effects)) ||
+				!bytes.Equal(wire.Encode(first.Effects[index]), wire.Encode(second.Effects[index])) {
+				return formatEffectAt(first, index), formatEffectAt(second, index)
+			}
+		}
+	}
+	return FormatEnding(first), FormatEnding(second)
+}
+
+func formatEffectAt(completion *programpb.Completion, index int) string {
+	if index >= len(completion.Effects) {
+		return fmt.Sprintf("has no effect %d", index)
+	}
+	return fmt.Sprintf("has effect %d: %s", index, FormatEffect(completion.Effects[index]))
+}
+
+// FormatChoice describes a recorded answer, or the marker of a rejection.
+func FormatChoice(choice *programpb.Choice) string {
+	if rejection := choice.Rejection; rejection != nil {
+		return fmt.Sprintf("operation %d (rejection): the message is invalid and was not consumed: %s",
+			rejection.Operation, rejection.Reason)
+	}
+	text := fmt.Sprintf("operation %d (%s): %s", choice.Operation, FormatEnum(choice.Kind), FormatEnum(choice.Status))
+	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK && choice.Number == 0 {
+		return text
+	}
+	switch choice.Kind {
+	case programpb.OperationKind_OPERATION_KIND_SELECT:
+		return fmt.Sprintf("%s, case %d, message %q%s: %s", text, choice.CaseIndex, choice.MessageId,
+			FormatFilters(choice.Sender, choice.Attributes), FormatPayload(choice.Value))
+	case programpb.OperationKind_OPERATION_KIND_FETCH:
+		return fmt.Sprintf("%s, HTTP %d: %s", text, choice.Number, choice.Value)
+	case programpb.OperationKind_OPERATION_KIND_LOCK, programpb.OperationKind_OPERATION_KIND_READ:
+		if len(choice.Value) > 0 {
+			return text + ", " + FormatPayload(choice.Value)
+		} else if choice.Number != 0 {
+			return fmt.Sprint(text, ", ", choice.Number)
+		}
+		return text + ", absent or zero"
+	case programpb.OperationKind_OPERATION_KIND_NOW:
+		return text + ", " + time.UnixMicro(choice.Number).UTC().Format(time.RFC3339Nano)
+	case programpb.OperationKind_OPERATION_KIND_RANDOM:
+		return fmt.Sprintf("%s, %x", text, choice.Value)
+	}
+	return text
+}

@@ -1,0 +1,107 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/freight/feed"
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/eventloop"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	feedVariable  = "REPRISE_BENCHMARK_FEED"
+	burstInterval = 4 * time.Millisecond
+)
+
+var quoteRequest = []byte(`{"contract":"c-1234567","lane":"CNSHA-NLRTM"}`)
+
+// TestMain runs the feed if feedVariable is set. It is a separate process so that its CPU time is not
+// counted as the client's.
+func TestMain(m *testing.M) {
+	if os.Getenv(feedVariable) == "" {
+		os.Exit(m.Run())
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	server, err := feed.NewServer(privateKey.Seed(), feed.Behavior{Latency: trace.DefaultFeedLatency})
+	if err != nil {
+		panic(err)
+	}
+	fmt.Println("http://" + listener.Addr().String() + feed.QuotePath)
+	panic(server.Serve(context.Background(), listener))
+}
+
+// BenchmarkFetch issues b.N signed requests at a fixed rate from an event loop, in bursts like a leader.
+// Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
+func BenchmarkFetch(b *testing.B) {
+	_, url := testkit.StartHelperProcess(b, feedVariable+"=1", "GOMAXPROCS=8")
+	for _, rate := range []int{30_000, 100_000} {
+		for _, depth := range []int{1, feed.PipelineDepth} {
+			b.Run(fmt.Sprintf("rate=%d/depth=%d", rate, depth), func(b *testing.B) {
+				loop := eventloop.New()
+				settings := topology.Endpoint{URL: url, PublicKeys: publicKeys, Idempotent: true, PipelineDepth: depth}
+				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), int(float64(rate)*burstInterval.Seconds()))
+			})
+		}
+	}
+}
+
+func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burstSize int) {
+	// The first 500 ms after the feed's first reply open the connections and are not measured.
+	warmUpCount := 125 * burstSize
+	var (
+		sentCount, inFlightCount int
+		startTime, startCPUTime  time.Duration
+		latencies                []time.Duration
+		sendDue                  func()
+	)
+	send := func(index int, done func()) {
+		request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: strconv.Itoa(index), Body: quoteRequest}
+		fetcher.Fetch(request, func(result platform.FetchResult) {
+			if result.Status != platform.FetchReplied {
+				loop.Restart(fmt.Errorf("status %d: %s", result.Status, result.Detail))
+			}
+			done()
+		})
+	}
+	endpoint, _ := fetcher.GetEndpoint(endpointName)
+	sendDue = func() {
+		for ; sentCount < warmUpCount+b.N && inFlightCount < endpoint.MaxConcurrency; sentCount++ {
+			index, scheduledTime := sentCount, startTime+time.Duration(sentCount/burstSize)*burstInterval
+			if scheduledTime > loop.Now() {
+				break
+			}
+			if index == warmUpCount {
+				startCPUTime = testkit.GetCPUTime()
+			}
+			inFlightCount++
+			send(index, func() {
+				if inFlightCount--; index >= warmUpCount {
+					latencies = append(latencies, loop.Now()-scheduledTime)
+				}
+				if len(latencies) == b.N {
+					loop.Restart(nil)
+				}
+			})
+		}
+		loop.After(burstInterval-(loop.Now()-startTime)%burstInterval, sendDue)
+	}
+	send(0, func() {
+		startTime = loop.Now()
+		sendDue()
+	})
+	testkit.RequireNoError(b, loop.Run(context.Background(), nil))
+	testkit.ReportCPUTime(b, startCPUTime, b.N)
+	testkit.ReportPercentiles(b, latencies)
+}

@@ -1,0 +1,143 @@
+// Package fetch implements platform.Fetcher over HTTP. Each request is attempted exactly once: it is
+// never resent, and redirects are not followed.
+package fetch
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// Defaults for the zero values of topology.Endpoint.
+const (
+	DefaultTimeout        = topology.DefaultEndpointTimeout
+	DefaultMaxConcurrency = 2048
+)
+
+// Config describes a Client.
+type Config struct {
+	Endpoints map[string]topology.Endpoint
+	// Post runs a callback on the loop. It is called from any goroutine, also the loop, and must not block.
+	Post func(func())
+	// Logger may be nil.
+	Logger *slog.Logger
+	// TLS, unless nil, replaces the default settings for https, such as the system's root certificates.
+	TLS *tls.Config
+}
+
+// Client sends requests to the configured endpoints. It is safe for concurrent use.
+type Client struct {
+	config Config
+	// endpoints points to an immutable map.
+	endpoints atomic.Pointer[map[string]*endpoint]
+	// localSettings and replicated are what endpoints is derived from. They are confined to the loop.
+	localSettings map[string]resolvedSettings
+	replicated    *enginepb.Configuration
+
+	// ctx ends at Close, which closes every connection.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+var _ platform.Fetcher = (*Client)(nil)
+
+// call is one request on its way through a worker and, if its reply is signed, a verification queue.
+type call struct {
+	request platform.FetchRequest
+	result  platform.FetchResult
+	done    func(platform.FetchResult)
+}
+
+// isSuccessful reports whether the call has a 2xx reply, the only kind that is signed.
+func (c *call) isSuccessful() bool {
+	return c.result.Status == platform.FetchReplied && httpstatus.IsSuccess(c.result.HTTPStatus)
+}
+
+// postResults completes calls with one callback.
+func (c *Client) postResults(calls ...*call) {
+	c.config.Post(func() {
+		for _, call := range calls {
+			call.done(call.result)
+		}
+	})
+}
+
+// New validates the endpoints. It opens connections only when requests need them.
+func New(config Config) (*Client, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	client := &Client{config: config}
+	client.endpoints.Store(&map[string]*endpoint{})
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	activate, err := client.PrepareEndpoints(config.Endpoints)
+	if err != nil {
+		client.Close()
+		return nil, err
+	}
+	activate()
+	return client, nil
+}
+
+func (c *Client) getEndpoints() map[string]*endpoint { return *c.endpoints.Load() }
+
+// GetEndpoint implements platform.Fetcher.
+func (c *Client) GetEndpoint(name string) (platform.Endpoint, bool) {
+	endpoint, ok := c.getEndpoints()[name]
+	if !ok {
+		return platform.Endpoint{}, false
+	}
+	return endpoint.Endpoint, true
+}
+
+// Fetch implements platform.Fetcher. The caller must not modify request.Body until done is called.
+// The status is FetchNotSent if the endpoint is unknown, has MaxConcurrency requests in flight, or
+// cannot be connected to, and if the idempotency key cannot be sent unchanged in a header.
+func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
+	call := &call{request: request, done: done}
+	var err error
+	if endpoint, ok := c.getEndpoints()[request.Endpoint]; !ok {
+		err = fmt.Errorf("endpoint %q is not configured", request.Endpoint)
+	} else if !isValidIdempotencyKey(request.IdempotencyKey) {
+		err = fmt.Errorf("idempotency key %q is empty, has a control character, or starts or ends with a space", request.IdempotencyKey)
+	} else {
+		err = endpoint.dispatchCall(call)
+	}
+	if err != nil {
+		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}
+		c.postResults(call)
+	}
+}
+
+// VerifyReply implements platform.Fetcher. The endpoint must be configured and have no Problem. One without keys
+// accepts every reply.
+func (c *Client) VerifyReply(
+	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
+) {
+	reply.Status, reply.Detail = platform.FetchReplied, ""
+	c.getEndpoints()[request.Endpoint].deliverResults([]*call{{request: request, result: reply, done: done}})
+}
+
+// Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
+func (c *Client) Close() {
+	for _, endpoint := range c.getEndpoints() {
+		endpoint.close()
+	}
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+func isValidIdempotencyKey(key string) bool {
+	isControl := func(character rune) bool { return character < ' ' || character == 0x7f }
+	return key != "" && key[0] != ' ' && key[len(key)-1] != ' ' && !strings.ContainsFunc(key, isControl)
+}

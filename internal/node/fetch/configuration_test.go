@@ -1,0 +1,86 @@
+package fetch
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func declareEndpoint(client *Client, declared *enginepb.EndpointDeclaration) {
+	declared.Name = endpointName
+	client.SetConfiguration(&enginepb.Configuration{Endpoints: []*enginepb.EndpointDeclaration{declared}})
+}
+
+func TestDeclarationGetsLocalSecretsOnlyForTheirOrigin(t *testing.T) {
+	requests := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		requests <- fmt.Sprint(request.URL, " ", request.Header["Authorization"], request.Header["X-Local"])
+	}))
+	t.Cleanup(server.Close)
+	otherURL, _ := startScriptedServer(t)
+	headers := map[string]string{"authorization": "token", "X-Local": "1"}
+	secretNames := []string{"?", "Authorization"}
+	for name, test := range map[string]struct {
+		localURL    string
+		secretNames []string
+		// expectedRequest is empty if nothing may be sent.
+		expectedRequest string
+	}{
+		"another path":                 {server.URL + "/mistyped?key=1", secretNames, "/pay?key=1 [token] []"},
+		"another port without secrets": {otherURL, nil, "/pay [] []"},
+		"another port":                 {otherURL, secretNames, ""},
+		"another scheme":               {strings.Replace(server.URL, "http", "https", 1) + "/pay?key=1", secretNames, ""},
+		"a query that the file lacks":  {server.URL + "/pay", secretNames, ""},
+		"a header that the file lacks": {server.URL + "/pay", []string{"X-Api-Key"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := newClient(t, Config{}, topology.Endpoint{URL: test.localURL, Headers: headers, Idempotent: true})
+			declareEndpoint(client, &enginepb.EndpointDeclaration{Url: server.URL + "/pay", SecretNames: test.secretNames})
+			endpoint, _ := client.GetEndpoint(endpointName)
+			if endpoint.Idempotent || (endpoint.Problem != "") != (test.expectedRequest == "") {
+				t.Fatalf("the endpoint is %+v", endpoint)
+			}
+			if test.expectedRequest == "" {
+				expectStatus(t, startFetch(client, "key"), platform.FetchNotSent)
+				return
+			}
+			expectStatus(t, startFetch(client, "key"), platform.FetchReplied)
+			if request := testkit.Receive(t, requests); request != test.expectedRequest {
+				t.Errorf("the request is %q, expected %q", request, test.expectedRequest)
+			}
+		})
+	}
+}
+
+func TestKeptReplyIsVerifiedWithThePresentKeys(t *testing.T) {
+	request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: "key", Body: []byte(`{"lane":"a"}`)}
+	url, requests := startScriptedServer(t)
+	client := newClient(t, Config{}, topology.Endpoint{URL: url})
+	setKey := func(key ed25519.PrivateKey) {
+		declareEndpoint(client, &enginepb.EndpointDeclaration{Url: url, PublicKeys: [][]byte{key[ed25519.SeedSize:]}})
+	}
+	setKey(ed25519.NewKeyFromSeed([]byte(strings.Repeat("x", ed25519.SeedSize))))
+	results := startFetch(client, request.IdempotencyKey)
+	testkit.Receive(t, requests).sendReply(fmt.Sprintf("HTTP/1.1 200 OK\r\n%s: %s\r\nContent-Length: 2\r\n\r\n{}",
+		signing.SignatureHeader, signReply(request.IdempotencyKey, request.Body, []byte("{}"))))
+	reply := expectStatus(t, results, platform.FetchInvalidSignature)
+	verifyReply := func() <-chan platform.FetchResult {
+		results := make(chan platform.FetchResult, 1)
+		client.VerifyReply(request, reply, func(result platform.FetchResult) { results <- result })
+		return results
+	}
+	expectStatus(t, verifyReply(), platform.FetchInvalidSignature)
+	setKey(privateKey)
+	expectStatus(t, verifyReply(), platform.FetchReplied)
+	request.IdempotencyKey = "another key"
+	expectStatus(t, verifyReply(), platform.FetchInvalidSignature)
+}

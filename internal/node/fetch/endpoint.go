@@ -1,0 +1,243 @@
+package fetch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// idleCheckInterval closes a connection after two to four idle seconds. That is below the keep-alive
+	// timeout of most servers, so a server rarely closes a connection while a request is on its way.
+	idleCheckInterval = 2 * time.Second
+	// maxPipelineBytes keeps several requests within a socket's buffers, so that their write cannot wait
+	// for a server that itself waits until its replies are read.
+	maxPipelineBytes = 32 << 10
+	warningInterval  = 10 * time.Second
+)
+
+// endpoint is a pool of workers. A worker is a goroutine that owns at most one connection and has at
+// most one pipeline in flight: up to pipelineDepth requests that it sends in one write.
+type endpoint struct {
+	platform.Endpoint
+	client        *Client
+	name          string
+	settings      resolvedSettings
+	target        *target
+	pipelineDepth int
+	// verification is nil if the endpoint has no keys.
+	verification *verificationQueue
+
+	mutex sync.Mutex
+	// idleWorkers is a stack of the workers' input channels. Reusing the top lets the surplus expire.
+	idleWorkers []chan []*call
+	// unusedWorkerCount is the least length of idleWorkers since the last idle check.
+	unusedWorkerCount int
+	// openPipeline holds the calls that no worker has yet. They count as in flight.
+	openPipeline      []*call
+	openPipelineBytes int
+	inFlightCount     int
+	lastWarningTime   time.Time
+	isClosed          bool
+}
+
+// newEndpoint returns an endpoint with a Problem if settings are unusable. Those of a validated file never are.
+func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoint {
+	e := &endpoint{
+		Endpoint: platform.Endpoint{
+			Idempotent:     settings.Idempotent,
+			MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency),
+			Timeout:        cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
+			KeyRetention:   time.Duration(settings.KeyRetention),
+			PublicKeys:     fmt.Sprint(settings.PublicKeys),
+			Problem:        settings.problem,
+		},
+		client:        client,
+		name:          name,
+		settings:      settings,
+		pipelineDepth: settings.PipelineDepth,
+	}
+	var err error
+	e.target, err = newTarget(settings, client.config.TLS)
+	if err == nil && len(settings.PublicKeys) > 0 {
+		e.verification = &verificationQueue{client: client}
+		e.verification.verifier, err = signing.NewVerifier(settings.PublicKeys)
+	}
+	if err != nil {
+		e.Problem = fmt.Sprintf("the declaration of endpoint %q is invalid: %v", name, err)
+	}
+	return e
+}
+
+func (e *endpoint) hasSettings(settings resolvedSettings) bool {
+	return reflect.DeepEqual(e.settings, settings)
+}
+
+// dispatchCall adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
+// the loop's current one, so a burst of requests shares few writes and a single request waits for no timer.
+func (e *endpoint) dispatchCall(dispatched *call) error {
+	if e.Problem != "" {
+		return errors.New(e.Problem)
+	}
+	e.mutex.Lock()
+	if e.isClosed {
+		e.mutex.Unlock()
+		return errors.New("the fetch client is closed")
+	}
+	if e.inFlightCount == e.MaxConcurrency {
+		e.mutex.Unlock()
+		return fmt.Errorf("max_concurrency of %d requests is reached", e.MaxConcurrency)
+	}
+	e.inFlightCount++
+	requestBytes := len(e.target.requestPrefix) + len(dispatched.request.IdempotencyKey) + len(dispatched.request.Body)
+	if e.openPipelineBytes+requestBytes > maxPipelineBytes {
+		e.sendPipelineLocked()
+	}
+	e.openPipeline, e.openPipelineBytes = append(e.openPipeline, dispatched), e.openPipelineBytes+requestBytes
+	if len(e.openPipeline) >= e.pipelineDepth {
+		e.sendPipelineLocked()
+	}
+	isFirst := len(e.openPipeline) == 1
+	e.mutex.Unlock()
+	if isFirst {
+		e.client.config.Post(e.sendPipeline)
+	}
+	return nil
+}
+
+func (e *endpoint) sendPipeline() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sendPipelineLocked()
+}
+
+// sendPipelineLocked passes the open pipeline, if any, to an idle or a new worker.
+func (e *endpoint) sendPipelineLocked() {
+	if len(e.openPipeline) == 0 {
+		return
+	}
+	var pipelines chan []*call
+	if topIndex := len(e.idleWorkers) - 1; topIndex >= 0 {
+		pipelines, e.idleWorkers = e.idleWorkers[topIndex], e.idleWorkers[:topIndex]
+		e.unusedWorkerCount = min(e.unusedWorkerCount, topIndex)
+	} else {
+		pipelines = make(chan []*call, 1)
+		e.client.goroutines.Go(func() { e.runWorker(pipelines) })
+	}
+	pipelines <- e.openPipeline
+	e.openPipeline, e.openPipelineBytes = nil, 0
+}
+
+func (e *endpoint) runWorker(pipelines chan []*call) {
+	connection := &connection{target: e.target}
+	defer connection.close()
+	for calls := range pipelines {
+		failure, isSent := e.sendRequests(connection, calls)
+		deliveredCount := 0
+		for index, call := range calls {
+			switch {
+			case call.result.Status == platform.FetchRevoked:
+			case isSent:
+				call.result = connection.readReply()
+			default:
+				call.result = failure
+			}
+			// Replies that have arrived are not withheld while the worker waits for further ones.
+			isLast := index == len(calls)-1
+			if isLast || connection.socket != nil && connection.reader.Buffered() == 0 {
+				// The requests are released before their results are known, so the caller's next ones find room.
+				e.releaseRequests(index+1-deliveredCount, pipelines, isLast)
+				e.deliverResults(calls[deliveredCount : index+1])
+				deliveredCount = index + 1
+			}
+		}
+	}
+}
+
+// sendRequests returns the result of all calls if they were not sent completely.
+func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure platform.FetchResult, ok bool) {
+	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.Timeout)); err != nil {
+		e.logConnectFailure(err)
+		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}, false
+	}
+	return connection.writeRequests(calls)
+}
+
+func (e *endpoint) deliverResults(calls []*call) {
+	if e.verification != nil && slices.ContainsFunc(calls, (*call).isSuccessful) {
+		e.verification.addCalls(calls)
+	} else {
+		e.client.postResults(calls...)
+	}
+}
+
+// logConnectFailure logs at most once per warningInterval. Unlike a result's detail, err names the host.
+func (e *endpoint) logConnectFailure(err error) {
+	e.mutex.Lock()
+	isDue := !e.isClosed && time.Since(e.lastWarningTime) >= warningInterval
+	if isDue {
+		e.lastWarningTime = time.Now()
+	}
+	e.mutex.Unlock()
+	if isDue {
+		e.client.config.Logger.Warn("endpoint is unreachable", "endpoint", e.name, "error", err)
+	}
+}
+
+// releaseRequests ends requestCount requests of the worker that receives from pipelines.
+func (e *endpoint) releaseRequests(requestCount int, pipelines chan []*call, isWorkerIdle bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.inFlightCount -= requestCount
+	if isWorkerIdle {
+		e.idleWorkers = append(e.idleWorkers, pipelines)
+	}
+	if e.isClosed {
+		e.stopIdleWorkersLocked(len(e.idleWorkers))
+	}
+}
+
+func (e *endpoint) expireIdleWorkers() {
+	ticks := time.Tick(idleCheckInterval)
+	for {
+		select {
+		case <-e.client.ctx.Done():
+			return
+		case <-ticks:
+			if isClosed := e.stopUnusedWorkers(); isClosed {
+				return
+			}
+		}
+	}
+}
+
+func (e *endpoint) stopUnusedWorkers() (isClosed bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.stopIdleWorkersLocked(e.unusedWorkerCount)
+	return e.isClosed
+}
+
+// stopIdleWorkersLocked stops the workerCount workers that have been idle longest.
+func (e *endpoint) stopIdleWorkersLocked(workerCount int) {
+	for _, pipelines := range e.idleWorkers[:workerCount] {
+		close(pipelines)
+	}
+	e.idleWorkers = slices.Delete(e.idleWorkers, 0, workerCount)
+	e.unusedWorkerCount = len(e.idleWorkers)
+}
+
+func (e *endpoint) close() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isClosed = true
+	e.sendPipelineLocked() // Its worker reports the results.
+	e.stopIdleWorkersLocked(len(e.idleWorkers))
+}

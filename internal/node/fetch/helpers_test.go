@@ -1,0 +1,97 @@
+package fetch
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"encoding/base64"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	endpointName = "feed"
+	emptyReply   = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"
+)
+
+var (
+	privateKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	publicKeys = []string{base64.StdEncoding.EncodeToString(privateKey.Public().(ed25519.PublicKey))}
+)
+
+func signReply(key string, requestBody, replyBody []byte) string {
+	return base64.StdEncoding.EncodeToString(ed25519.Sign(privateKey, signing.AppendSignedMessage(nil, key, requestBody, replyBody)))
+}
+
+// newClient runs completions on the goroutine that posts them.
+func newClient(t testing.TB, config Config, settings topology.Endpoint) *Client {
+	config.Endpoints = map[string]topology.Endpoint{endpointName: settings}
+	if config.Post == nil {
+		config.Post = func(callback func()) { callback() }
+	}
+	client, err := New(config)
+	testkit.RequireNoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func startFetch(client *Client, key string) <-chan platform.FetchResult {
+	results := make(chan platform.FetchResult, 1)
+	client.Fetch(platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: key, Body: []byte(`{"lane":"a"}`)}, func(result platform.FetchResult) {
+		results <- result
+		close(results) // A second completion panics.
+	})
+	return results
+}
+
+func expectStatus(t *testing.T, results <-chan platform.FetchResult, expected platform.FetchStatus) platform.FetchResult {
+	t.Helper()
+	result := testkit.Receive(t, results)
+	if result.Status != expected {
+		t.Fatalf("status = %d (%s), expected %d", result.Status, result.Detail, expected)
+	}
+	return result
+}
+
+// receivedRequest lets a test answer a request with arbitrary bytes.
+type receivedRequest struct {
+	key    string
+	socket *net.TCPConn
+}
+
+func (r receivedRequest) sendReply(text string) { _, _ = io.WriteString(r.socket, text) }
+
+// startScriptedServer returns a URL and the requests that it receives.
+func startScriptedServer(t *testing.T) (string, <-chan receivedRequest) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testkit.RequireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	requests := make(chan receivedRequest, 100)
+	serve := func(socket net.Conn) {
+		defer socket.Close()
+		for reader := bufio.NewReader(socket); ; {
+			request, err := http.ReadRequest(reader)
+			if err != nil {
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body)
+			requests <- receivedRequest{request.Header.Get(signing.IdempotencyKeyHeader), socket.(*net.TCPConn)}
+		}
+	}
+	go func() {
+		for {
+			socket, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go serve(socket)
+		}
+	}()
+	return "http://" + listener.Addr().String() + "/quote?token=secret", requests
+}

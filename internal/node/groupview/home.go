@@ -1,0 +1,184 @@
+// Package groupview turns the copies that a leader makes of its state into the messages of
+// GroupInspectionService. It runs off the loop.
+package groupview
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+)
+
+// DescribeHome returns the home group's share of the description of the transaction with the given id.
+func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.InspectHomeResponse, error) {
+	description := &reprisev1.TransactionDescription{ObservationTimeMicros: home.Time}
+	var input, record, completion []byte
+	switch t, outcome, audit := home.Open, home.Finished.Outcome, home.Finished.Audit; {
+	case t != nil:
+		description.Summary = summarizeOpen(group, t, hex.EncodeToString(home.Deployment.Digest), home.Deployment.TakesNoSteps)
+		description.DeploymentPaused, description.CancellationDisabled = home.Deployment.Paused, t.CancellationDisabled
+		description.Diagnostic, description.ErrorMessage = toValidText(t.Ending.GetDiagnostic()), toValidText(t.Ending.GetFailure().GetMessage())
+		description.Result = apipayload.New(t.Ending.GetResult())
+		visitWaits(t, home.Deployment.TakesNoSteps, func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation) {
+			description.Waits = append(description.Waits, describeHomeWait(home, kind, pending))
+		})
+		for _, participant := range t.Participants {
+			description.Participants = append(description.Participants, &reprisev1.ParticipantDescription{Group: participant})
+		}
+		input, record, completion = t.Input, t.Record, t.Ending.GetCompletion()
+	case outcome != nil:
+		description.Summary = summarizeFinished(group, outcome, audit, home.Finished.Time)
+		description.Result, description.ErrorMessage = apipayload.New(outcome.Result), toValidText(outcome.ErrorMessage)
+		description.Timestamp, description.ReleasePending, description.DetailsExpired = outcome.Timestamp, outcome.ReleasePending, audit == nil
+		input, record, completion = audit.GetInput(), audit.GetRecord(), audit.GetCompletion()
+	default:
+		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
+	}
+	description.Input = apipayload.New(input)
+	if home.Attestations != nil {
+		description.Hash = hex.EncodeToString(home.Hash[:])
+		for slot, answer := range home.Attestations {
+			description.Attestations = append(description.Attestations,
+				&reprisev1.ReplicaAttestation{Slot: uint32(slot), State: answer.State, Detail: toValidText(answer.Detail)})
+		}
+	}
+	if err := addExecution(description, record, completion); err != nil {
+		return nil, reprisev1.NewError(rpc.Internal, "the record or the completion of transaction %q does not decode: %v", id, err)
+	}
+	return &reprisev1.InspectHomeResponse{Description: description, Number: home.Number}, nil
+}
+
+func toValidText(text string) string { return strings.ToValidUTF8(text, "\ufffd") }
+
+func addExecution(description *reprisev1.TransactionDescription, encodedRecord, encodedCompletion []byte) error {
+	var record programpb.Record
+	if err := record.UnmarshalVTUnsafe(encodedRecord); err != nil {
+		return err
+	}
+	for _, choice := range record.Choices {
+		description.Choices = append(description.Choices, describeChoice(choice))
+	}
+	var completion programpb.Completion
+	if err := completion.UnmarshalVTUnsafe(encodedCompletion); err != nil {
+		return err
+	}
+	for _, effect := range completion.Effects {
+		description.Effects = append(description.Effects, programtext.FormatEffect(effect))
+	}
+	return nil
+}
+
+func describeChoice(choice *programpb.Choice) *reprisev1.RecordedChoice {
+	described := &reprisev1.RecordedChoice{
+		Operation: choice.Operation, Kind: programtext.FormatEnum(choice.Kind), Status: programtext.FormatEnum(choice.Status),
+		Description: programtext.FormatChoice(choice), MessageId: choice.MessageId, Sender: choice.Sender,
+	}
+	if choice.Rejection != nil {
+		described.Operation, described.Kind, described.Status = choice.Rejection.Operation, "rejection", "rejected"
+		described.RejectionReason = toValidText(choice.Rejection.Reason)
+	}
+	if choice.Detail != "" {
+		described.Description += " (" + choice.Detail + ")"
+	}
+	described.Description = toValidText(described.Description)
+	switch choice.Kind {
+	case programpb.OperationKind_OPERATION_KIND_SELECT, programpb.OperationKind_OPERATION_KIND_LOCK, programpb.OperationKind_OPERATION_KIND_READ:
+		described.Value = apipayload.New(choice.Value)
+	case programpb.OperationKind_OPERATION_KIND_NOW:
+		described.TimeMicros = choice.Number
+	}
+	return described
+}
+
+var operationWaitKinds = map[programpb.OperationKind]reprisev1.WaitKind{
+	programpb.OperationKind_OPERATION_KIND_RESERVE: reprisev1.WaitKind_WAIT_KIND_RESERVATION,
+	programpb.OperationKind_OPERATION_KIND_SELECT:  reprisev1.WaitKind_WAIT_KIND_MESSAGE,
+	programpb.OperationKind_OPERATION_KIND_FETCH:   reprisev1.WaitKind_WAIT_KIND_FETCH,
+	programpb.OperationKind_OPERATION_KIND_LOCK:    reprisev1.WaitKind_WAIT_KIND_LOCK,
+	programpb.OperationKind_OPERATION_KIND_READ:    reprisev1.WaitKind_WAIT_KIND_READ,
+}
+
+// visitWaits calls visit for each wait of t. pending is nil for the engine's own waits.
+func visitWaits(t *enginepb.Transaction, isPaused bool, visit func(kind reprisev1.WaitKind, pending *enginepb.PendingOperation)) {
+	switch {
+	case t.Phase == enginepb.Phase_PHASE_HELD:
+		visit(reprisev1.WaitKind_WAIT_KIND_MIGRATION, nil)
+	case t.Phase == enginepb.Phase_PHASE_ABORTING:
+		visit(reprisev1.WaitKind_WAIT_KIND_RELEASE, nil)
+	case t.Phase == enginepb.Phase_PHASE_FINISHED:
+		if t.Ending.Attesters == 0 {
+			visit(reprisev1.WaitKind_WAIT_KIND_VERDICT, nil)
+		}
+		if len(t.Ending.Awaited) > 0 {
+			visit(reprisev1.WaitKind_WAIT_KIND_PREPARE, nil)
+		}
+	case t.Runnable && isPaused:
+		visit(reprisev1.WaitKind_WAIT_KIND_PAUSE, nil)
+	case t.Runnable:
+		visit(reprisev1.WaitKind_WAIT_KIND_STEP, nil)
+	}
+	for _, pending := range t.Pending {
+		if pending.Kind == programpb.OperationKind_OPERATION_KIND_SELECT && len(pending.Groups) == 0 {
+			visit(reprisev1.WaitKind_WAIT_KIND_SLEEP, pending)
+		} else {
+			visit(operationWaitKinds[pending.Kind], pending)
+		}
+	}
+}
+
+// describeHomeWait leaves the description empty if only the participants know the request.
+func describeHomeWait(home *replica.HomeCopy, kind reprisev1.WaitKind, pending *enginepb.PendingOperation) *reprisev1.TransactionWait {
+	wait := &reprisev1.TransactionWait{Kind: kind}
+	if pending != nil {
+		wait.Operation, wait.Groups, wait.TimeoutTimeMicros = new(pending.Id), pending.Groups, pending.TimeoutTime
+		wait.UnconfirmedGroups = pending.UnconfirmedGroups
+	}
+	switch ending := home.Open.Ending; kind {
+	case reprisev1.WaitKind_WAIT_KIND_MIGRATION:
+		wait.Description = "a migration to a fixed deployment, because its program panicked"
+	case reprisev1.WaitKind_WAIT_KIND_RELEASE:
+		wait.Description, wait.Groups, wait.TimeoutTimeMicros = "the release of its holds in "+programtext.FormatGroups(ending.Awaited), ending.Awaited, ending.ReleaseTimeoutTime
+	case reprisev1.WaitKind_WAIT_KIND_VERDICT:
+		wait.Description = "the verdict on the replicas' attestations"
+	case reprisev1.WaitKind_WAIT_KIND_PREPARE:
+		wait.Description, wait.Groups = "the prepare of "+programtext.FormatGroups(ending.Awaited), ending.Awaited
+	case reprisev1.WaitKind_WAIT_KIND_PAUSE:
+		wait.Description = "the end of the pause after the cluster's restore"
+		if home.Deployment.Paused {
+			wait.Description = fmt.Sprintf("the end of the pause of deployment %.6x", home.Deployment.Digest)
+		}
+	case reprisev1.WaitKind_WAIT_KIND_STEP:
+		wait.Description = "a worker to execute its next step"
+	case reprisev1.WaitKind_WAIT_KIND_SLEEP:
+		wait.Description = "the end of a sleep"
+	case reprisev1.WaitKind_WAIT_KIND_FETCH:
+		addFetch(wait, pending, home.Fetches[pending.Id])
+	}
+	return wait
+}
+
+func addFetch(wait *reprisev1.TransactionWait, pending *enginepb.PendingOperation, progress leader.FetchProgress) {
+	failure := progress.Failure
+	fetch := &reprisev1.FetchProgress{
+		Endpoint: pending.Endpoint, Body: toValidText(string(pending.Body)),
+		FailedAttemptCount: failure.AttemptCount, LastError: failure.Detail, LastErrorTimeMicros: failure.Time,
+		InFlightCount: uint32(progress.InFlightCount), QueuedCount: uint32(progress.QueuedCount),
+	}
+	if failure.HTTPStatus != 0 {
+		fetch.LastError = fmt.Sprint("HTTP status ", failure.HTTPStatus)
+	}
+	wait.Fetch = fetch
+	wait.Description = programtext.FormatOperation(&programpb.Operation{Kind: pending.Kind, Endpoint: fetch.Endpoint, Body: []byte(fetch.Body)})
+	if fetch.FailedAttemptCount > 0 {
+		wait.Description += fmt.Sprintf("; attempt %d failed: %s", fetch.FailedAttemptCount, fetch.LastError)
+	}
+	wait.Description += fmt.Sprintf("; requests to the endpoint: %d in flight, %d queued", fetch.InFlightCount, fetch.QueuedCount)
+}

@@ -1,0 +1,227 @@
+package groupview
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+const (
+	stateOpen      = reprisev1.TransactionState_TRANSACTION_STATE_OPEN
+	stateHeld      = reprisev1.TransactionState_TRANSACTION_STATE_HELD
+	stateCommitted = reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED
+	stateAborted   = reprisev1.TransactionState_TRANSACTION_STATE_ABORTED
+
+	openCoordinateCount, finishedCoordinateCount = 5, 2
+)
+
+func summarizeOpen(group int, t *enginepb.Transaction, deployment string, isPaused bool) *reprisev1.TransactionSummary {
+	summary := &reprisev1.TransactionSummary{
+		Id: t.Id, Status: stateOpen, Group: uint32(group), Program: t.Program, Deployment: deployment,
+		StartTimeMicros: t.StartTime, DeadlineMicros: t.StartTime + t.Duration, ErrorCode: t.Ending.GetFailure().GetCode(),
+	}
+	if t.Phase == enginepb.Phase_PHASE_HELD {
+		summary.Status = stateHeld
+	}
+	visitWaits(t, isPaused, func(kind reprisev1.WaitKind, _ *enginepb.PendingOperation) {
+		if !slices.Contains(summary.WaitsFor, kind) {
+			summary.WaitsFor = append(summary.WaitsFor, kind)
+		}
+	})
+	return summary
+}
+
+func getOutcomeState(outcome *historypb.Outcome) reprisev1.TransactionState {
+	if outcome.ErrorCode != "" {
+		return stateAborted
+	}
+	return stateCommitted
+}
+
+// summarizeFinished accepts a nil audit.
+func summarizeFinished(group int, outcome *historypb.Outcome, audit *historypb.Audit, endTime int64) *reprisev1.TransactionSummary {
+	return &reprisev1.TransactionSummary{
+		Id: outcome.Id, Status: getOutcomeState(outcome), Group: uint32(group), ErrorCode: outcome.ErrorCode, EndTimeMicros: endTime,
+		Program: audit.GetProgram(), Deployment: hex.EncodeToString(audit.GetDeployment()), StartTimeMicros: audit.GetStartTime(),
+	}
+}
+
+// Scan collects the response to one ScanTransactionsRequest from consecutive slices of a group's transactions.
+type Scan struct {
+	group    int
+	filter   *reprisev1.TransactionFilter
+	maxCount int
+	// rest is the position behind what has been added.
+	rest     *reprisev1.ScanPosition
+	response reprisev1.ScanTransactionsResponse
+}
+
+// NewScan returns the scan for a request with a valid filter and count.
+func NewScan(group int, request *reprisev1.ScanTransactionsRequest) (*Scan, *reprisev1.Error) {
+	expectedCount := openCoordinateCount
+	if request.Finished {
+		expectedCount = finishedCoordinateCount
+	}
+	if count := len(request.Position.GetCoordinates()); count != 0 && count != expectedCount {
+		return nil, validation.NewError("cursor", "it has %d coordinates, expected %d", count, expectedCount)
+	}
+	return &Scan{group: group, filter: request.Filter, maxCount: int(request.MaxCount), rest: request.Position}, nil
+}
+
+// IsBeginning reports whether the scan has no position yet.
+func (s *Scan) IsBeginning() bool { return len(s.rest.GetCoordinates()) == 0 }
+
+// IsDone reports whether the response is full or the scan is complete.
+func (s *Scan) IsDone() bool { return s.rest.GetComplete() || s.isFull() }
+
+func (s *Scan) isFull() bool { return len(s.response.Transactions) >= s.maxCount }
+
+// Finish returns the response. At least one slice must have been added.
+func (s *Scan) Finish() *reprisev1.ScanTransactionsResponse {
+	s.response.Positions = append(s.response.Positions, s.rest)
+	return &s.response
+}
+
+// matchesOutcome applies the parts of the filter that need no audit.
+func (s *Scan) matchesOutcome(id string, state reprisev1.TransactionState, errorCode string) bool {
+	statuses := s.filter.GetStatuses()
+	return (len(statuses) == 0 || slices.Contains(statuses, state) || (state == stateHeld && slices.Contains(statuses, stateOpen))) &&
+		strings.HasPrefix(id, s.filter.GetIdPrefix()) && (s.filter.GetErrorCode() == "" || s.filter.GetErrorCode() == errorCode)
+}
+
+func (s *Scan) matchesSummary(summary *reprisev1.TransactionSummary) bool {
+	filter, startTime := s.filter, summary.StartTimeMicros
+	return s.matchesOutcome(summary.Id, summary.Status, summary.ErrorCode) &&
+		(filter.GetProgram() == "" || filter.GetProgram() == summary.Program) &&
+		strings.HasPrefix(summary.Deployment, strings.ToLower(filter.GetDeployment())) &&
+		startTime >= filter.GetStartedAfterMicros() &&
+		(filter.GetStartedBeforeMicros() == 0 || (startTime != 0 && startTime <= filter.GetStartedBeforeMicros())) &&
+		(len(filter.GetWaitsFor()) == 0 || slices.ContainsFunc(summary.WaitsFor, func(kind reprisev1.WaitKind) bool {
+			return slices.Contains(filter.GetWaitsFor(), kind)
+		}))
+}
+
+// addMatch copies the texts of summary, which would otherwise retain a whole slice.
+func (s *Scan) addMatch(summary *reprisev1.TransactionSummary, position *reprisev1.ScanPosition) {
+	summary.Id, summary.Program, summary.ErrorCode = strings.Clone(summary.Id), strings.Clone(summary.Program), strings.Clone(summary.ErrorCode)
+	s.response.Transactions, s.response.Positions = append(s.response.Transactions, summary), append(s.response.Positions, position)
+}
+
+// OpenSlice is the result of engine.State.CopyScannedTransactions.
+type OpenSlice struct {
+	Transactions []engine.ScannedTransaction
+	Cursor       engine.ScanCursor
+	IsComplete   bool
+	Deployments  map[uint32]replica.DeploymentCopy
+}
+
+// GetOpenCursor returns where the next OpenSlice begins. IsBeginning must be false.
+func (s *Scan) GetOpenCursor() engine.ScanCursor {
+	c := s.rest.Coordinates
+	return engine.ScanCursor{Next: memory.Item{Key: c[0], Rank: c[1], Value: c[2]}, LastTime: c[3], LastNumber: c[4]}
+}
+
+// AddOpen adds the matches of a slice until the response is full.
+func (s *Scan) AddOpen(slice OpenSlice) error {
+	newPosition := func(next memory.Item) *reprisev1.ScanPosition {
+		return &reprisev1.ScanPosition{Order: int64(next.Key), Coordinates: []uint64{next.Key, next.Rank, next.Value, slice.Cursor.LastTime, slice.Cursor.LastNumber}}
+	}
+	deploymentIDs := map[uint32]string{}
+	for number, deployment := range slice.Deployments {
+		deploymentIDs[number] = hex.EncodeToString(deployment.Digest)
+	}
+	var t enginepb.Transaction
+	for _, scanned := range slice.Transactions {
+		if s.isFull() {
+			s.rest = newPosition(scanned.Timer)
+			return nil
+		}
+		s.response.ScannedCount++
+		t = enginepb.Transaction{Pending: t.Pending[:0], Participants: t.Participants[:0]}
+		if err := t.UnmarshalVTUnsafe(scanned.Encoded); err != nil {
+			return reprisev1.NewError(rpc.Internal, "open transaction %d does not decode: %v", scanned.Timer.Value, err)
+		}
+		if summary := summarizeOpen(s.group, &t, deploymentIDs[t.Deployment], slice.Deployments[t.Deployment].TakesNoSteps); s.matchesSummary(summary) {
+			s.addMatch(summary, newPosition(scanned.Timer))
+		}
+	}
+	s.rest = newPosition(slice.Cursor.Next)
+	s.rest.Complete = slice.IsComplete
+	return nil
+}
+
+// GetLastSequence returns the block with which the next call of AddBlocks begins.
+func (s *Scan) GetLastSequence() uint64 {
+	if s.IsBeginning() {
+		return math.MaxUint64
+	}
+	return s.rest.Coordinates[0]
+}
+
+// NeedsAudits reports whether an outcome of block may match. It may be called on any goroutine.
+func (s *Scan) NeedsAudits(block *historypb.Block) bool {
+	return slices.ContainsFunc(block.Outcomes, func(outcome *historypb.Outcome) bool {
+		return s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode)
+	})
+}
+
+// AddBlocks is AddOpen for blocks of the history in descending order. The coordinates of an outcome are its block
+// and the number of outcomes that follow it there.
+func (s *Scan) AddBlocks(blocks []*historypb.Block) error {
+	var skipCount uint64
+	if !s.IsBeginning() {
+		skipCount = s.rest.Coordinates[1]
+	}
+	s.rest = &reprisev1.ScanPosition{Complete: true}
+	for _, block := range blocks {
+		// A transaction starts before it ends.
+		if block.Time < s.filter.GetStartedAfterMicros() {
+			s.rest.Complete = true
+			break
+		}
+		for ; skipCount < uint64(len(block.Outcomes)); skipCount++ {
+			if s.isFull() {
+				s.rest = newBlockPosition(block.Time, block.Sequence, skipCount)
+				return nil
+			}
+			if err := s.addOutcome(block, skipCount); err != nil {
+				return err
+			}
+		}
+		skipCount, s.rest = 0, newBlockPosition(block.Time, block.Sequence-1, 0)
+	}
+	return nil
+}
+
+func newBlockPosition(time int64, sequence, skipCount uint64) *reprisev1.ScanPosition {
+	return &reprisev1.ScanPosition{Order: -time, Coordinates: []uint64{sequence, skipCount}, Complete: sequence == 0}
+}
+
+func (s *Scan) addOutcome(block *historypb.Block, skipCount uint64) error {
+	s.response.ScannedCount++
+	index := len(block.Outcomes) - 1 - int(skipCount)
+	outcome := block.Outcomes[index]
+	if !s.matchesOutcome(outcome.Id, getOutcomeState(outcome), outcome.ErrorCode) {
+		return nil
+	}
+	var audit historypb.Audit
+	if index < len(block.Audits) {
+		if err := audit.UnmarshalVTUnsafe(block.Audits[index]); err != nil {
+			return reprisev1.NewError(rpc.Internal, "the audit of transaction %q does not decode: %v", outcome.Id, err)
+		}
+	}
+	if summary := summarizeFinished(s.group, outcome, &audit, block.Time); s.matchesSummary(summary) {
+		s.addMatch(summary, newBlockPosition(block.Time, block.Sequence, skipCount))
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package monitoring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/activity"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+const (
+	// nodeWaitLimit is how long a status waits for a node. It exceeds loopWaitLimit plus diskWaitLimit, so that a
+	// node whose loop is stuck is not reported as unreachable.
+	nodeWaitLimit = 800 * time.Millisecond
+	// silentNodeWaitLimit applies instead to a node whose last request, at most nodeTimeout ago, failed after
+	// nodeWaitLimit or later. A silent node therefore delays only the first of a series of polls.
+	silentNodeWaitLimit = 20 * time.Millisecond
+	// nodeTimeout ends a request, which continues in the background after the wait limit.
+	nodeTimeout = 3 * time.Second
+	// maxActivityEpoch keeps an epoch exact in JavaScript. Epochs are random, because nodes can start in the same microsecond.
+	maxActivityEpoch = 1<<53 - 1
+)
+
+// reportReader requests the report of one node.
+type reportReader func(context.Context, platform.NodeID) (*reprisev1.NodeReport, error)
+
+// clusterMonitor collects the reports of all nodes, and only while somebody asks for them.
+type clusterMonitor struct {
+	epoch       int64
+	getTopology func() *reprisev1.Topology
+	groups      []*groupMonitor
+}
+
+// groupMonitor turns the counts of five processes, which restart and become unreachable, into counts that never decrease.
+type groupMonitor struct {
+	cluster *clusterMonitor
+	group   int
+	nodes   [platform.GroupSize]probe[nodeAnswer]
+
+	mutex sync.Mutex
+	// total is the sum of the increases between consecutive reports of each node. counted holds the latest ones,
+	// and nil for a node that the last status lacked.
+	total   *reprisev1.Activity
+	counted [platform.GroupSize]*reprisev1.NodeReport
+}
+
+// nodeAnswer has a report with a state, or an error.
+type nodeAnswer struct {
+	report   *reprisev1.NodeReport
+	err      error
+	isSilent bool
+}
+
+func newClusterMonitor(getTopology func() *reprisev1.Topology, read reportReader) *clusterMonitor {
+	c := &clusterMonitor{epoch: 1 + rand.Int64N(maxActivityEpoch), getTopology: getTopology}
+	for group := range getTopology().Groups {
+		g := &groupMonitor{cluster: c, group: group, total: activity.New()}
+		for slot := range g.nodes {
+			g.nodes[slot].read = func() nodeAnswer { return g.requestReport(read, slot) }
+			g.nodes[slot].getWaitLimit = getNodeWaitLimit
+		}
+		c.groups = append(c.groups, g)
+	}
+	return c
+}
+
+func getNodeWaitLimit(last nodeAnswer, age time.Duration) (time.Duration, bool) {
+	if last.isSilent && age < nodeTimeout {
+		return silentNodeWaitLimit, true
+	}
+	return nodeWaitLimit, true
+}
+
+func (g *groupMonitor) requestReport(read reportReader, slot int) nodeAnswer {
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), nodeTimeout)
+	defer cancel()
+	report, err := read(ctx, platform.NodeID{Group: g.group, Slot: slot})
+	if err != nil {
+		return nodeAnswer{err: rpc.DecodeError(err), isSilent: time.Since(startTime) >= nodeWaitLimit}
+	}
+	if report.State == nil {
+		return nodeAnswer{err: errors.New("the report has no state")}
+	}
+	g.countActivity(slot, report)
+	return nodeAnswer{report: report}
+}
+
+// countActivity gets the reports of one slot in order, because a probe has one read in progress.
+func (g *groupMonitor) countActivity(slot int, report *reprisev1.NodeReport) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch previous := g.counted[slot]; {
+	case previous == nil:
+		// The first report is the baseline. Adding it would look like a burst.
+	case previous.State.StartTimeMicros == report.State.StartTimeMicros:
+		activity.AddIncrease(g.total, previous.Activity, report.Activity)
+	default:
+		activity.AddIncrease(g.total, nil, report.Activity)
+	}
+	g.counted[slot] = report
+}
+
+func (g *groupMonitor) getReport() *reprisev1.GroupReport {
+	var answers [platform.GroupSize]nodeAnswer
+	var requests sync.WaitGroup
+	for slot := range g.nodes {
+		requests.Go(func() {
+			var delay time.Duration
+			if answers[slot], delay = g.nodes[slot].getValue(); delay > 0 && !answers[slot].isSilent {
+				answers[slot] = nodeAnswer{err: fmt.Errorf("no answer for %v", delay.Round(100*time.Millisecond))}
+			}
+		})
+	}
+	requests.Wait()
+	report := assessGroup(g.group, g.cluster.getTopology().Groups[g.group].Addresses, answers)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for slot, answer := range answers {
+		if answer.report == nil {
+			// What the node has done since its last report would otherwise be dated to the moment of its return.
+			g.counted[slot] = nil
+		}
+	}
+	report.Activity = activity.Clone(g.total)
+	return report
+}
+
+func (c *clusterMonitor) getStatus() *reprisev1.ClusterStatus {
+	status := &reprisev1.ClusterStatus{
+		ClusterId: c.getTopology().ClusterId, TimeMicros: time.Now().UnixMicro(), ActivityEpoch: c.epoch, Activity: activity.New(),
+		BucketBoundsMicros: activity.BucketBoundsMicros, Groups: make([]*reprisev1.GroupReport, len(c.groups)),
+	}
+	var requests sync.WaitGroup
+	for index, group := range c.groups {
+		requests.Go(func() { status.Groups[index] = group.getReport() })
+	}
+	requests.Wait()
+	reportDifferentEndpoints(status.Groups)
+	reportDifferentConfigurations(status.Groups)
+	for _, group := range status.Groups {
+		status.Health = max(status.Health, group.Health)
+		activity.AddIncrease(status.Activity, nil, group.Activity)
+	}
+	return status
+}

@@ -1,0 +1,142 @@
+package monitoring
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/activity"
+)
+
+// CertificateAlarmKind is the kind of the alarm that a node, not its replica, raises before its certificate expires.
+const CertificateAlarmKind = "certificate"
+
+const maxConcurrentScrapes = 16
+
+func (m *Monitor) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	identity := prometheus.Labels{"group": strconv.Itoa(m.config.Self.Group), "slot": strconv.Itoa(m.config.Self.Slot)}
+	prometheus.WrapRegistererWith(identity, registry).MustRegister(append(m.instruments.listCollectors(), reportCollector{m})...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
+}
+
+// reportCollector converts the node's report at each scrape.
+type reportCollector struct{ *Monitor }
+
+// Describe sends nothing, which makes the collector unchecked. DescribeByCollect would need a running replica.
+func (reportCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c reportCollector) Collect(metrics chan<- prometheus.Metric) {
+	report, counts, loopDelay := c.getReport()
+	output := metricWriter(metrics)
+	output.writeGauge("reprise_loop_stall_seconds", "For how long the event loop has not responded, or 0.", loopDelay.Seconds())
+	output.writeRole(report.State)
+	output.writeSizes(report.State)
+	output.writeCounts(counts)
+}
+
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) writeRole(state *reprisev1.ReplicaState) {
+	w.writeGauge("reprise_build_info", "Always 1.", 1, "version", state.Version)
+	for role := range consensus.RoleLeader + 1 {
+		w.writeFlag("reprise_role", "1 for the node's present role.", state.Role == role.String(), "role", role.String())
+	}
+	w.writeFlag("reprise_serving", "1 if the node leads its group and accepts requests.", state.Serving)
+	w.writeFlag("reprise_leader_known", "1 if the node knows a leader of its group.", state.LeaderSlot != nil)
+	w.writeFlag("reprise_ready", "1 if /readyz succeeds.", state.UnreadyCause == "")
+	w.writeFlag("reprise_history_complete", "1 if the node has all finished transactions.", state.HistoryComplete)
+	for _, kind := range slices.Concat(replica.AlarmKinds[:], []string{CertificateAlarmKind, ConfigurationAlarmKind}) {
+		isActive := slices.ContainsFunc(state.Alarms, func(alarm *reprisev1.ReplicaAlarm) bool { return alarm.Kind == kind })
+		w.writeFlag("reprise_alarm", "1 if an alarm of this kind is active.", isActive, "kind", kind)
+	}
+	w.writeGauge("reprise_term", "The Raft term.", float64(state.Term))
+	w.writeGauge("reprise_commit_index", "The last log entry that the node knows to be committed.", float64(state.CommitIndex))
+	w.writeGauge("reprise_applied_index", "The last log entry that the node has applied.", float64(state.AppliedIndex))
+	w.writeGauge("reprise_snapshot_index", "The last log entry in the node's latest snapshot.", float64(state.SnapshotIndex))
+}
+
+func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
+	w.writeGauge("reprise_open_transactions", "Open transactions of the group. Every replica reports them.", float64(state.OpenTransactionCount))
+	w.writeGauge("reprise_held_transactions", "Transactions that are held after a panic. Every replica reports them.", float64(state.HeldTransactionCount))
+	w.writeGauge("reprise_state_bytes", "Size of the replicated state in memory. Every replica reports it.", float64(state.StateBytes))
+	w.writeGauge("reprise_buffered_message_bytes", "Size of the buffered messages. Every replica reports it.", float64(state.BufferedMessageBytes))
+	w.writeGauge("reprise_outbox_bytes", "Size of the unacknowledged messages to other groups. Every replica reports it.", float64(state.OutboxBytes))
+	w.writeGauge("reprise_backlog_writes", "Writes that the leader has not answered.", float64(state.WriteBacklog))
+	w.writeGauge("reprise_backlog_transactions", "Transactions that wait for a step or a verdict on the leader.", float64(state.TransactionBacklog))
+	if disk := state.Disk; disk != nil {
+		w.writeGauge("reprise_data_directory_bytes", "Disk space that the data directory uses.", float64(disk.DataDirectoryBytes))
+		w.writeGauge("reprise_disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes))
+		w.writeGauge("reprise_disk_available_bytes", "Free space of the data directory's file system.", float64(disk.AvailableBytes))
+	}
+}
+
+func (w metricWriter) writeCounts(counts replica.Counts) {
+	const outcomesName, outcomesHelp = "reprise_outcomes_total", "Transactions that ended while this node led."
+	w.writeCounter("reprise_starts_total", "Transactions that started while this node led.", counts.Activity.StartCount)
+	w.writeCounter(outcomesName, outcomesHelp, counts.Activity.CommitCount, "status", "committed", "code", "")
+	for code, count := range counts.AbortCounts {
+		w.writeCounter(outcomesName, outcomesHelp, count, "status", "aborted", "code", code)
+	}
+	w.writeCounter("reprise_fully_attested_commits_total",
+		"Commits that all five replicas attested while this node led.", counts.Activity.FullyAttestedCommitCount)
+	for number := range reprisev1.ErrorCode_name {
+		if code := reprisev1.ErrorCode(number); code != reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			w.writeCounter("reprise_write_errors_total", "Writes that this node, as leader, answered with an error.",
+				counts.WriteErrorCounts[code], "code", programtext.FormatEnum(code))
+		}
+	}
+	w.writeCounter("reprise_term_changes_total", "New terms in which this node applied an entry.", counts.TermChangeCount)
+	w.writeCounter("reprise_replay_dissents_total", "Replays on this node that differed from the log.", counts.DissentCount)
+	w.writeHistogram("reprise_log_commit_duration_seconds", "Time from the proposal of a log entry until the leader has applied it.",
+		counts.Activity.LogCommitLatency)
+	w.writeHistogram("reprise_outcome_latency_seconds", "Time from a transaction's start or last resumption to its outcome, from a weighted sample.",
+		counts.Activity.OutcomeLatency)
+}
+
+// writeValue takes labels as pairs of a name and a value.
+func (w metricWriter) writeValue(valueType prometheus.ValueType, name, help string, value float64, labels []string) {
+	var names, values []string
+	for pair := range slices.Chunk(labels, 2) {
+		names, values = append(names, pair[0]), append(values, pair[1])
+	}
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, names, nil), valueType, value, values...)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64, labels ...string) {
+	w.writeValue(prometheus.GaugeValue, name, help, value, labels)
+}
+
+func (w metricWriter) writeCounter(name, help string, count uint64, labels ...string) {
+	w.writeValue(prometheus.CounterValue, name, help, float64(count), labels)
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool, labels ...string) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value, labels...)
+}
+
+func (w metricWriter) writeHistogram(name, help string, histogram *reprisev1.LatencyHistogram) {
+	const microsPerSecond = float64(time.Second / time.Microsecond)
+	var totalCount uint64
+	buckets := map[float64]uint64{}
+	for bucket, count := range histogram.Counts {
+		if totalCount += count; bucket < len(activity.BucketBoundsMicros) {
+			buckets[float64(activity.BucketBoundsMicros[bucket])/microsPerSecond] = totalCount
+		}
+	}
+	w <- prometheus.MustNewConstHistogram(prometheus.NewDesc(name, help, nil, nil), totalCount, float64(histogram.SumMicros)/microsPerSecond, buckets)
+}

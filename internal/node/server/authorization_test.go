@@ -1,0 +1,27 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/auth/token"
+)
+
+func TestOnlyAdministratorsSeeTentativeStateAndAlarms(t *testing.T) {
+	for _, action := range []token.Action{token.Read, token.Metrics, token.Administer} {
+		origin, isAdministrator := &caller{scopes: token.Scopes{{Action: action}}}, action == token.Administer
+		held := &reprisev1.Transaction{Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN, Diagnostic: "panic: balance is 5"}
+		origin.filterTransactions(held, nil)
+		status := origin.filterStatus(&reprisev1.NodeStatus{Serving: true, Reason: "c-1", Alarms: []string{"c-1"}, OpenTransactionCount: 1})
+		if (held.Diagnostic != "") != isAdministrator || (status.Reason != "") != isAdministrator || (len(status.Alarms) > 0) != isAdministrator ||
+			(status.OpenTransactionCount == 0) != (action == token.Read) || !status.Serving {
+			t.Errorf("scope %s sees %v and %v", action, held, status)
+		}
+	}
+}
+
+func TestContextWithoutCallerHasNoScope(t *testing.T) {
+	if getCaller(t.Context()).checkLookup(false, "c-1") == nil {
+		t.Fatal("a look-up without a caller is allowed")
+	}
+}

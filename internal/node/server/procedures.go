@@ -1,0 +1,65 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+)
+
+// accessByProcedure lists the procedures whose access is not accessAdminister.
+var accessByProcedure = map[string]access{
+	reprisev1connect.RepriseServiceStartProcedure:          accessScoped,
+	reprisev1connect.RepriseServiceSendProcedure:           accessScoped,
+	reprisev1connect.RepriseServicePublishProcedure:        accessScoped,
+	reprisev1connect.RepriseServiceCancelProcedure:         accessScoped,
+	reprisev1connect.RepriseServiceSubmitProcedure:         accessScoped,
+	reprisev1connect.RepriseServiceLookupProcedure:         accessScoped,
+	reprisev1connect.RepriseServiceReadProcedure:           accessScoped,
+	reprisev1connect.RepriseServiceWaitProcedure:           accessLongPoll,
+	reprisev1connect.RepriseServiceStreamOutcomesProcedure: accessLongPoll,
+	reprisev1connect.RepriseServiceGetTopologyProcedure:    accessStatus,
+	reprisev1connect.AdminServiceGetNodeStatusProcedure:    accessStatus,
+
+	reprisev1connect.MonitoringServiceGetNodeReportProcedure:    accessDiagnosis,
+	reprisev1connect.MonitoringServiceGetClusterStatusProcedure: accessDiagnosis,
+}
+
+// getMethodsByService returns the names of the API's methods by paths such as "/reprise.v1.RepriseService/".
+var getMethodsByService = sync.OnceValue(func() map[string][]string {
+	methodsByService := map[string][]string{}
+	protoregistry.GlobalFiles.RangeFilesByPackage("reprise.v1", func(file protoreflect.FileDescriptor) bool {
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			path := "/" + string(service.FullName()) + "/"
+			for methodIndex := range service.Methods().Len() {
+				methodsByService[path] = append(methodsByService[path], string(service.Methods().Get(methodIndex).Name()))
+			}
+		}
+		return true
+	})
+	return methodsByService
+})
+
+// checkProcedure describes a call of a method that does not exist. pattern is the route that matches request.
+func (r *Routes) checkProcedure(request *http.Request, pattern string) error {
+	path := request.URL.Path
+	methods, isService := getMethodsByService()[pattern]
+	switch {
+	case isService && !slices.Contains(methods, strings.TrimPrefix(path, pattern)):
+		return connect.NewError(connect.CodeUnimplemented, fmt.Errorf("%s has no method %q; its methods are %s",
+			strings.Trim(pattern, "/"), payload.Abbreviate(strings.TrimPrefix(path, pattern)), strings.Join(methods, ", ")))
+	case pattern == "" && request.Method == http.MethodPost:
+		return connect.NewError(connect.CodeUnimplemented, fmt.Errorf("no method has the path %q; a path has the form %s",
+			payload.Abbreviate(path), reprisev1connect.RepriseServiceStartProcedure))
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package server
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
+	"github.com/gendry-freight/reprise/internal/auth/registry"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const defaultForwardTimeout = 5 * time.Second
+
+// Config configures a Server.
+type Config struct {
+	Self     platform.NodeID
+	Topology *topology.Topology
+	Backend  Backend
+	// Credentials, unless nil, makes the server require tokens. It requires RegistryStore, and a listener with
+	// the configuration from Credentials.NewAPIServerTLSConfig.
+	Credentials *credentials.Node
+	// RegistryStore, unless nil, makes the server take part in the cluster registry. See Server.GetRegistry.
+	RegistryStore *registry.Store
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// ForwardTimeout is how long a node retries a request for a group that has no leader. The default
+	// of 5 s outlasts an election.
+	ForwardTimeout time.Duration
+	// Interceptors wrap every call of every service.
+	Interceptors []connect.Interceptor
+	// AddRoutes, unless nil, is called once by New.
+	AddRoutes func(*Routes)
+}
+
+// Server serves the client API of one node.
+type Server struct {
+	logger    *slog.Logger
+	transport *rpc.Transport
+	registry  *registry.Registry
+	guard     *requestGuard
+	// routers are those that call other nodes.
+	routers []*routing.Router
+}
+
+// New returns a Server. It starts no goroutine and opens no connection.
+func New(config Config) *Server {
+	var nodeCredentials rpc.Credentials
+	if config.Credentials != nil {
+		nodeCredentials.TLS = config.Credentials.NewMutualTLSConfig()
+	}
+	server := &Server{logger: cmp.Or(config.Logger, slog.Default()), transport: rpc.NewTransport(nodeCredentials)}
+	routes := routing.Config{
+		Topology:     convertTopology(config.Topology),
+		Transport:    server.transport,
+		Local:        config.Backend,
+		LocalID:      config.Self,
+		RetryTimeout: cmp.Or(config.ForwardTimeout, defaultForwardTimeout),
+	}
+	api := &service{backend: config.Backend, topology: routes.Topology, forwardingRouter: routing.New(routes)}
+	routes.LocalOnly = true
+	api.localRouter = routing.New(routes)
+
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(protoCodec{}),
+		connect.WithCodec(jsonCodec{name: "json"}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(config.Interceptors...),
+	)
+	routes.Local, routes.LocalOnly = nil, false
+	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
+	api.names = routing.NewNameChecker(table.Router)
+	table.Handle(reprisev1connect.NewRepriseServiceHandler(api, options))
+	table.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
+	if config.RegistryStore != nil {
+		server.registry = registry.New(registry.Config{
+			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),
+			GetPeer: func(id platform.NodeID) registry.Peer {
+				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
+			},
+		})
+		table.Registry = server.registry
+		table.Handle(reprisev1connect.NewRegistryServiceHandler(server.registry, options))
+	}
+	if config.AddRoutes != nil {
+		config.AddRoutes(table)
+	}
+	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
+	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
+		next: newAdmission(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
+	})
+	return server
+}
+
+// GetRegistry returns nil without Config.RegistryStore. The caller must call its Run method while it serves.
+func (s *Server) GetRegistry() *registry.Registry { return s.registry }
+
+// SetAddresses makes the server call and announce the addresses that have a higher generation than its own.
+func (s *Server) SetAddresses(addresses *topology.Topology) {
+	converted := convertTopology(addresses)
+	s.guard.setAllowedHosts(converted)
+	for _, router := range s.routers {
+		router.MergeTopology(converted)
+	}
+}
+
+// SetRefusal makes the server answer every request with UNAVAILABLE and reason, which is public. "" ends that.
+func (s *Server) SetRefusal(reason string) { s.guard.refusal.Store(&reason) }
+
+func convertTopology(source *topology.Topology) *reprisev1.Topology {
+	converted := &reprisev1.Topology{ClusterId: source.ClusterID}
+	for _, group := range source.Groups {
+		addresses := new(reprisev1.GroupAddresses)
+		for _, node := range group.Nodes {
+			addresses.Addresses = append(addresses.Addresses, node.Client)
+			addresses.Generations = append(addresses.Generations, node.Generation)
+		}
+		if slices.Max(addresses.Generations) == 0 {
+			addresses.Generations = nil
+		}
+		converted.Groups = append(converted.Groups, addresses)
+	}
+	return converted
+}
+
+// Handler returns the handler of all routes. Whoever serves it must accept HTTP/2, as
+// ServeAndDrain does: gRPC and the Go client's Wait need it.
+func (s *Server) Handler() http.Handler { return s.guard }

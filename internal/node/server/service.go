@@ -1,0 +1,204 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+// service implements the handlers of RepriseService and AdminService. proto/reprise/v1/api.proto
+// documents the methods.
+type service struct {
+	backend  Backend
+	topology *reprisev1.Topology
+	// localRouter serves requests that disable forwarding. Every forwarded request does, so a request is
+	// forwarded at most once.
+	localRouter, forwardingRouter *routing.Router
+	names                         *routing.NameChecker
+}
+
+func (s *service) selectRouter(ctx context.Context) *routing.Router {
+	if !MayForward(ctx) {
+		return s.localRouter
+	}
+	return s.forwardingRouter
+}
+
+// EncodeResult converts the result of a router's call. A router returns a context's error only if the
+// call had no effect.
+func EncodeResult[Response any](response *Response, err error) (*Response, error) {
+	if err == nil {
+		return response, nil
+	}
+	return nil, EncodeError(err)
+}
+
+// EncodeError is EncodeResult for a call without a response. It returns nil for nil.
+func EncodeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
+		return rpc.EncodeError(decoded)
+	}
+	return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "the call was interrupted: %v", err))
+}
+
+func (s *service) Start(ctx context.Context, request *reprisev1.StartRequest) (*reprisev1.WriteResult, error) {
+	return s.submitOne(ctx, routing.Start, request)
+}
+
+func (s *service) Send(ctx context.Context, request *reprisev1.MessageRequest) (*reprisev1.WriteResult, error) {
+	return s.submitOne(ctx, routing.Send, request)
+}
+
+func (s *service) Publish(ctx context.Context, request *reprisev1.MessageRequest) (*reprisev1.WriteResult, error) {
+	return s.submitOne(ctx, routing.Publication, request)
+}
+
+func (s *service) Cancel(ctx context.Context, request *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
+	return s.submitOne(ctx, routing.Cancellation, request)
+}
+
+func (s *service) submitOne(ctx context.Context, kind routing.WriteKind, request routing.WriteRequest) (*reprisev1.WriteResult, error) {
+	result := submitAllowedWrites(ctx, s.selectRouter(ctx), []routing.Write{{Kind: kind, Request: request}})[0]
+	if err := result.GetError(); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	return result, nil
+}
+
+func (s *service) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
+	startsEnd := len(request.Starts)
+	sendsEnd := startsEnd + len(request.Sends)
+	publicationsEnd := sendsEnd + len(request.Publications)
+	writeCount := publicationsEnd + len(request.Cancellations)
+	if err := validation.CheckBatchSize("starts, sends, publications and cancellations", writeCount); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	writes := make([]routing.Write, 0, writeCount)
+	writes = appendWrites(writes, routing.Start, request.Starts)
+	writes = appendWrites(writes, routing.Send, request.Sends)
+	writes = appendWrites(writes, routing.Publication, request.Publications)
+	writes = appendWrites(writes, routing.Cancellation, request.Cancellations)
+	results := submitAllowedWrites(ctx, s.selectRouter(ctx), writes)
+	return &reprisev1.SubmitResponse{
+		Starts:        results[:startsEnd],
+		Sends:         results[startsEnd:sendsEnd],
+		Publications:  results[sendsEnd:publicationsEnd],
+		Cancellations: results[publicationsEnd:],
+	}, nil
+}
+
+func appendWrites[Request routing.WriteRequest](writes []routing.Write, kind routing.WriteKind, requests []Request) []routing.Write {
+	for _, request := range requests {
+		writes = append(writes, routing.Write{Kind: kind, Request: request})
+	}
+	return writes
+}
+
+func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*reprisev1.Transaction, error) {
+	if err := validation.CheckWait(request); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	if err := getCaller(ctx).checkLookup(request.IncludeAudit, request.Id); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, limits.DefaultWaitTimeout)
+	transaction, err := s.selectRouter(ctx).Wait(ctx, request.Id, timeout, request.IncludeAudit)
+	getCaller(ctx).filterTransactions(transaction)
+	return EncodeResult(transaction, preferTokenError(ctx, err))
+}
+
+func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
+	if err := cmp.Or(validation.CheckBatchSize("ids", len(request.Ids)), validation.CheckIDs(request.Ids)); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	if err := getCaller(ctx).checkLookup(request.IncludeAudit, request.Ids...); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	response, err := s.selectRouter(ctx).Lookup(ctx, request)
+	getCaller(ctx).filterTransactions(response.GetTransactions()...)
+	return EncodeResult(response, err)
+}
+
+func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
+	if err := cmp.Or(getCaller(ctx).checkStream(), validation.CheckGroup(request.Group, len(s.topology.Groups))); err != nil {
+		return rpc.EncodeError(err)
+	}
+	err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
+		getCaller(ctx).filterTransactions(batch.Transactions...)
+		return stream.Send(batch)
+	})
+	return EncodeError(preferTokenError(ctx, err))
+}
+
+func (s *service) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
+	if err := validation.CheckRead(request); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	if err := getCaller(ctx).checkRead(request.Keys); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	response, err := s.localRouter.Read(ctx, request)
+	// Any replica coordinates a read, so NOT_LEADER means that this node runs none at present.
+	if refusal := rpc.DecodeError(err); refusal != nil && refusal.Code == rpc.NotLeader && MayForward(ctx) {
+		err = reprisev1.NewError(rpc.Unavailable, "%s", refusal.Message)
+	}
+	if err == nil {
+		err = s.names.CheckRead(ctx, request.Keys, response.Values)
+	}
+	return EncodeResult(response, err)
+}
+
+func (s *service) FindName(
+	ctx context.Context, request *reprisev1.FindNameRequest,
+) (*reprisev1.FindNameResponse, error) {
+	if (request.Counter == "") == (request.Map == "") {
+		return nil, rpc.EncodeError(validation.NewError("counter", "exactly one of counter and map must be set"))
+	}
+	exists, err := s.backend.FindName(ctx, request)
+	return EncodeResult(&reprisev1.FindNameResponse{Exists: exists}, err)
+}
+
+func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
+	return s.forwardingRouter.GetTopology(), nil
+}
+
+func (s *service) Deploy(ctx context.Context, request *reprisev1.DeployRequest) (*reprisev1.Deployment, error) {
+	if err := validation.CheckExecutable(request.Executable); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	return EncodeResult(s.selectRouter(ctx).Deploy(ctx, request.Executable))
+}
+
+func (s *service) StageDeployment(ctx context.Context, request *reprisev1.StageDeploymentRequest) (*reprisev1.Deployment, error) {
+	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckExecutable(request.Executable)); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	return EncodeResult(s.selectRouter(ctx).StageDeployment(ctx, int(request.Group), request.Executable))
+}
+
+func (s *service) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
+	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckDeploymentID(request.Id)); err != nil {
+		return nil, rpc.EncodeError(err)
+	}
+	return EncodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, int(request.Group), request.Id))
+}
+
+func (s *service) GetNodeStatus(ctx context.Context, _ *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {
+	status, err := s.backend.GetNodeStatus(ctx)
+	if err != nil {
+		return nil, EncodeError(err)
+	}
+	return getCaller(ctx).filterStatus(status), nil
+}

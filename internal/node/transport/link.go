@@ -1,0 +1,217 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+)
+
+// link carries the bulk channels, or the other channels, between this node and one peer.
+//
+// Invariants under mutex:
+//  1. Only one party writes: the writer goroutine if isWriting, otherwise flush.
+//  2. If the queue is not empty and the link is open, isWriting or isDialing is set.
+//  3. A frame is never split between connections.
+type link struct {
+	transport *Transport
+	peer      platform.NodeID
+	isBulk    bool
+	window    receiveWindow
+	// unflushed belongs to the goroutine that calls Send.
+	unflushed []message
+
+	mutex sync.Mutex
+	// There are two connections if both nodes dialed at once, or if the peer has abandoned the dialed
+	// one without this node knowing. Both are read until they fail, and the newer one is written.
+	dialed, accepted *connection
+	isDialedNewer    bool
+	queue            []message
+	// queuedBytes also counts the messages that the writer goroutine has taken from the queue.
+	queuedBytes int
+	isWriting   bool
+	isDialing   bool
+	isClosed    bool
+	// minGeneration is the lowest generation that an open connection may have.
+	minGeneration int64
+}
+
+func getAccountedBytes(messages ...message) (byteCount int) {
+	for _, m := range messages {
+		byteCount += len(m.payload) + messageOverheadBytes
+	}
+	return byteCount
+}
+
+// flushMessages writes or queues the unflushed messages.
+func (l *link) flushMessages(mayWriteDirectly bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return
+	}
+	current := l.getConnectionLocked()
+	if mayWriteDirectly && !l.isWriting && current != nil && current.raw != nil && getAccountedBytes(l.unflushed...) <= maxDirectWriteBytes {
+		l.writeDirectlyLocked(current)
+		return
+	}
+	for _, m := range l.unflushed {
+		if l.queuedBytes >= maxQueuedBytes {
+			break
+		}
+		l.queue = append(l.queue, m)
+		l.queuedBytes += getAccountedBytes(m)
+	}
+	l.processQueueLocked()
+}
+
+func (l *link) writeDirectlyLocked(current *connection) {
+	buffer := l.transport.directBuffer[:0]
+	for _, m := range l.unflushed {
+		buffer = append(appendFrameHeader(buffer, m), m.payload...)
+	}
+	l.transport.directBuffer = buffer
+	if writtenBytes := current.writeWithoutBlocking(buffer); writtenBytes < len(buffer) {
+		remainder := slices.Clone(buffer[writtenBytes:])
+		l.isWriting = true
+		l.transport.goroutines.Go(func() {
+			_, err := current.stream.Write(remainder)
+			l.finishWrite(current, 0, err)
+		})
+	}
+}
+
+func (l *link) getConnectionLocked() *connection {
+	if l.accepted == nil || (l.dialed != nil && l.isDialedNewer) {
+		return l.dialed
+	}
+	return l.accepted
+}
+
+// processQueueLocked restores invariant 2.
+func (l *link) processQueueLocked() {
+	if len(l.queue) == 0 || l.isWriting || l.isClosed {
+		return
+	}
+	if current := l.getConnectionLocked(); current != nil {
+		batch := l.queue
+		l.queue, l.isWriting = nil, true
+		l.transport.goroutines.Go(func() { l.finishWrite(current, getAccountedBytes(batch...), writeFrames(current, batch)) })
+	} else if !l.isDialing {
+		l.isDialing = true
+		earlierMessageCount := len(l.queue)
+		l.transport.goroutines.Go(func() { l.establishConnection(earlierMessageCount) })
+	}
+}
+
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*maxDirectWriteBytes) }}
+
+func writeFrames(target *connection, batch []message) error {
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	writer.Reset(target.stream)
+	for _, m := range batch {
+		// The writer keeps its first error and returns it from Flush.
+		_, _ = writer.Write(appendFrameHeader(writer.AvailableBuffer(), m))
+		_, _ = writer.Write(m.payload)
+	}
+	return writer.Flush()
+}
+
+func (l *link) finishWrite(target *connection, byteCount int, err error) {
+	if err != nil {
+		l.detachConnection(target, err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWriting = false
+	l.queuedBytes -= byteCount
+	l.processQueueLocked()
+}
+
+// establishConnection makes one attempt. If it fails, the messages that were queued before it are dropped, and later
+// ones get an attempt of their own: the peer may have come back before they were sent.
+func (l *link) establishConnection(earlierMessageCount int) {
+	dialed, err := l.transport.dialPeer(l.peer, l.isBulk)
+	if err != nil {
+		l.transport.logWarning("peer is unreachable", "peer", l.peer.String(), "error", err)
+		contexttime.Sleep(l.transport.ctx, redialInterval)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isDialing = false
+	if err == nil {
+		l.attachLocked(&l.dialed, dialed)
+	} else if l.accepted == nil {
+		dropped := l.queue[:min(earlierMessageCount, len(l.queue))]
+		l.queuedBytes -= getAccountedBytes(dropped...)
+		l.queue = slices.Delete(l.queue, 0, len(dropped))
+	}
+	l.processQueueLocked()
+}
+
+func (l *link) attachAccepted(accepted *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.attachLocked(&l.accepted, accepted)
+	l.processQueueLocked()
+}
+
+// attachLocked stores added in field, which is l.dialed or l.accepted. A node dials only when it has no
+// connection, so it has abandoned the one that added replaces.
+func (l *link) attachLocked(field **connection, added *connection) {
+	if added.generation < l.minGeneration {
+		added.close()
+		return
+	}
+	if *field != nil {
+		(*field).close()
+	}
+	*field, l.isDialedNewer = added, field == &l.dialed
+	l.transport.goroutines.Go(func() { l.detachConnection(added, l.readFrames(added)) })
+}
+
+func (l *link) detachConnection(failed *connection, cause error) {
+	l.mutex.Lock()
+	if l.dialed == failed {
+		l.dialed = nil
+	} else if l.accepted == failed {
+		l.accepted = nil
+	}
+	l.mutex.Unlock()
+	failed.close()
+	if errors.Is(cause, errProtocol) {
+		l.transport.logWarning("closed a peer connection", "peer", l.peer.String(), "error", cause)
+	} else {
+		l.transport.config.Logger.Debug("peer connection ended", "peer", l.peer.String(), "error", cause)
+	}
+}
+
+// readFrames delivers messages until source fails.
+func (l *link) readFrames(source *connection) error {
+	reader := bufio.NewReaderSize(source.stream, bufferBytes)
+	header := make([]byte, frameHeaderBytes)
+	for l.window.waitForSpace(source.ctx) {
+		received, err := readFrame(reader, header)
+		if err != nil {
+			return err
+		}
+		// The buffer of a closed connection may hold frames of a replaced machine.
+		if source.ctx.Err() == nil && !l.transport.isBlocked(l.peer) {
+			release := l.window.acquireBytes(getAccountedBytes(received))
+			l.transport.config.Deliver(l.peer, received.channel, received.payload, release)
+		}
+	}
+	return net.ErrClosed
+}
+
+// close keeps flush from starting goroutines. The transport's context closes the connections.
+func (l *link) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+}

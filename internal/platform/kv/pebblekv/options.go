@@ -1,0 +1,48 @@
+package pebblekv
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/gendry-freight/reprise/internal/platform/kv"
+)
+
+const (
+	memtableBytes = 8 << 20
+	// unreachableThreshold disables one of Pebble's write stalls, from which a write cannot return an error.
+	unreachableThreshold = 1000
+)
+
+// newOptions returns the tuning of a profile; journal/history-layout.md has the measurements. Memtables
+// start at 256 KiB and the cache fills on demand, so an idle database is small. Pebble subtracts the
+// memtables from CacheSize.
+func newOptions(profile kv.Profile) *pebble.Options {
+	options := &pebble.Options{
+		DisableWAL: true,
+		// The version is fixed so that an upgrade of the library does not change the stored format.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		MemTableSize:       memtableBytes,
+		// monitor.admitWrite bounds the memtables instead.
+		MemTableStopWritesThreshold: unreachableThreshold,
+		L0StopWritesThreshold:       unreachableThreshold,
+		MaxManifestFileSize:         4 << 20,
+		MaxOpenFiles:                512,
+		// Starting writeback early is left to the Sync that ends each table.
+		BytesPerSync: 16 << 20,
+	}
+	options.Experimental.FileCacheShards = 1
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	switch profile {
+	case kv.ProfileRandom:
+		options.CacheSize = 40 << 20
+		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	case kv.ProfileSequential:
+		options.CacheSize = 24 << 20
+		// One table per flush, which overlaps no other and is moved to its final level without a rewrite.
+		options.TargetFileSizes[0] = 16 << 20
+		options.L0CompactionThreshold = 2
+		// Reads must not trigger compactions of old tables.
+		options.Experimental.ReadSamplingMultiplier = -1
+	}
+	return options
+}

@@ -1,0 +1,34 @@
+package execution
+
+import (
+	"cmp"
+
+	"github.com/gendry-freight/reprise/internal/format/payload"
+)
+
+// Program is a named function with its input and result types.
+type Program struct {
+	name string
+	// run decodes the input, calls the function and ends the execution.
+	run func(e *Execution, input []byte)
+}
+
+// NewProgram returns the program that calls function. It panics if name is invalid.
+func NewProgram[Input, Result any](name string, function func(*Execution, Input) (Result, error)) Program {
+	requireName(name)
+	return Program{name: name, run: func(e *Execution, encodedInput []byte) {
+		input, err := Decode[Input](encodedInput, payload.UnmarshalStrict)
+		if err != nil {
+			e.rejectInput(err.Error())
+			return
+		}
+		RecordReading(e, inputValue, "", encodedInput, input, nil)
+		e.state = stateRunning
+		result, err := function(e, input)
+		e.Require(cmp.Or(err, e.main.childError))
+		e.commitResult(e.EncodePayload("result", result))
+	}}
+}
+
+// GetName returns the name under which clients start the program.
+func (p Program) GetName() string { return p.name }

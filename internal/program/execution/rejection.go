@@ -1,0 +1,56 @@
+package execution
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+const (
+	// markerTag begins an encoded Choice whose only field is rejection.
+	markerTag = 15*wire.TagStride + wire.BytesTag
+	// maxReasonBytes limits what a rejection adds to the record.
+	maxReasonBytes = 256
+)
+
+// rejectionSet holds the messages that an execution has received but does not use.
+type rejectionSet struct {
+	// isMarked holds the operations whose rejection is in the record. The engine has released their messages, so the
+	// program must skip them even if a migration has made them valid.
+	isMarked map[uint32]bool
+	added    []*programpb.Rejection
+}
+
+// readMarkers precedes the delivery of record, because a marker follows the choice that it concerns.
+func (r *rejectionSet) readMarkers(record []byte) {
+	for len(record) > 0 {
+		encoded, rest, err := protocol.CutElement(record)
+		if err != nil {
+			return // takeChoice reports it.
+		}
+		record = rest
+		if len(encoded) == 0 || encoded[0] != markerTag {
+			continue
+		}
+		var marker programpb.Choice
+		err = marker.UnmarshalVTUnsafe(encoded)
+		if err != nil {
+			return
+		}
+		if r.isMarked == nil {
+			r.isMarked = map[uint32]bool{}
+		}
+		r.isMarked[marker.Rejection.Operation] = true
+	}
+}
+
+func (r *rejectionSet) addRejection(operationID uint32, cause error) {
+	r.added = append(r.added, &programpb.Rejection{Operation: operationID, Reason: truncateText(cause.Error(), maxReasonBytes)})
+}
+
+func (r *rejectionSet) listUnmarked() []*programpb.Rejection {
+	r.added = slices.DeleteFunc(r.added, func(rejection *programpb.Rejection) bool { return r.isMarked[rejection.Operation] })
+	return r.added
+}

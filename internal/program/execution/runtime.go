@@ -1,0 +1,147 @@
+package execution
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+// Runtime executes the tasks of a set of programs, one at a time. It is safe for concurrent use,
+// except by goroutines that are locked to a thread, which cannot resume pooled coroutines.
+// Its goroutines end when it is garbage collected.
+type Runtime struct {
+	programs map[string]Program
+	// mutex guards workspace and result. It is a pointer because the cleanup locks it too.
+	mutex     *sync.Mutex
+	workspace *workspace
+	result    programpb.TaskResult
+}
+
+// NewRuntime returns a runtime for programs, which are values of reprise.NewProgram.
+// It panics if two of them have the same name.
+func NewRuntime(programs ...Program) *Runtime {
+	mutex := &sync.Mutex{}
+	r := &Runtime{programs: map[string]Program{}, mutex: mutex, workspace: &workspace{}}
+	for _, program := range programs {
+		requireName(program.name)
+		if _, found := r.programs[program.name]; found {
+			panic(fmt.Sprintf("reprise: two programs have the name %q", program.name))
+		}
+		r.programs[program.name] = program
+	}
+	runtime.AddCleanup(r, func(w *workspace) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		w.cache.evictEntries(0)
+		w.coroutines.close()
+	}, r.workspace)
+	return r
+}
+
+// GetManifest lists the runtime's programs and the declarations of the whole process, sorted by name.
+func (r *Runtime) GetManifest() *programpb.Manifest {
+	return &programpb.Manifest{
+		ProtocolVersion: protocol.Version,
+		Programs:        slices.Sorted(maps.Keys(r.programs)),
+		Channels:        listDeclaredNames(keyspace.Channel),
+		Topics:          listDeclaredNames(keyspace.Topic),
+		Counters:        listDeclaredNames(keyspace.Counter),
+		Maps:            listDeclaredNames(keyspace.Map),
+		Endpoints:       listDeclaredNames(EndpointKind),
+	}
+}
+
+// Execute runs one task. It neither modifies nor retains task.
+func (r *Runtime) Execute(task *programpb.Task) *programpb.TaskResult {
+	result := &programpb.TaskResult{}
+	r.ExecuteAll(func() *programpb.Task {
+		next := task
+		task = nil
+		return next
+	}, func(borrowed *programpb.TaskResult) {
+		result.Step, result.Rejection = bytes.Clone(borrowed.Step), borrowed.Rejection
+	})
+	return result
+}
+
+// ExecuteAll runs the tasks that getNextTask returns until it returns nil, and passes each result to
+// emit. A result is valid only during that call, and the task's memory may be reused after it.
+func (r *Runtime) ExecuteAll(getNextTask func() *programpb.Task, emit func(*programpb.TaskResult)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// All tasks share one coroutine, which keeps a program's runtime.Goexit away from the caller.
+	coroutines := &r.workspace.coroutines
+	for finished := false; !finished; {
+		coroutines.resumeCoroutine(coroutines.acquireCoroutine(func() {
+			for task := getNextTask(); task != nil; task = getNextTask() {
+				r.executeTask(task, emit)
+			}
+			finished = true
+		}))
+	}
+}
+
+// executeTask calls emit once, even if user code calls runtime.Goexit.
+func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskResult)) {
+	result := &r.result
+	result.Step, result.Rejection = nil, ""
+	defer emit(result)
+	if err := CheckPayloadSize("payload", task.Input); err != nil {
+		result.Rejection = err.Error()
+		return
+	}
+	switch task.Kind {
+	case programpb.TaskKind_TASK_KIND_STEP, programpb.TaskKind_TASK_KIND_REPLAY:
+		r.executeStep(task, result)
+	case programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE:
+		validateMessage(keyspace.Channel, "channel", task, result)
+	case programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION:
+		validateMessage(keyspace.Topic, "topic", task, result)
+	default:
+		result.Rejection = fmt.Sprintf("kind: task kind %d is unknown", task.Kind)
+	}
+}
+
+func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult) {
+	program, found := r.programs[task.Name]
+	if !found {
+		result.Rejection = truncateMessage(fmt.Sprintf("program: %q is not among the deployment's programs %q", task.Name, r.GetManifest().Programs))
+		return
+	}
+	if task.Kind == programpb.TaskKind_TASK_KIND_STEP && isLongRecord(task.Record) {
+		r.workspace.stepLongExecution(program, task).encodeStep(task, result)
+		return
+	}
+	e := &r.workspace.shortExecution
+	e.initializeState(r.workspace, task.TransactionId)
+	e.beginStep(task, task.Record)
+	defer func() {
+		e.verifyStep(task)
+		e.encodeStep(task, result)
+		e.resetState()
+	}()
+	e.runProgram(program, task.Input)
+}
+
+func validateMessage(kind keyspace.Kind, kindName string, task *programpb.Task, result *programpb.TaskResult) {
+	messageTypes := getMessageTypes(kind, task.Name)
+	if len(messageTypes) == 0 {
+		result.Rejection = truncateMessage(fmt.Sprintf("name: the deployment declares no %s %q", kindName, task.Name))
+		return
+	}
+	result.Rejection = "payload: " + goexitDescription // It remains only if validate does not return.
+	for _, declared := range messageTypes {
+		if err := declared.validate(task.Input); err != nil {
+			result.Rejection = truncateMessage(fmt.Sprintf("payload: %v", err))
+			return
+		}
+	}
+	result.Rejection = ""
+}

@@ -1,0 +1,188 @@
+package execution
+
+import (
+	"container/list"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// Case is one alternative of Select. Exactly one of Err, Address, Private and Timeout is set.
+type Case struct {
+	// Err is an invalid argument of the case. It aborts the transaction that selects on it.
+	Err error
+
+	// Address is a channel key or a topic key.
+	Address    []byte
+	Sender     string
+	Attributes []*programpb.Attribute
+	// Accept stores the message of a choice for the program, or returns why it is invalid.
+	Accept func(*Execution, *programpb.Choice) error
+
+	Private *PrivateChannel
+	// Store, unless nil, receives the value of the private channel.
+	Store func(any)
+
+	// Timeout is in microseconds.
+	Timeout int64
+}
+
+// PrivateChannel is a FIFO queue between the branches of one execution.
+//
+// Invariant: values is empty or waiters is.
+type PrivateChannel struct {
+	// owner is the handle of the execution that created the channel.
+	owner  **Execution
+	values []any
+	// waiters holds privateWaiter values in order of arrival.
+	waiters list.List
+}
+
+type privateWaiter struct {
+	branch    *branch
+	caseIndex int
+}
+
+// privateWait is the position of a blocked branch in the waiters of a channel.
+type privateWait struct {
+	channel *PrivateChannel
+	element *list.Element
+}
+
+type privateDelivery struct {
+	caseIndex int
+	value     any
+}
+
+// NewPrivateChannel returns an empty channel.
+func (e *Execution) NewPrivateChannel() *PrivateChannel { return &PrivateChannel{owner: e.handle} }
+
+// Send hands value to the branch that has waited longest, or buffers it. It never blocks.
+func (c *PrivateChannel) Send(value any) {
+	e := *c.owner
+	e.Require(nil)
+	if c.waiters.Len() == 0 {
+		e.Require(CheckLimit("number of values in a private channel", len(c.values)+1, "MaxOperations", limits.MaxOperations))
+		c.values = append(c.values, value)
+		return
+	}
+	waiter := c.waiters.Front().Value.(privateWaiter)
+	waiter.branch.privateDelivery = &privateDelivery{waiter.caseIndex, value}
+	e.stopWaiting(waiter.branch)
+	e.ready = append(e.ready, waiter.branch)
+}
+
+// Select blocks until one of cases is ready and returns its index.
+//
+// A message that Accept refuses is rejected, and a further operation continues the wait.
+func (e *Execution) Select(cases []Case) int {
+	e.checkCases(cases)
+	var continuedOperation uint32
+	for {
+		if index, found := takeBufferedValue(cases); found {
+			return index
+		}
+		waiter := e.current
+		timeoutIndex := e.startWaiting(cases, continuedOperation)
+		e.blockBranch()
+		if delivery := waiter.privateDelivery; delivery != nil {
+			waiter.privateDelivery = nil
+			cases[delivery.caseIndex].storeValue(delivery.value)
+			return delivery.caseIndex
+		}
+		choice := &e.workspace.choice
+		index := int(choice.CaseIndex)
+		switch timedOut := choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT; {
+		case timedOut && timeoutIndex >= 0:
+			return timeoutIndex
+		case timedOut || uint(index) >= uint(len(cases)) || cases[index].Address == nil:
+			e.recordMismatch(e.deliveredCount-1, fmt.Errorf("operation %d has no case for status %v and case_index %d", choice.Operation, choice.Status, index))
+			e.Require(nil)
+		}
+		e.advanceTopicSequence(cases[index].Address, choice.Number)
+		continuedOperation = choice.Operation + 1
+		if e.rejections.isMarked[choice.Operation] {
+			continue
+		}
+		err := cases[index].Accept(e, choice)
+		if err == nil {
+			return index
+		}
+		e.rejections.addRejection(choice.Operation, err)
+	}
+}
+
+func (e *Execution) checkCases(cases []Case) {
+	if len(cases) == 0 {
+		e.Require(Errorf(abortcode.InvalidArgument, "Select has no case"))
+	}
+	e.Require(CheckLimit("number of Select cases", len(cases), "MaxSelectCases", limits.MaxSelectCases))
+	for index := range cases {
+		c := &cases[index]
+		e.Require(c.Err)
+		if c.Address == nil && c.Timeout == 0 && (c.Private == nil || c.Private.owner != e.handle) {
+			e.Require(Errorf(abortcode.InvalidArgument, "Select case %d is uninitialized or belongs to another execution", index))
+		}
+	}
+}
+
+// takeBufferedValue receives from the first private channel of cases that has a value.
+func takeBufferedValue(cases []Case) (index int, found bool) {
+	for index := range cases {
+		if channel := cases[index].Private; channel != nil && len(channel.values) > 0 {
+			cases[index].storeValue(channel.values[0])
+			channel.values[0] = nil
+			channel.values = channel.values[1:]
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (c *Case) storeValue(value any) {
+	if c.Store != nil {
+		c.Store(value)
+	}
+}
+
+// startWaiting enqueues the current branch on the private cases and issues one operation for all
+// other cases. It returns the index of the shortest timeout, or -1.
+func (e *Execution) startWaiting(cases []Case, continuedOperation uint32) (timeoutIndex int) {
+	timeoutIndex = -1
+	waiter, w := e.current, e.workspace
+	request := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_SELECT, Cases: w.caseList[:0]}
+	for index := range cases {
+		switch c := &cases[index]; {
+		case c.Address != nil:
+			w.cases[index] = programpb.SelectCase{
+				Index: uint32(index), Address: c.Address, Sender: c.Sender, Attributes: c.Attributes,
+				AfterSequence: e.topicSequences[string(c.Address)],
+			}
+			request.Cases = append(request.Cases, &w.cases[index])
+		case c.Private != nil:
+			element := c.Private.waiters.PushBack(privateWaiter{waiter, index})
+			waiter.privateWaits = append(waiter.privateWaits, privateWait{c.Private, element})
+		case timeoutIndex < 0 || c.Timeout < request.Timeout:
+			timeoutIndex, request.Timeout = index, c.Timeout
+		}
+	}
+	if len(request.Cases) > 0 || timeoutIndex >= 0 {
+		request.ContinuedOperation = continuedOperation
+		e.issueOperation(&request, waiter)
+	}
+	return timeoutIndex
+}
+
+// advanceTopicSequence makes later waits on a topic key skip the publications up to sequence.
+func (e *Execution) advanceTopicSequence(address []byte, sequence int64) {
+	if keyspace.GetKind(address) != keyspace.Topic || sequence <= e.topicSequences[string(address)] {
+		return
+	}
+	if e.topicSequences == nil {
+		e.topicSequences = map[string]int64{}
+	}
+	e.topicSequences[string(address)] = sequence
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package worker
+
+import (
+	"io"
+	"os"
+
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+func openRequestPipe() io.Reader { return os.NewFile(protocol.RequestDescriptor, "requests") }

@@ -1,0 +1,124 @@
+package workerpool
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+// maxAloneAttempts bounds how often a task runs alone while its workers are killed from outside.
+const maxAloneAttempts = 5
+
+// unansweredTask is a task of an interrupted job.
+type unansweredTask struct {
+	batchIndex int
+	encoded    []byte
+	// header has the kind and the name, which identify the user code that the task runs.
+	header *programpb.Task
+}
+
+// recoverJobLocked continues a job whose worker has ended.
+func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
+	if j.isAlone() {
+		p.judgeSuspectLocked(j, exit)
+		return
+	}
+	tasks := j.listUnansweredTasks()
+	if !j.unbuffered && !exit.reportedByWorker {
+		// The worker took finished results with it, so the interrupted task is unknown.
+		p.requeueTasksLocked(j, tasks, j.isolated)
+		return
+	}
+	suspect, rest := tasks[0], tasks[1:]
+	p.requeueTasksLocked(j, tasks[:1], true)
+
+	// From its second suspect on, a batch's further tasks of the same program are isolated as a group.
+	// Otherwise each of many looping tasks would end a shared worker.
+	var similar, others []unansweredTask
+	j.batch.suspectCount++
+	for _, task := range rest {
+		if j.batch.suspectCount > 1 && task.header.Kind == suspect.header.Kind && task.header.Name == suspect.header.Name {
+			similar = append(similar, task)
+		} else {
+			others = append(others, task)
+		}
+	}
+	p.requeueTasksLocked(j, similar, true)
+	p.requeueTasksLocked(j, others, j.isolated)
+	p.deliverResultsLocked(j.batch)
+}
+
+// judgeSuspectLocked handles the end of a worker that executed one task alone.
+func (p *Pool) judgeSuspectLocked(j *job, exit exitReport) {
+	if exit.failure != nil {
+		task := j.listUnansweredTasks()[0].header
+		p.config.Logger.Warn("a task exhausted its worker", "executable", j.executable.path,
+			"name", task.Name, "transaction", task.TransactionId, "code", exit.failure.FailureCode)
+		j.addResult(exit.failure)
+		p.deliverResultsLocked(j.batch)
+		return
+	}
+	j.attemptCount++
+	if j.attemptCount == maxAloneAttempts {
+		p.failIsolatedJobLocked(j, fmt.Errorf(
+			"%d workers in a row ended for a reason outside their task, the last with: %s",
+			j.attemptCount, exit.description))
+		return
+	}
+	p.isolationQueue = slices.Insert(p.isolationQueue, 0, j)
+}
+
+// failIsolatedJobLocked ends the batch of j with platform.ErrMachineFault. The shared workers may still be working.
+func (p *Pool) failIsolatedJobLocked(j *job, cause error) {
+	task := j.listUnansweredTasks()[0].header
+	p.finishBatchLocked(j.batch,
+		fmt.Errorf("%w of %q in transaction %q: %w", platform.ErrMachineFault, task.Name, task.TransactionId, cause))
+}
+
+func (j *job) listUnansweredTasks() []unansweredTask {
+	var tasks []unansweredTask
+	list := j.frame[protocol.HeaderBytes:]
+	for jobIndex := range j.taskCount {
+		var encoded []byte
+		encoded, list, _ = protocol.CutElement(list) // submitBatch has checked the list.
+		if jobIndex >= j.answeredCount {
+			header := &programpb.Task{}
+			_ = header.UnmarshalVTUnsafe(encoded) // The worker rejects a malformed task.
+			tasks = append(tasks, unansweredTask{j.getBatchIndex(jobIndex), encoded, header})
+		}
+	}
+	return tasks
+}
+
+// requeueTasksLocked queues tasks of an interrupted job as a new, unbuffered job.
+func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isolated bool) {
+	if len(tasks) == 0 {
+		return
+	}
+	e := interrupted.executable
+	j := &job{
+		executable: e, batch: interrupted.batch, frame: protocol.BeginFrame(nil, protocol.KindUnbufferedBatch),
+		taskCount: len(tasks), unbuffered: true, isolated: isolated, queuedAt: time.Now(),
+	}
+	for _, task := range tasks {
+		j.frame = append(protocol.AppendElementHeader(j.frame, len(task.encoded)), task.encoded...)
+		j.batchIndexes = append(j.batchIndexes, task.batchIndex)
+	}
+	protocol.FinishFrame(j.frame)
+	if isolated && !interrupted.isolated {
+		j.batch.sharedCount -= len(tasks)
+	}
+	switch {
+	case !isolated:
+		e.queue = slices.Insert(e.queue, 0, j)
+	case j.isAlone():
+		p.isolationQueue = append(p.isolationQueue, j)
+	default:
+		// A group may consist of ordinary tasks, and occupies a worker only briefly.
+		p.isolationQueue = slices.Insert(p.isolationQueue, 0, j)
+	}
+}

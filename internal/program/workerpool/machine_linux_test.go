@@ -1,0 +1,87 @@
+package workerpool
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// executeUnderUlimit executes task in workers that inherit the limit which the arguments of ulimit set.
+func (h *harness) executeUnderUlimit(arguments string, task *programpb.Task) (result *programpb.TaskResult, err error) {
+	h.t.Helper()
+	path := filepath.Join(h.t.TempDir(), "limited")
+	h.writeFile(path, fmt.Appendf(nil, "#!/bin/sh\nulimit %s\nexec '%s' \"$@\"", arguments, faultyPath))
+	h.Execute(path, encodeBatch(task), func(results []*programpb.TaskResult, executionErr error) {
+		err = executionErr
+		if err == nil {
+			result = results[0]
+		}
+	})
+	h.waitUntil("the task has ended", func() bool { return result != nil || err != nil })
+	return result, err
+}
+
+func TestShortageOfMemoryFailsOnlyTasksAboveTheLimit(t *testing.T) {
+	t.Parallel()
+	const addressSpaceLimit, dataLimit = "-v 1500000", "-d 200000"
+	h := newHarness(t, stableConfig)
+	for _, arguments := range []string{addressSpaceLimit, dataLimit} {
+		result, err := h.executeUnderUlimit(arguments, h.newTask("allocate", faultyInput{Text: "480"}))
+		if !errors.Is(err, platform.ErrMachineFault) || !strings.Contains(err.Error(), " memory") {
+			t.Errorf("ulimit %s: 480 MiB give the result %v and the error %v, expected a machine fault",
+				arguments, result, err)
+		}
+	}
+	result, err := h.executeUnderUlimit(addressSpaceLimit, h.newTask("allocate", faultyInput{Text: "600"}))
+	if result.GetFailureCode() != "memory_limit" {
+		t.Errorf("600 MiB give the result %v and the error %v, expected memory_limit", result, err)
+	}
+}
+
+func TestKernelTimeIsNotChargedToTask(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, Config{CPULimit: time.Second})
+	h.requireOutcomes(h.submitTasks(h.newTask("fault-pages", faultyInput{Text: "1.2s"})), "1.2s")
+}
+
+func TestWorkerThatStopsWithinItsCPULimitAbortsNothing(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, Config{CPULimit: 400 * time.Millisecond, HeartbeatTimeout: 500 * time.Millisecond})
+	input := faultyInput{Text: "600ms", ReleasePath: filepath.Join(t.TempDir(), "release")}
+	h.requireOutcomes(h.submitTasks(h.newTask("compute-and-stop", input)), "600ms")
+}
+
+func TestFatalSignalFromOutsideAbortsNothing(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, stableConfig)
+	parts, markerPath, release := h.startIsolatedTask()
+	for index, signal := range []syscall.Signal{syscall.SIGABRT, syscall.SIGSEGV, syscall.SIGBUS} {
+		h.sendSignal(h.waitForRun(markerPath, 3+index), signal)
+	}
+	h.waitForRun(markerPath, 6)
+	release()
+	h.waitUntil("the task succeeds", func() bool { return len(*parts) == 2 && (*parts)[1] == "-,released,-" })
+}
+
+func TestCrashReportTellsShortageFromPanic(t *testing.T) {
+	for line, expected := range map[string]bool{
+		"fatal error: newosproc": true,
+		"runtime/cgo: pthread_create failed: Resource temporarily unavailable": true,
+		"fatal error: runtime: cannot allocate memory":                         true,
+		"panic: the cache is out of memory":                                    false,
+		"fatal error: concurrent map writes":                                   false,
+	} {
+		var report crashReport
+		report.addLine(line)
+		if report.isShortage() != expected {
+			t.Errorf("isShortage is %t after %q, expected %t", !expected, line, expected)
+		}
+	}
+}

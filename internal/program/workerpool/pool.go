@@ -1,0 +1,209 @@
+// Package workerpool executes programs in worker subprocesses.
+//
+// Batches run on an executable's shared workers, usually just one. When a shared worker ends in the
+// middle of a batch, the interrupted task is only a suspect: it is executed again, alone in a new
+// process and with the full CPU limit, and only that run can give it a failure code. The rest of the
+// batch continues on the shared workers meanwhile.
+package workerpool
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+var (
+	errClosed   = errors.New("the worker pool is closed")
+	errReleased = errors.New("the executable was released")
+)
+
+// Pool implements platform.Executor. Its methods are safe for concurrent use.
+type Pool struct {
+	config Config
+	// processes counts the workers whose process has not been reaped.
+	processes sync.WaitGroup
+
+	// mutex guards the fields below, and every executable, worker, batch and job.
+	mutex       sync.Mutex
+	executables map[string]*executable
+	// isolationQueue holds the jobs that wait for an isolated worker.
+	isolationQueue      []*job
+	sharedWorkerCount   int
+	isolatedWorkerCount int
+	batchCount          int
+	// callbacks are posted once mutex has been released.
+	callbacks        []func()
+	maintenanceTimer *time.Timer
+	closed           bool
+}
+
+var _ platform.Executor = (*Pool)(nil)
+
+// executable is the state of one path.
+type executable struct {
+	path string
+	// manifest is nil until a worker has started. describers wait for it.
+	manifest   *programpb.Manifest
+	describers []func(*programpb.Manifest, error)
+	// queue holds the jobs that wait for a shared worker.
+	queue []*job
+	// sharedWorkers is ordered by age. The oldest idle one gets the next job, which keeps its cache of
+	// long executions useful and lets the others time out.
+	sharedWorkers   []*worker
+	isolatedWorkers []*worker
+	growthScheduled bool
+	// lastStartFailure delays further growth.
+	lastStartFailure time.Time
+}
+
+// New returns a pool without workers. The caller must call Close.
+func New(config Config) *Pool {
+	p := &Pool{config: config.applyDefaults(), executables: map[string]*executable{}}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.maintenanceTimer = time.AfterFunc(maintenanceInterval, p.maintainWorkers)
+	return p
+}
+
+// Describe returns the manifest of the executable at path, and leaves a worker running for it.
+func (p *Pool) Describe(path string, done func(*programpb.Manifest, error)) {
+	p.mutex.Lock()
+	defer p.unlockOnLoop()
+	if p.closed {
+		p.callbacks = append(p.callbacks, func() { done(nil, errClosed) })
+		return
+	}
+	e := p.getExecutableLocked(path)
+	e.describers = append(e.describers, done)
+	if e.manifest != nil {
+		p.answerDescribersLocked(e, nil)
+	}
+	if len(e.sharedWorkers) == 0 {
+		p.startWorkerLocked(e, nil)
+	}
+}
+
+// Execute implements platform.Executor. It copies tasks. While a suspected task runs, it delivers the
+// results of the others.
+func (p *Pool) Execute(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
+	b := &batch{deliver: deliver}
+	taskCount, err := protocol.CountElements(tasks)
+	if len(tasks) > protocol.MaxBodyBytes {
+		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), protocol.MaxBodyBytes)
+	}
+	b.results, b.pendingCount = make([]*programpb.TaskResult, taskCount), taskCount
+	frame := protocol.FinishFrame(bytes.Join([][]byte{protocol.BeginFrame(nil, protocol.KindBatch), tasks}, nil))
+
+	p.mutex.Lock()
+	defer p.unlockOnLoop()
+	p.batchCount++
+	switch {
+	case p.closed:
+		p.finishBatchLocked(b, errClosed)
+	case p.batchCount > p.config.MaxBatches:
+		p.finishBatchLocked(b, fmt.Errorf("the limit of %d batches in progress is reached", p.config.MaxBatches))
+	case err != nil || taskCount == 0:
+		p.finishBatchLocked(b, err)
+	default:
+		e := p.getExecutableLocked(path)
+		b.sharedCount = taskCount
+		e.queue = append(e.queue, &job{executable: e, batch: b, frame: frame, taskCount: taskCount, queuedAt: time.Now()})
+		p.dispatchSharedLocked(e)
+	}
+}
+
+// Release stops the workers of path and forgets its manifest. Its calls in progress get an error.
+func (p *Pool) Release(path string) {
+	p.mutex.Lock()
+	defer p.unlockOnLoop()
+	if e := p.executables[path]; e != nil {
+		p.releaseLocked(e, errReleased)
+	}
+}
+
+// Close stops all workers and waits until they have exited. Calls in progress, and later ones, get an error.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.closed = true
+	p.maintenanceTimer.Stop()
+	for _, e := range p.executables {
+		p.releaseLocked(e, errClosed)
+	}
+	p.unlockOnLoop()
+	p.processes.Wait()
+}
+
+func (p *Pool) getExecutableLocked(path string) *executable {
+	e := p.executables[path]
+	if e == nil {
+		e = &executable{path: path}
+		p.executables[path] = e
+	}
+	return e
+}
+
+func (p *Pool) releaseLocked(e *executable, cause error) {
+	delete(p.executables, e.path)
+	p.failWaitingCallsLocked(e, cause)
+	for _, j := range p.isolationQueue {
+		if j.executable == e {
+			p.finishBatchLocked(j.batch, cause)
+		}
+	}
+	for _, w := range slices.Concat(e.sharedWorkers, e.isolatedWorkers) {
+		if w.job != nil {
+			p.finishBatchLocked(w.job.batch, cause)
+		}
+		p.removeWorkerLocked(w)
+	}
+	if !p.closed {
+		p.dispatchIsolatedLocked()
+	}
+}
+
+// failWaitingCallsLocked fails everything that waits for a shared worker of e.
+func (p *Pool) failWaitingCallsLocked(e *executable, cause error) {
+	p.answerDescribersLocked(e, cause)
+	for _, j := range e.queue {
+		p.finishBatchLocked(j.batch, cause)
+	}
+	e.queue = nil
+}
+
+func (p *Pool) answerDescribersLocked(e *executable, err error) {
+	manifest := e.manifest // It is nil if err is not, because describers wait only for the first manifest.
+	for _, done := range e.describers {
+		p.callbacks = append(p.callbacks, func() { done(manifest, err) })
+	}
+	e.describers = nil
+}
+
+// unlockAndPost releases the mutex and posts the callbacks that became due while it was held.
+func (p *Pool) unlockAndPost() { p.postCallbacks(p.unlockAndTakeCallbacks()) }
+
+// unlockOnLoop is like unlockAndPost for callers on the loop, which must not wait for Post.
+func (p *Pool) unlockOnLoop() {
+	if callbacks := p.unlockAndTakeCallbacks(); len(callbacks) > 0 {
+		go p.postCallbacks(callbacks)
+	}
+}
+
+func (p *Pool) unlockAndTakeCallbacks() []func() {
+	callbacks := p.callbacks
+	p.callbacks = nil
+	p.mutex.Unlock()
+	return callbacks
+}
+
+func (p *Pool) postCallbacks(callbacks []func()) {
+	for _, callback := range callbacks {
+		p.config.Post(callback)
+	}
+}

@@ -1,0 +1,226 @@
+package workerpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+// maxStartAttempts bounds the starts of one worker while its process is killed from outside.
+const maxStartAttempts = 3
+
+var errRemoved = errors.New("the pool stopped it")
+
+// worker is the pool's view of one subprocess. A goroutine per worker starts the process, reads its
+// frames and reports its end.
+type worker struct {
+	executable *executable
+	isolated   bool
+	settings   protocol.Settings
+	kill       context.CancelCauseFunc
+
+	// process is nil until the manifest has arrived.
+	process *process
+	// protocolVersion is that of the manifest.
+	protocolVersion uint32
+	job             *job
+	// silentTime is the time since the last frame in either direction.
+	silentTime time.Duration
+	// removed means that the pool ignores all further events of the worker.
+	removed bool
+}
+
+func (w *worker) isReady() bool { return w.process != nil }
+
+func (w *worker) sendJob() {
+	w.silentTime = 0
+	frame := w.job.frame
+	if w.protocolVersion == 1 {
+		frame = protocol.ConvertFrameToVersion1(frame)
+	}
+	w.process.writeFrame(frame)
+}
+
+// startWorkerLocked starts an isolated worker for isolatedJob, or a shared worker if it is nil.
+func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
+	ctx, kill := context.WithCancelCause(context.Background())
+	w := &worker{executable: e, isolated: isolatedJob != nil, job: isolatedJob, kill: kill}
+	w.settings = p.config.getSettings(w.isolated && isolatedJob.isAlone())
+	workers, workerCount := p.getWorkerListLocked(w)
+	*workers = append(*workers, w)
+	*workerCount++
+	p.processes.Add(1)
+	go p.runWorker(ctx, w)
+}
+
+func (p *Pool) removeWorkerLocked(w *worker) {
+	w.removed = true
+	w.kill(errRemoved)
+	workers, workerCount := p.getWorkerListLocked(w)
+	*workers = slices.DeleteFunc(*workers, func(other *worker) bool { return other == w })
+	*workerCount--
+}
+
+// getWorkerListLocked returns the list that w belongs in, and the pool's count of such workers.
+func (p *Pool) getWorkerListLocked(w *worker) (*[]*worker, *int) {
+	if w.isolated {
+		return &w.executable.isolatedWorkers, &p.isolatedWorkerCount
+	}
+	return &w.executable.sharedWorkers, &p.sharedWorkerCount
+}
+
+func (p *Pool) runWorker(ctx context.Context, w *worker) {
+	child, manifest, err := p.startProcess(ctx, w)
+	if err != nil {
+		p.processes.Done()
+		p.handleStartFailure(w, err)
+		return
+	}
+	go func() { // Close must not depend on this goroutine, which may be waiting in Post.
+		<-child.exited
+		p.processes.Done()
+	}()
+	p.handleManifest(w, child, manifest)
+	failure, err := p.readResults(w, child)
+	p.handleExit(w, child.waitForExit(failure, err))
+}
+
+// startProcess starts the process of w and reads its manifest.
+func (p *Pool) startProcess(ctx context.Context, w *worker) (*process, *programpb.Manifest, error) {
+	path := w.executable.path
+	for attemptCount := 1; ; attemptCount++ {
+		child, err := spawnProcess(ctx, path, w.settings, p.config.Logger)
+		if err != nil {
+			return nil, nil, err
+		}
+		manifest, err := child.readManifest()
+		if err == nil {
+			return child, manifest, nil
+		}
+		exit := child.waitForExit(nil, err)
+		if !exit.killedFromOutside || attemptCount == maxStartAttempts {
+			return nil, nil, child.explainMissingManifest(exit)
+		}
+	}
+}
+
+// readResults returns the failure that the worker reported, or the error that ended its frames.
+func (p *Pool) readResults(w *worker, child *process) (*programpb.TaskResult, error) {
+	for {
+		kind, body, err := protocol.ReadFrame(child.responses, nil)
+		if err != nil {
+			return nil, err
+		}
+		switch kind {
+		case protocol.KindResults:
+			results, err := decodeResults(body)
+			if err == nil {
+				err = p.handleResults(w, results)
+			}
+			if err != nil {
+				return nil, err
+			}
+		case protocol.KindFailure:
+			failure := &programpb.TaskResult{}
+			if err := failure.UnmarshalVT(body); err != nil {
+				return nil, err
+			}
+			return failure, nil
+		default:
+			return nil, fmt.Errorf("it wrote a frame of the unexpected kind %d", kind)
+		}
+	}
+}
+
+func (p *Pool) handleStartFailure(w *worker, err error) {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	if w.removed {
+		return
+	}
+	e := w.executable
+	p.config.OnWorkerFailure()
+	p.config.Logger.Warn("a worker did not start", "executable", e.path, "error", err)
+	p.removeWorkerLocked(w)
+	e.lastStartFailure = time.Now()
+	if w.isolated {
+		p.failIsolatedJobLocked(w.job, err)
+		p.dispatchIsolatedLocked()
+	} else if len(e.sharedWorkers) == 0 {
+		p.failWaitingCallsLocked(e, err)
+		if e.manifest == nil {
+			delete(p.executables, e.path)
+		}
+	}
+}
+
+func (p *Pool) handleManifest(w *worker, child *process, manifest *programpb.Manifest) {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	if w.removed {
+		return
+	}
+	w.process, w.protocolVersion, w.silentTime = child, manifest.ProtocolVersion, 0
+	if w.isolated {
+		w.sendJob()
+		return
+	}
+	w.executable.manifest = manifest
+	p.answerDescribersLocked(w.executable, nil)
+	p.dispatchSharedLocked(w.executable)
+}
+
+func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	if w.removed {
+		return nil
+	}
+	j := w.job
+	if j == nil || len(results) > j.taskCount-j.answeredCount {
+		return errors.New("it wrote more results than it had tasks")
+	}
+	w.silentTime = 0
+	for index := range results {
+		j.addResult(&results[index])
+	}
+	p.deliverResultsLocked(j.batch)
+	if j.answeredCount < j.taskCount {
+		return nil
+	}
+	w.job = nil
+	if w.isolated {
+		p.removeWorkerLocked(w)
+		p.dispatchIsolatedLocked()
+	} else {
+		p.dispatchSharedLocked(w.executable)
+	}
+	return nil
+}
+
+func (p *Pool) handleExit(w *worker, exit exitReport) {
+	p.mutex.Lock()
+	defer p.unlockAndPost()
+	if w.removed {
+		return
+	}
+	p.config.OnWorkerFailure()
+	// A task that exhausts its worker is logged once it has been isolated.
+	level := slog.LevelDebug
+	if exit.killedFromOutside {
+		level = slog.LevelWarn
+	}
+	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
+	p.removeWorkerLocked(w)
+	if w.job != nil && !w.job.batch.finished {
+		p.recoverJobLocked(w.job, exit)
+	}
+	p.dispatchSharedLocked(w.executable)
+	p.dispatchIsolatedLocked()
+}

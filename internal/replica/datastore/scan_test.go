@@ -1,0 +1,67 @@
+package datastore
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+)
+
+func TestPeekReturnsTheValuesAtItsCompletion(t *testing.T) {
+	f := newFixture(t, 1, false)
+	addresses := make([][]byte, addressCount)
+	for number := range addresses {
+		addresses[number] = getAddress(number)
+	}
+	const callCount = 300
+	completedCount := 0
+	for range callCount {
+		f.machine.Call(func() {
+			f.store.Peek(addresses, func(values [][]byte, err error) {
+				f.checkError(err)
+				completedCount++
+				for number, value := range values {
+					if string(value) != f.model[number] {
+						t.Fatalf("address %d has value %q, expected %q", number, value, f.model[number])
+					}
+				}
+			})
+		})
+		f.putValues(10)
+	}
+	if f.world.RunFor(time.Minute); completedCount != callCount {
+		t.Fatalf("%d calls have completed, expected %d", completedCount, callCount)
+	}
+}
+
+func TestScanIncludesUnwrittenChangesAndOnlyItsPrefix(t *testing.T) {
+	f := newFixture(t, 1, true)
+	f.putValues(500)
+	expected, actual := map[string]string{}, map[string]string{}
+	for number, value := range f.model {
+		if value != "" {
+			expected[string(getAddress(number))] = value
+		}
+	}
+	var readFrom func(*Scan, int)
+	readFrom = func(scan *Scan, shard int) {
+		scan.ReadShards(shard, 1, 1000, 7, func(items []Item, nextShard int, err error) {
+			f.checkError(err)
+			for _, item := range items {
+				actual[string(item.Address)] += string(item.Value)
+			}
+			if nextShard < keyspace.ShardCount {
+				readFrom(scan, nextShard)
+			}
+		})
+	}
+	f.machine.Call(func() {
+		f.store.Put(keyspace.NewAddress(keyspace.Counter, "accounts2", "account-1"), []byte("other counter"))
+		f.store.Put(keyspace.NewAddress(keyspace.Map, "accounts", "account-1"), []byte("map"))
+		readFrom(f.store.BeginScan(keyspace.NewAddress(keyspace.Counter, "accounts", "")), 0)
+	})
+	if f.world.RunFor(time.Minute); !maps.Equal(actual, expected) {
+		t.Fatalf("the scan returned %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,84 @@
+// Package deduplication tells a retry from a different request under a known ID.
+//
+// Deadlines and TTLs are not compared. They are relative, so a client that computes one from a fixed time sends
+// another value in each attempt.
+package deduplication
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+const conflictCode = reprisev1.ErrorCode_ERROR_CODE_CONFLICT
+
+// Original is the start that has taken or reserved a transaction ID.
+type Original struct {
+	Program string
+	Input   []byte
+}
+
+// CompareStart returns the conflict between start and original, or nil. The error repeats nothing of original,
+// which the caller may have no right to read.
+func CompareStart(start *enginepb.Start, original Original) *reprisev1.Error {
+	const format = "id: %q belongs to a transaction with another %s"
+	switch {
+	case start.Program != original.Program:
+		return reprisev1.NewError(conflictCode, format, start.Id, "program")
+	case !payload.Equal(start.Input, original.Input):
+		return reprisev1.NewError(conflictCode, format, start.Id, "input")
+	}
+	return nil
+}
+
+// NewExpiredError returns the conflict of a program's start whose original can no longer be compared. A client is
+// told that with the duplicate, but a parent would commit without knowing whether its child's work was done.
+func NewExpiredError(id string) *reprisev1.Error {
+	return reprisev1.NewError(conflictCode,
+		"id: %q belongs to a transaction whose program and input are past the retention period", id)
+}
+
+// NewFailedCheck returns the StartCheck that aborts the parent of the start with the given id because of cause.
+func NewFailedCheck(sequence uint64, id string, cause *reprisev1.Error) *enginepb.StartCheck {
+	code := abortcode.InvalidArgument
+	if cause.Code == conflictCode {
+		code = abortcode.StartConflict
+	}
+	message := fmt.Sprintf("the start of %q is refused: %s", id, cause.Message)
+	return &enginepb.StartCheck{Sequence: sequence, FailureCode: code, FailureMessage: message}
+}
+
+// HashMessage returns the content digest of a message whose attributes are sorted. It is never zero. The history
+// stores it, so it must never change. It need not be cryptographic: a sender can collide only with itself.
+func HashMessage(message *enginepb.Message) uint64 {
+	var storage [256]byte
+	buffer := binary.AppendUvarint(storage[:0], uint64(max(message.Consumers, 1)))
+	buffer = binary.AppendUvarint(buffer, uint64(len(message.Content.Attributes)))
+	for _, attribute := range message.Content.Attributes {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(attribute.Name))), attribute.Name...)
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(attribute.Value))), attribute.Value...)
+	}
+	if data := message.Content.Payload; len(data) > 0 {
+		canonical, err := payload.Canonicalize(data)
+		if err != nil {
+			canonical = data // Admission rejects a payload that does not decode.
+		}
+		buffer = append(buffer, canonical...)
+	}
+	return max(xxh3.Hash(buffer), 1)
+}
+
+// CompareMessage returns the conflict between two content digests under one message ID, or nil. originalDigest is
+// zero, and matches everything, if the original was accepted before format version 3.
+func CompareMessage(id string, digest, originalDigest uint64) *reprisev1.Error {
+	if originalDigest == 0 || digest == originalDigest {
+		return nil
+	}
+	return reprisev1.NewError(conflictCode, "id: %q belongs to a message with another payload, attributes or consumers", id)
+}

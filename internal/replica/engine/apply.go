@@ -1,0 +1,156 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
+// the next Apply. A listed transaction may have moved on later in the same entry.
+type Result struct {
+	// Cancellations has one status per cancellation of the entry.
+	Cancellations []CancelStatus
+	// Runnable lists transactions whose record grew, or whose step was void.
+	Runnable []*Transaction
+	// Resumed lists those of Runnable whose wait for a message, a publication or a timer has ended.
+	Resumed []*Transaction
+	// Fetches lists new fetch operations, and Claimed the successful claims.
+	Fetches, Claimed []Fetch
+	// EndedFetches lists the fetches that are no longer pending.
+	EndedFetches []Fetch
+	// Replays lists the transactions that each replica replays and attests, in the same order everywhere.
+	Replays []*Transaction
+	// ScheduledStarts lists the sequences of new starts that committed transactions requested.
+	ScheduledStarts []uint64
+	// StartChecks lists the sequences of the starts that wait for a StartCheck before their parents can commit.
+	StartChecks []uint64
+	// Changes lists the committed writes to counters and maps.
+	Changes []Change
+	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
+	Block        historypb.Block
+	EncodedBlock []byte
+	// FullyAttestedCommitCount is the number of commits in Block that every replica attested.
+	FullyAttestedCommitCount int
+	// LastHeld is the last transaction that the entry put on hold, or nil.
+	LastHeld *Transaction
+	// DeploymentsChanged is set if a deployment was registered, changed or removed.
+	DeploymentsChanged bool
+	// OwnershipError describes the first command that contradicts the shard map, or is nil.
+	// Since format version 3 such commands are void.
+	OwnershipError error
+}
+
+// CancelStatus is the result of a cancellation.
+type CancelStatus uint8
+
+// The results of a cancellation.
+const (
+	// CancelAccepted means that the transaction is aborted.
+	CancelAccepted CancelStatus = iota
+	// CancelNotOpen means that the transaction has ended or does not exist.
+	CancelNotOpen
+	// CancelDisabled means that the program has disabled cancellation.
+	CancelDisabled
+)
+
+// Fetch is a pending fetch operation.
+type Fetch struct {
+	Transaction *Transaction
+	Operation   *enginepb.PendingOperation
+}
+
+// Apply executes one log entry, which it may modify. The result shares memory with entry.
+func (s *State) Apply(entry *enginepb.Entry) *Result {
+	s.beginEntry()
+	s.raiseFormatVersion(entry.FormatVersion)
+	isApplicable := s.applyShardMap(entry)
+	if !isApplicable {
+		return &s.result
+	}
+	s.applyBackupCommands(entry)
+	s.applyConfiguration(entry)
+	s.randomSeed = entry.RandomSeed
+	s.root.Time = max(s.root.Time, entry.Time)
+	s.advanceMonotonicTime(entry)
+	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
+
+	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
+	if entry.Exclusion != nil {
+		s.setExclusion(entry.Exclusion)
+	}
+	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+	s.applyStarts(entry.Starts)
+	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
+	applyEach(s, entry.StartChecks, s.applyStartCheck)
+	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
+	applyEach(s, entry.Cancellations, s.cancelTransaction)
+	applyEach(s, entry.Chunks, s.receiveChunk)
+	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
+	s.applySteps(entry.Steps)
+	applyEach(s, entry.Migrations, s.migrateTransaction)
+	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
+	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
+	applyPrefetched(s, entry.Verdicts, s.prefetchVerdicts, s.applyVerdict)
+	applyEach(s, entry.ReplayRequests, s.requestReplay)
+	s.continueWakeUps(int(entry.WakeBudget))
+	s.fireTimers(int(entry.TimerBudget))
+
+	s.endEntry()
+	s.extendOutputHash(entry)
+	return &s.result
+}
+
+func applyEach[T any](s *State, commands []T, apply func(T)) {
+	for _, command := range commands {
+		apply(command)
+		s.finishCommand()
+	}
+}
+
+func (s *State) finishCommand() {
+	s.drainLocalQueue()
+	s.scratch.resetMessages()
+}
+
+func (s *State) beginEntry() {
+	s.transactions.beginEntry(s)
+	s.participations.beginEntry(s)
+	s.messages.beginEntry(s)
+	for _, table := range s.listTables() {
+		table.Reclaim()
+	}
+	s.scratch.releaseElements()
+	r := &s.result
+	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
+	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
+	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
+	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
+	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
+	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
+	r.FullyAttestedCommitCount = 0
+}
+
+// truncateSlice empties a slice for reuse without keeping its elements reachable.
+func truncateSlice[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+func (s *State) endEntry() {
+	s.forgetEndedIDs()
+	s.transactions.endEntry(s)
+	s.participations.endEntry(s)
+	s.messages.endEntry(s)
+	for group := range s.outgoing {
+		s.sealChunk(group)
+	}
+	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
+		s.root.HistorySequence++
+		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
+		block.DetailsHash = historyhash.HashDetails(block)
+		s.root.HistoryHash = historyhash.HashBlock(block)
+		s.result.EncodedBlock = wire.Encode(block)
+	}
+}

@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+// minInheritancePeriod allows for a restored cluster that is slower than its source.
+const minInheritancePeriod = time.Hour
+
+// GetBackupCut returns the group's latest cut, or nil. The caller must not modify it.
+func (s *State) GetBackupCut() *enginepb.BackupCut { return s.root.BackupCut }
+
+// BeginsBackupEpoch reports whether the present state is the group's part of a backup, given that entry is next.
+func (s *State) BeginsBackupEpoch(entry *enginepb.Entry) bool {
+	return entry.BackupCut.GetEpoch() > s.root.BackupCut.GetEpoch() && entry.FormatVersion >= formatversion.Backups
+}
+
+func (s *State) applyBackupCommands(entry *enginepb.Entry) {
+	if s.BeginsBackupEpoch(entry) {
+		s.root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
+	}
+	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil && restoration.GetHoldsTimers() {
+		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers, resumption.RepeatsRequests
+		restoration.LastSequence = s.root.Sequence
+		if s.GetFormatVersion() >= formatversion.StartReservations {
+			// Repeating what the source did after the backup takes no longer than the source can have run. Without
+			// an end, a program that keeps starting its successor could never send a request again.
+			now := max(s.root.Time, entry.Time)
+			restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
+			restoration.LastClock = s.root.Clock
+		}
+	}
+}
+
+// MarkRestored turns a state that was loaded from a backup into the initial state of a new cluster's group.
+// Every replica of that group calls it once, before its first entry.
+func (s *State) MarkRestored(backupID string) {
+	s.root.BackupCut, s.root.Exclusion = nil, nil
+	s.root.Restoration = &enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
+	if s.GetFormatVersion() >= formatversion.CheckedCursors {
+		s.root.Restoration.HistorySequence = s.root.HistorySequence
+	}
+	// The new cluster must not fetch from the source's URLs or expire results by its retention.
+	s.root.Configuration = nil
+}
+
+// GetRestoration returns nil unless the group was restored from a backup. The caller must not modify it.
+func (s *State) GetRestoration() *enginepb.Restoration { return s.root.Restoration }
+
+// precedesResumption reports whether sequence was taken before a restored group's timers were resumed.
+func (s *State) precedesResumption(sequence uint64) bool {
+	restoration := s.root.Restoration
+	return restoration.GetHoldsTimers() || sequence <= restoration.GetLastSequence()
+}
+
+// getExpiryTime returns the time with which Apply compares deadlines, timeouts and TTLs. New ones always count
+// from the entry time, so holding the timers can only make them end later.
+func (s *State) getExpiryTime() int64 { return s.limitExpiryTime(s.root.Time) }
+
+func (s *State) limitExpiryTime(entryTime int64) int64 {
+	if restoration := s.root.Restoration; restoration.GetHoldsTimers() {
+		return restoration.BackupTime
+	}
+	return entryTime
+}
+
+// GetDeduplicationTimeLimit returns the latest time by which message IDs may be expired. While a restore holds the
+// timers, messages outlast their TTL and clients repeat them, so their IDs must stay known.
+func (s *State) GetDeduplicationTimeLimit() int64 { return s.limitExpiryTime(math.MaxInt64) }

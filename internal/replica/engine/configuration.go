@@ -1,0 +1,19 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// GetConfiguration returns the replicated configuration, or nil if the group has none yet. A change replaces the
+// pointer. The caller must not modify it.
+func (s *State) GetConfiguration() *enginepb.Configuration { return s.root.Configuration }
+
+func (s *State) applyConfiguration(entry *enginepb.Entry) {
+	if entry.Configuration != nil && s.GetFormatVersion() >= formatversion.Configuration {
+		// A private copy keeps the root from retaining the whole entry.
+		s.root.Configuration = &enginepb.Configuration{}
+		decodeMessage(wire.Encode(entry.Configuration), s.root.Configuration)
+	}
+}

@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// Timeouts alone do not resolve a deadlock: waits that begin together also end together, and all their transactions
+// abort. A transaction that holds a lock and waits for another therefore starts probes, at growing intervals.
+//
+// A probe is one random walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one
+// holder of that lock. Its cost is thus bounded by maxProbeLength however many transactions share a lock. A walk
+// that returns to a transaction has found a cycle, and the wait in it that would time out first does so at once. The
+// wait with the latest timeout is never chosen, so one transaction of every deadlock continues.
+
+const (
+	firstProbeInterval = 100 * time.Millisecond
+	// The interval doubles up to steadyProbeInterval, or up to 1/steadyProbeCount of the time that remains of the wait.
+	steadyProbeInterval = time.Second
+	steadyProbeCount    = 64
+	// A short wait is probed after a quarter of its remaining time, but not sooner than minProbeInterval.
+	minProbeInterval = 5 * time.Millisecond
+	maxProbeLength   = 128
+
+	deadlockDetail = "the wait was part of a deadlock"
+)
+
+// scheduleDeadlockProbe makes sure that a probe starts within interval, if t holds a lock and waits for one. Every
+// new edge of the wait-for graph comes from a request or a grant, so a step of a transaction on that edge follows.
+func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
+	check := t.DeadlockCheck
+	if check == nil {
+		return
+	}
+	waits := t.listLockWaits()
+	if len(waits) == 0 {
+		return
+	}
+	remaining := time.Duration(waits[len(waits)-1].TimeoutTime-s.root.Time) * time.Microsecond
+	interval = max(minProbeInterval, min(interval, remaining/4, max(steadyProbeInterval, remaining/steadyProbeCount)))
+	dueTime := s.root.Time + interval.Microseconds()
+	if check.DueTime == 0 || dueTime < check.DueTime {
+		s.cancelDeadlockProbe(t)
+		check.DueTime, check.Interval = dueTime, interval.Microseconds()
+		s.timers.Insert(newTimer(dueTime, timerDeadlock, 0, t.Number))
+	}
+}
+
+func (s *State) cancelDeadlockProbe(t *Transaction) {
+	if check := t.DeadlockCheck; check.GetDueTime() != 0 {
+		s.timers.Delete(newTimer(check.DueTime, timerDeadlock, 0, t.Number))
+		check.DueTime = 0
+	}
+}
+
+// listLockWaits returns the pending LOCK operations whose timers have not fired.
+func (t *Transaction) listLockWaits() []*enginepb.PendingOperation {
+	return slices.DeleteFunc(slices.Clone(t.Pending), func(pending *enginepb.PendingOperation) bool {
+		return pending.Kind != operationLock || len(pending.UnconfirmedGroups) > 0
+	})
+}
+
+func (s *State) startDeadlockProbe(t *Transaction) {
+	t.DeadlockCheck.DueTime = 0
+	s.scheduleDeadlockProbe(t, 2*time.Duration(t.DeadlockCheck.Interval)*time.Microsecond)
+	s.handleHolderProbe(t.Number, &enginepb.DeadlockProbe{})
+}
+
+// handleHolderProbe continues a probe that has reached a transaction of this group.
+func (s *State) handleHolderProbe(number uint64, probe *enginepb.DeadlockProbe) {
+	t := s.transactions.findRecord(number)
+	if t == nil {
+		return
+	}
+	start := slices.IndexFunc(probe.Waits, func(wait *enginepb.LockWait) bool {
+		return int(wait.Home) == s.group && wait.Transaction == number
+	})
+	if start >= 0 {
+		if t.FindPending(probe.Waits[start].Operation) != nil {
+			victim := slices.MinFunc(probe.Waits[start:], compareLockWaits)
+			s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
+		}
+		return
+	}
+	waits := t.listLockWaits()
+	if len(waits) == 0 || len(probe.Waits) == maxProbeLength {
+		return
+	}
+	pending := waits[hashNumbers(s.hashProbe(probe), number)%uint64(len(waits))]
+	probe.Waits = append(probe.Waits, &enginepb.LockWait{
+		Home: uint32(s.group), Transaction: number, Operation: pending.Id, TimeoutTime: pending.TimeoutTime,
+	})
+	s.sendMessage(int(pending.Groups[0]), &groupMessage{kind: kindProbeLock, transaction: number, operationID: pending.Id, probe: probe})
+}
+
+func compareLockWaits(a, b *enginepb.LockWait) int {
+	return cmp.Or(cmp.Compare(a.TimeoutTime, b.TimeoutTime), cmp.Compare(a.Home, b.Home), cmp.Compare(a.Transaction, b.Transaction))
+}
+
+// handleLockProbe passes a probe from a waiter to a random other holder of its lock.
+func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *enginepb.DeadlockProbe) {
+	_, h := s.modifyHold(waiter, operationID)
+	if h == nil || h.position == 0 {
+		return
+	}
+	holder, exists := s.findOtherHolder(h.address, s.hashProbe(probe), waiter)
+	if !exists {
+		holder, exists = s.findOtherHolder(h.address, 0, waiter)
+	}
+	if exists {
+		home, number := splitReference(holder)
+		s.sendMessage(home, &groupMessage{kind: kindProbeHolder, transaction: number, probe: probe})
+	}
+}
+
+func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter reference) (holder reference, exists bool) {
+	addressHash := s.hashAddress(address)
+	item, exists := s.lockHolders.SeekKey(addressHash, minimumRank)
+	for ; exists; item, exists = s.lockHolders.SeekKey(addressHash, item.Rank+1) {
+		holdCount, _, _ := s.participations.findRecord(item.Value).countGranted(operationLock, address)
+		if item.Value != waiter && holdCount > 0 {
+			return item.Value, true
+		}
+	}
+	return 0, false
+}
+
+func (s *State) handleDeadlock(number uint64, operationID uint32) {
+	t, pending := s.modifyPending(number, operationID)
+	if pending != nil {
+		s.recordTimeout(t, pending, deadlockDetail)
+	}
+}
+
+// newHolderItem has a pseudorandom rank, so that a seek from a random rank selects a random holder.
+func (s *State) newHolderItem(p *participation, h *hold) memory.Item {
+	return memory.Item{Key: s.hashAddress(h.address), Rank: hashNumbers(p.Number, uint64(h.id)), Value: p.Number}
+}
+
+// hashProbe returns the pseudorandom number for the next move of a probe. It is equal on all replicas.
+func (s *State) hashProbe(probe *enginepb.DeadlockProbe) uint64 {
+	hash := uint64(s.root.Time)
+	if len(probe.Waits) > 0 {
+		hash = hashNumbers(hash, newReference(int(probe.Waits[0].Home), probe.Waits[0].Transaction))
+	}
+	return hashNumbers(hash, uint64(len(probe.Waits)))
+}
+
+// hashNumbers has 63 bits, so that adding 1 cannot overflow.
+func hashNumbers(first, second uint64) uint64 {
+	var buffer [8]byte
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint64(buffer[:0], first), second) >> 1
+}

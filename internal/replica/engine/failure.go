@@ -1,0 +1,20 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+func newFailure(code, format string, arguments ...any) *enginepb.Failure {
+	return &enginepb.Failure{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// describeAddress avoids %q, whose output depends on the Unicode tables of the Go release: the text
+// becomes part of the replicated state.
+func describeAddress(address []byte) string {
+	name, keyParts := keyspace.SplitAddress(address)
+	return name + `["` + strings.Join(keyParts, `", "`) + `"]`
+}

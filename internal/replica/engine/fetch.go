@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
+	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
+	if s.GetConfiguration() != nil && s.GetFormatVersion() >= formatversion.FetchStates {
+		pending.Fetch = &enginepb.FetchState{}
+		if s.isIdempotent(pending.Endpoint) {
+			pending.Fetch.FirstSendTime = s.getSendTime() // This spares the first attempt a claim.
+		}
+	}
+	s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
+}
+
+// getSendTime returns a value for FetchState.FirstSendTime, in which zero has another meaning.
+func (s *State) getSendTime() int64 { return max(1, s.root.Time) }
+
+func (s *State) isIdempotent(endpoint string) bool {
+	return slices.ContainsFunc(s.GetConfiguration().GetEndpoints(), func(declared *enginepb.EndpointDeclaration) bool {
+		return declared.Name == endpoint && declared.Idempotent
+	})
+}
+
+// expireFetch is called once, when the timeout of a pending fetch has passed.
+func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) {
+	choice := &programpb.Choice{Operation: pending.Id}
+	switch state := pending.Fetch; {
+	case state.GetUnverifiedReply() != nil:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INVALID_SIGNATURE
+		choice.Number = int64(state.UnverifiedReply.HttpStatus)
+		choice.Detail = "the timeout expired before a configured key verified the reply"
+	case state == nil || state.FirstSendTime != 0 || s.mustNotRepeatFetches(t.Number):
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+		choice.Detail = "the timeout expired"
+	default:
+		choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
+		choice.Detail = "the timeout expired before the service processed the request"
+	}
+	s.recordChoice(t, pending, choice)
+}
+
+// internEndpoint spares an allocation while fetches go to the same endpoint.
+func (s *State) internEndpoint(name []byte) string {
+	if s.lastEndpoint != string(name) {
+		s.lastEndpoint = string(name)
+	}
+	return s.lastEndpoint
+}
+
+func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
+	if t := s.FindTransaction(reply.Transaction); t != nil {
+		s.SetBodyRule(t, reply.Choice)
+	}
+	s.handleAnswer(noGroup, reply.Transaction, reply.Choice)
+}
+
+// SetBodyRule records in the choice of a fetch how the deployment of t decodes the body, so that a later deployment
+// replays it in the same way.
+func (s *State) SetBodyRule(t *Transaction, choice *programpb.Choice) {
+	choice.StrictBody = choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK &&
+		s.GetFormatVersion() >= formatversion.FetchStates &&
+		s.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
+}
+
+// modifyFetch returns a nil operation if the fetch has ended.
+func (s *State) modifyFetch(number uint64, operationID uint32) (*Transaction, *enginepb.PendingOperation) {
+	t := s.modifyUndecided(number)
+	if t == nil {
+		return nil, nil
+	}
+	return t, t.FindPending(operationID)
+}
+
+func (s *State) applyFetchMismatch(verdict *enginepb.Verdict) {
+	t, pending := s.modifyFetch(verdict.Transaction, verdict.GetFetchOperation())
+	if pending != nil {
+		s.abortTransaction(t, abortcode.ReplayMismatch, verdict.Mismatch)
+	}
+}
+
+// claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
+func (s *State) claimFetch(claim *enginepb.FetchClaim) {
+	t, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+	if pending == nil || pending.Claimed {
+		return
+	}
+	pending.Claimed = !s.isIdempotent(pending.Endpoint)
+	if state := pending.Fetch; state != nil {
+		state.FirstSendTime = cmp.Or(state.FirstSendTime, s.getSendTime())
+	}
+	s.result.Claimed = append(s.result.Claimed, Fetch{t, pending})
+}
+
+// applyFetchClaim answers the request instead of granting an exclusive claim if the source cluster of a restore may
+// have sent it after the backup.
+func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
+	if s.mustNotRepeatFetches(claim.Transaction) {
+		_, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+		if pending != nil && !s.isIdempotent(pending.Endpoint) {
+			s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
+				Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
+				Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
+			})
+			return
+		}
+	}
+	s.claimFetch(claim)
+}
+
+// mayHaveRunInSourceCluster reports whether the source cluster of a restore may have sent the requests of the
+// transaction with the given number after the backup.
+func (s *State) mayHaveRunInSourceCluster(number uint64) bool {
+	if s.root.Restoration == nil {
+		return false
+	}
+	if s.precedesResumption(number) {
+		return true
+	}
+	t := s.FindTransaction(number)
+	return t != nil && t.MayHaveRunInSource
+}
+
+// mayHaveCommittedInSource reports whether the source cluster of a restore may have run the transactions that t starts.
+func (s *State) mayHaveCommittedInSource(t *Transaction) bool {
+	restoration := s.root.Restoration
+	return s.GetFormatVersion() >= formatversion.StartReservations && s.mayHaveRunInSourceCluster(t.Number) &&
+		(restoration.HoldsTimers || s.root.Time < restoration.InheritanceEndTime)
+}
+
+func (s *State) mustNotRepeatFetches(number uint64) bool {
+	return s.mayHaveRunInSourceCluster(number) && !s.root.Restoration.RepeatsRequests
+}
+
+// GetSourceSendTime is FetchState.FirstSendTime for the attempts that the source cluster of a restore may have made
+// for the transaction with the given number. If the operator permits repetitions, it is the present time, so that no
+// key retention has passed since.
+func (s *State) GetSourceSendTime(number uint64) int64 {
+	switch {
+	case s.mustNotRepeatFetches(number):
+		return s.root.Restoration.BackupTime
+	case s.mayHaveRunInSourceCluster(number):
+		return s.getSendTime()
+	}
+	return 0
+}
+
+func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
+	if s.GetFormatVersion() < formatversion.FetchStates {
+		return
+	}
+	_, pending := s.modifyFetch(update.Transaction, update.Operation)
+	if pending == nil {
+		return
+	}
+	if pending.Fetch == nil {
+		pending.Fetch = &enginepb.FetchState{FirstSendTime: s.getSendTime()}
+	}
+	state := pending.Fetch
+	state.UnverifiedReply = cmp.Or(update.UnverifiedReply, state.UnverifiedReply)
+	state.RetryTime = cmp.Or(update.RetryTime, state.RetryTime)
+	if !update.ReleasesClaim {
+		return
+	}
+	if state.UnverifiedReply != nil {
+		panic(fmt.Sprintf("engine: fetch %d of transaction %d is released although it has a reply with status %d",
+			update.Operation, update.Transaction, state.UnverifiedReply.HttpStatus))
+	}
+	pending.Claimed, state.FirstSendTime = false, 0
+}

@@ -1,0 +1,212 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+const initialTime = 1_800_000_000_000_000
+
+type mapData map[string][]byte
+
+func (d mapData) Get(address []byte) []byte { return d[string(address)] }
+func (d mapData) Put(address, value []byte) { d[string(address)] = slices.Clone(value) }
+func (d mapData) GetHash() (hash uint64) {
+	for address, value := range d {
+		hash += xxh3.HashString(address + string(value))
+	}
+	return hash
+}
+
+// cluster drives one State per group with an ideal leader: every entry is applied at once.
+type cluster struct {
+	testing.TB
+	runtime *execution.Runtime
+	states  []*State
+	// next holds each group's next entry, and logs the encoded entries so far.
+	next     []*enginepb.Entry
+	logs     [][][]byte
+	time     int64
+	outcomes map[string]string
+	// isCutOff holds groups whose chunks are not delivered. withholdVerdicts stops certification.
+	isCutOff         map[int]bool
+	withholdVerdicts bool
+	// formatVersion is the least version of each entry. checksInvariants calls CheckInvariants after each.
+	formatVersion    uint32
+	checksInvariants bool
+	// executeStep returns the next encoded step of a transaction.
+	executeStep func(*Transaction) []byte
+}
+
+func newCluster(t testing.TB, groupCount int) *cluster {
+	c := &cluster{
+		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime,
+		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
+	}
+	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
+	for group := range groupCount {
+		c.states = append(c.states, New(group, groupCount))
+		c.states[group].AttachData(mapData{})
+		c.next = append(c.next, &enginepb.Entry{DeploymentChanges: []*enginepb.DeploymentChange{
+			{Digest: []byte("digest"), Manifest: c.runtime.GetManifest()}, {Digest: []byte("digest")},
+		}})
+	}
+	return c
+}
+
+func (c *cluster) startTransaction(id, program string, input any, duration int64) {
+	encoded, err := payload.Marshal(input)
+	if err != nil {
+		c.Fatal(err)
+	}
+	result := c.runtime.Execute(&programpb.Task{TransactionId: id, Name: program, Input: encoded})
+	entry := c.next[keyspace.GetHome(id, len(c.states))]
+	entry.Starts = append(entry.Starts, &enginepb.Start{
+		Id: id, Program: program, Input: encoded, Duration: duration, Deployment: 1, Step: &enginepb.Step{Progress: result.Step},
+	})
+}
+
+func (c *cluster) depositFunds(account string, amount int64) {
+	c.startTransaction("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount}, 0)
+	c.runUntilIdle()
+}
+
+// startContract starts a contract that reserves 100 and pays 60.
+func (c *cluster) startContract(id, shipper, voyage string, duration int64) {
+	c.startTransaction(id, settlement.SettleProgram,
+		settlement.Contract{Shipper: shipper, Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 50, FuelLitres: 1, Escrow: 100, Voyage: voyage}, duration)
+}
+
+func (c *cluster) sendMessage(address []byte, sender string, ttl int64) {
+	entry := c.next[keyspace.GetOwner(address, len(c.states))]
+	entry.Messages = append(entry.Messages, &enginepb.Message{
+		Content: &enginepb.MessageContent{Address: address, Id: "message", Sender: sender}, Ttl: ttl, Digest: make([]byte, 16),
+	})
+}
+
+func (c *cluster) sendProof(id, sender string) {
+	c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, id), sender, 0)
+}
+
+func (c *cluster) publishArrival(voyage string, ttl int64) {
+	c.sendMessage(keyspace.NewAddress(keyspace.Topic, settlement.ArrivalsTopic, "carrier", voyage), "carrier", ttl)
+}
+
+// runUntilIdle applies entries until no group has work left.
+func (c *cluster) runUntilIdle() {
+	for c.runRound(); slices.ContainsFunc(c.states, func(s *State) bool {
+		return c.next[s.group].SizeVT() > 0 || s.HasWakeUps() || s.HasDueTimer(c.time)
+	}); {
+		c.runRound()
+	}
+}
+
+func (c *cluster) runRound() {
+	for group := range c.states {
+		c.applyNext(group)
+	}
+	for source, state := range c.states {
+		for destination := range c.states {
+			if c.isCutOff[source] || c.isCutOff[destination] {
+				continue
+			}
+			stream := state.GetStream(destination)
+			for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
+				chunk := &enginepb.Chunk{Group: uint32(source), Sequence: sequence, Content: slices.Clone(state.GetChunk(destination, sequence))}
+				c.next[destination].Chunks = append(c.next[destination].Chunks, chunk)
+				c.next[source].Acknowledgments = append(c.next[source].Acknowledgments, &enginepb.Acknowledgment{Group: uint32(destination), Sequence: sequence})
+			}
+		}
+	}
+}
+
+func applyEncoded(state *State, encoded []byte) *Result {
+	entry := enginepb.EntryFromVTPool()
+	defer entry.ReturnToVTPool()
+	decodeMessage(encoded, entry)
+	return state.Apply(entry)
+}
+
+func (c *cluster) applyNext(group int) {
+	entry, next := c.next[group], &enginepb.Entry{}
+	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
+	entry.FormatVersion = max(entry.FormatVersion, c.formatVersion)
+	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
+	result := applyEncoded(c.states[group], c.logs[group][len(c.logs[group])-1])
+	for _, t := range result.Runnable {
+		next.Steps = append(next.Steps, &enginepb.Step{
+			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.executeStep(t),
+		})
+	}
+	for _, fetch := range result.Fetches {
+		next.FetchReplies = append(next.FetchReplies, &enginepb.FetchReply{
+			Transaction: fetch.Transaction.Number,
+			Choice:      &programpb.Choice{Operation: fetch.Operation.Id, Number: 200, Value: []byte(`{"price":10}`), Signature: make([]byte, 64)},
+		})
+	}
+	for _, t := range result.Replays {
+		if !c.withholdVerdicts {
+			next.Verdicts = append(next.Verdicts, &enginepb.Verdict{Transaction: t.Number, Attesters: 0b111})
+		}
+	}
+	var block historypb.Block
+	decodeMessage(result.EncodedBlock, &block)
+	for _, outcome := range block.Outcomes {
+		if _, exists := c.outcomes[outcome.Id]; exists {
+			c.Fatalf("transaction %s has a second outcome", outcome.Id)
+		}
+		c.outcomes[outcome.Id] = "committed"
+		if outcome.ErrorCode != "" {
+			c.outcomes[outcome.Id] = outcome.ErrorCode
+		}
+	}
+	if c.checksInvariants {
+		testkit.RequireNoError(c, c.states[group].CheckInvariants())
+	}
+}
+
+// requireOutcome expects "" for an open transaction.
+func (c *cluster) requireOutcome(id, expected string) {
+	c.Helper()
+	if c.outcomes[id] != expected {
+		c.Fatalf("transaction %s has outcome %q, expected %q", id, c.outcomes[id], expected)
+	}
+}
+
+func (c *cluster) requireBalance(account string, expected int64) {
+	c.Helper()
+	address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account)
+	if balance := DecodeCounter(c.states[keyspace.GetOwner(address, len(c.states))].GetValue(address)); balance != expected {
+		c.Fatalf("account %s has %d, expected %d", account, balance, expected)
+	}
+}
+
+// requireNoLeak lets every TTL pass and expects empty containers.
+func (c *cluster) requireNoLeak() {
+	c.Helper()
+	// The first interval ends the transactions, and the second their idle subscriptions.
+	for range 2 {
+		c.time += 30 * 24 * 3600 * 1_000_000
+		c.runUntilIdle()
+	}
+	for group, state := range c.states {
+		state.flushCaches()
+		for index, container := range state.listContainers() {
+			if container.GetHash() != 0 {
+				c.Errorf("group %d: container %d is not empty", group, index)
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+func newSleepingCluster(t testing.TB, transactionCount int) *cluster {
+	c := newCluster(t, 1)
+	c.runtime = newRuntime(func(tx *reprise.Tx) { tx.Sleep(time.Hour) })
+	for number := range transactionCount {
+		if c.startTransaction(fmt.Sprint("t-", number), "program", 0, 0); number%1000 == 999 {
+			c.runUntilIdle()
+		}
+	}
+	c.runUntilIdle()
+	return c
+}
+
+func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
+	const transactionCount = 500
+	c := newSleepingCluster(t, transactionCount-1)
+	// This one waits for its verdict, and exists only in the cache.
+	c.withholdVerdicts = true
+	c.depositFunds("account", 1)
+	s := c.states[0]
+	residentCount := len(s.transactions.residents)
+	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
+		var ids []string
+		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
+			var scanned []ScannedTransaction
+			scanned, isComplete = s.CopyScannedTransactions(&cursor, limits[0], limits[1])
+			for _, next := range scanned {
+				var decoded enginepb.Transaction
+				decodeMessage(next.Encoded, &decoded)
+				if ids = append(ids, decoded.Id); s.CopyTransaction(next.Timer.Value).Id != decoded.Id {
+					t.Fatalf("the copy of %q has another ID", decoded.Id)
+				}
+			}
+		}
+		if slices.Sort(ids); len(ids) != transactionCount || len(slices.Compact(ids)) != transactionCount {
+			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids), transactionCount)
+		}
+	}
+	if count := len(s.transactions.residents); count != residentCount {
+		t.Errorf("the cache has %d records, expected %d", count, residentCount)
+	}
+}
+
+// BenchmarkScanSlice times the loop's share of one slice of a list.
+func BenchmarkScanSlice(b *testing.B) {
+	s := newSleepingCluster(b, 3_000_000).states[0]
+	// The timers of the sleeps precede the deadlines.
+	first := s.BeginScan()
+	first.Next.Key = uint64(s.GetTime() + 2*time.Hour.Microseconds())
+	for cursor := first; b.Loop(); {
+		if _, isComplete := s.CopyScannedTransactions(&cursor, 4096, 1<<20); isComplete {
+			cursor = first
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
+// every replica of the group. The scan omits transactions that start after it began, so it ends under any load.
+type ScanCursor struct {
+	// Next is the first timer that the scan has not visited.
+	Next memory.Item
+	// LastTime and LastNumber are the highest timer and transaction number when the scan began.
+	LastTime, LastNumber uint64
+}
+
+// BeginScan returns the cursor of a new scan.
+func (s *State) BeginScan() ScanCursor {
+	return ScanCursor{LastTime: s.timers.GetLast().Key, LastNumber: s.root.Sequence}
+}
+
+// ContinueScan advances cursor over at most timerLimit timers, and calls visit for each transaction until it
+// returns false. It reports whether the scan is complete.
+func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
+	for range timerLimit {
+		timer, exists := s.timers.Seek(cursor.Next)
+		if !exists || timer.Key > cursor.LastTime {
+			return true
+		}
+		cursor.Next = timer
+		cursor.Next.Value++
+		if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
+			break
+		}
+	}
+	return false
+}
+
+// CanMigrate reports whether the transaction's program has not ended.
+func (t *Transaction) CanMigrate() bool {
+	return !t.deleted && (t.Phase == phaseRunning || t.Phase == phaseHeld)
+}
+
+// NewReplayTask returns the task whose result CheckReplay judges.
+func (t *Transaction) NewReplayTask() *programpb.Task {
+	task := t.NewTask(t.Record)
+	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
+	return task
+}
+
+func extendCancellationHash(hash uint64, operationIDs []uint32) uint64 {
+	for _, id := range operationIDs {
+		var buffer [4]byte
+		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint32(buffer[:0], id), hash)
+	}
+	return hash
+}
+
+// CheckReplay judges the result of NewReplayTask on the deployment target. It returns the migration, or the
+// reason why the transaction cannot move.
+//
+// The record proves only the answered operations. The participants also serve the pending ones and have released
+// the cancelled ones, so the target must agree on those too. A suspended transaction must be exactly where it
+// was. A runnable or held one has choices that no step has consumed, so its replay may go further.
+func (t *Transaction) CheckReplay(target uint32, result *programpb.TaskResult) (migration *enginepb.Migration, reason string) {
+	var step programpb.Step
+	var completion programpb.Completion
+	switch {
+	case result.FailureCode != "":
+		return nil, fmt.Sprintf("the replay fails with %s: %s", result.FailureCode, result.FailureMessage)
+	case result.Rejection != "":
+		return nil, "the program rejects the " + result.Rejection
+	case step.UnmarshalVT(result.Step) != nil || completion.UnmarshalVT(step.Completion) != nil:
+		return nil, "the worker returned a step that does not decode"
+	}
+	panicValue, _, _ := strings.Cut(step.Diagnostic, "\n")
+	switch {
+	case completion.ErrorCode == abortcode.ReplayMismatch && panicValue != "":
+		return nil, completion.ErrorMessage + ", after " + panicValue
+	case completion.ErrorCode == abortcode.ReplayMismatch:
+		return nil, completion.ErrorMessage
+	case step.Held || completion.ErrorCode == abortcode.Panic:
+		return nil, "the replay ends with " + panicValue
+	}
+	if reason := t.comparePending(step.Operations); reason != "" {
+		return nil, reason
+	}
+	cancelledIDs := step.CancelledOperations
+	knownIDs := cancelledIDs[:min(len(cancelledIDs), int(t.CancellationCount))]
+	switch {
+	case extendCancellationHash(0, knownIDs) != t.CancellationHash:
+		return nil, fmt.Sprintf("the program cancels the operations %v, but had cancelled others", knownIDs)
+	case !t.IsSuspended():
+	case len(step.Completion) > 0:
+		return nil, "the program ends where it was waiting"
+	case len(cancelledIDs) > len(knownIDs):
+		return nil, fmt.Sprintf("the program cancels operation %d, which it had not cancelled", cancelledIDs[len(knownIDs)])
+	case len(step.Operations) > 0 && step.Operations[len(step.Operations)-1].Id >= t.OperationCount:
+		return nil, fmt.Sprintf("the program issues more than the %d operations that it had issued", t.OperationCount)
+	}
+	return &enginepb.Migration{
+		Transaction: t.Number, Source: t.Deployment, Target: target, RecordHash: t.HashRecord(t.Record),
+		NeedsStep: !t.IsSuspended(), CancellationDisabled: step.CancellationDisabled,
+	}, ""
+}
+
+// comparePending describes the first pending operation that is not among issued, which is in order of ID.
+func (t *Transaction) comparePending(issued []*programpb.Operation) string {
+	for _, pending := range t.Pending {
+		index, exists := slices.BinarySearchFunc(issued, pending.Id, func(operation *programpb.Operation, id uint32) int {
+			return int(operation.Id) - int(id)
+		})
+		switch {
+		case !exists:
+			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id, programtext.FormatEnum(pending.Kind))
+		case issued[index].Kind != pending.Kind:
+			return fmt.Sprintf("the pending operation %d is %s, but the program issues %s",
+				pending.Id, programtext.FormatEnum(pending.Kind), programtext.FormatEnum(issued[index].Kind))
+		case issued[index].Digest != pending.Digest && len(issued[index].Address)+len(issued[index].Cases)+len(issued[index].Endpoint)+int(issued[index].Timeout) > 0:
+			return fmt.Sprintf("the pending operation %d has other arguments than the program's request, which is %s",
+				pending.Id, programtext.FormatOperation(issued[index]))
+		// A replay with very many requests returns them without arguments.
+		case issued[index].Digest != pending.Digest:
+			return fmt.Sprintf("the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
+				pending.Id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
+		}
+	}
+	return ""
+}
+
+func (s *State) migrateTransaction(migration *enginepb.Migration) {
+	t, target := s.modifyUndecided(migration.Transaction), s.GetDeployment(migration.Target)
+	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source || t.HashRecord(t.Record) != migration.RecordHash {
+		return
+	}
+	source := s.GetDeployment(t.Deployment)
+	if t.IsHeld() {
+		source.HeldTransactionCount--
+		t.Phase, t.Ending, t.Runnable = phaseRunning, nil, true
+	}
+	s.releaseRejections(t)
+	source.OpenTransactionCount--
+	target.OpenTransactionCount++
+	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
+	if t.Runnable = t.Runnable || migration.NeedsStep; t.Runnable {
+		s.result.Runnable = append(s.result.Runnable, t)
+	}
+}

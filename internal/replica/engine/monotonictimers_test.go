@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+func TestMarginNeedsFormatVersion(t *testing.T) {
+	const entryTime, ttl, margin = 1_000_000, 500, 70_000
+	for version, expectedExpiry := range map[uint32]int64{formatversion.Min: entryTime + ttl, formatversion.TimerMargins: entryTime + ttl + margin} {
+		state := New(0, 1)
+		state.AttachData(mapData{})
+		content := &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Channel, "jobs", "key"), Id: "message"}
+		result := state.Apply(&enginepb.Entry{
+			FormatVersion: version, Time: entryTime, LatestTime: entryTime + margin, ElapsedTime: 1,
+			Messages: []*enginepb.Message{{Content: content, Ttl: ttl}},
+		})
+		if expiry := result.Block.Messages[0].ExpiryTime; expiry != expectedExpiry {
+			t.Errorf("under version %d the expiry time is %d, expected %d", version, expiry, expectedExpiry)
+		}
+		if version == formatversion.Min {
+			if state.root.MonotonicTime != 0 || state.timers.GetCount() != 1 {
+				t.Errorf("version 1 has the monotonic time %d and %d timers, expected 0 and 1", state.root.MonotonicTime, state.timers.GetCount())
+			}
+			continue
+		}
+		state.Apply(&enginepb.Entry{FormatVersion: version, Time: entryTime + ttl, ElapsedTime: ttl, TimerBudget: 1})
+		if count := state.timers.GetCount(); count != 0 || state.root.MonotonicTimerCount != 0 {
+			t.Errorf("%d timer items and %d monotonic timers remain after the TTL, expected none", count, state.root.MonotonicTimerCount)
+		}
+	}
+}
+
+// The SDK produces neither step, but an executable is free to.
+func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
+	newSleep := func(id uint32, timeout int64) *programpb.Operation {
+		return &programpb.Operation{Id: id, Kind: operationSelect, Timeout: timeout}
+	}
+	const margin = 1000
+	for name, operations := range map[string][]*programpb.Operation{
+		"repeated operation ID":              {newSleep(0, 5), newSleep(0, 5)},
+		"timeout among the monotonic timers": {newSleep(0, monotonicKeyBase-initialTime-margin)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			c.executeStep = func(*Transaction) []byte { return nil }
+			entry := c.next[0]
+			entry.FormatVersion, entry.LatestTime = formatversion.TimerMargins, c.time+margin
+			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10, Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
+			c.runUntilIdle()
+			if number, _ := c.states[0].FindTransactionNumber("sleeping"); len(c.states[0].FindTransaction(number).Record) > 0 {
+				t.Error("the operation has timed out although no time has elapsed")
+			}
+			c.next[0].ElapsedTime = 10
+			c.runUntilIdle()
+			c.requireOutcome("sleeping", abortcode.Deadline)
+			if count := c.states[0].root.MonotonicTimerCount; count != 0 {
+				t.Errorf("MonotonicTimerCount is %d, expected 0", count)
+			}
+			c.requireNoLeak()
+		})
+	}
+}
+
+// Timers fire after the commands of an entry, and a backlog can delay them further.
+func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
+	const duration, margin = 1000, 1_000_000
+	newClusterWithMargin := func(t *testing.T) *cluster {
+		c := newCluster(t, 1)
+		c.depositFunds("shipper", 100)
+		c.next[0].FormatVersion, c.next[0].LatestTime = formatversion.TimerMargins, c.time+margin
+		return c
+	}
+	t.Run("deadline", func(t *testing.T) {
+		c := newClusterWithMargin(t)
+		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
+		c.runRound()
+		c.next[0].ElapsedTime = duration
+		c.runUntilIdle()
+		c.requireOutcome("late", abortcode.Deadline)
+		c.requireNoLeak()
+	})
+	t.Run("deadline that a restore holds", func(t *testing.T) {
+		c := newClusterWithMargin(t)
+		c.startTransaction("late", settlement.DepositProgram, settlement.Deposit{Account: "late", Amount: 1}, duration)
+		c.runRound()
+		c.states[0].MarkRestored("backup")
+		c.next[0].ElapsedTime = duration
+		c.runUntilIdle()
+		c.requireOutcome("late", "committed")
+	})
+	t.Run("TTL", func(t *testing.T) {
+		c := newClusterWithMargin(t)
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, settlement.ProofsChannel, "contract"), "carrier", duration)
+		c.startContract("contract", "shipper", "", 0)
+		c.runRound()
+		c.next[0].ElapsedTime = duration
+		c.runUntilIdle()
+		c.requireOutcome("contract", "")
+		c.requireNoLeak()
+	})
+}

@@ -1,0 +1,176 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+const (
+	// chunkTargetBytes is the size at which a chunk is sealed before the end of its entry.
+	chunkTargetBytes = 256 << 10
+	// The tags of the fields of enginepb.ChunkContent.
+	chunkClockTag    = 1*wire.TagStride + wire.VarintTag
+	chunkMessagesTag = 2*wire.TagStride + wire.BytesTag
+)
+
+// outgoingChunk holds the encoded messages of the current entry for one group.
+type outgoingChunk []byte
+
+// sendMessage queues a message. Messages from one group to another arrive exactly once and in order.
+func (s *State) sendMessage(group int, message *groupMessage) {
+	if group == s.group {
+		s.localQueue = append(s.localQueue, message)
+		return
+	}
+	s.outgoing[group] = message.appendField(s.outgoing[group], chunkMessagesTag)
+	if len(s.outgoing[group]) >= chunkTargetBytes {
+		s.sealChunk(group)
+	}
+}
+
+// sendOperationMessage sends a message that only names an operation of a transaction.
+func (s *State) sendOperationMessage(group int, kind enginepb.GroupMessageKind, transaction uint64, operationID uint32) {
+	message := s.newGroupMessage(kind, transaction)
+	message.operationID = operationID
+	s.sendMessage(group, message)
+}
+
+func (s *State) drainLocalQueue() {
+	for i := 0; i < len(s.localQueue); i++ {
+		s.handleGroupMessage(s.group, s.localQueue[i])
+	}
+	s.localQueue = truncateSlice(s.localQueue)
+}
+
+type chunkKey [10]byte
+
+func (k *chunkKey) encodeKey(group int, sequence uint64) []byte {
+	binary.BigEndian.PutUint16(k[:], uint16(group))
+	binary.BigEndian.PutUint64(k[2:], sequence)
+	return k[:]
+}
+
+func (s *State) sealChunk(group int) {
+	if len(s.outgoing[group]) == 0 {
+		return
+	}
+	content := wire.Append(s.outgoing[group], &enginepb.ChunkContent{Clock: s.root.Clock})
+	stream := s.root.Streams[group]
+	stream.LastSent++
+	stream.UnacknowledgedBytes += uint64(len(content))
+	var key chunkKey
+	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
+	s.outgoing[group] = content[:0]
+}
+
+// GetStream returns the position of the streams to and from group. The caller must not modify it.
+func (s *State) GetStream(group int) *enginepb.Stream { return s.root.Streams[group] }
+
+// GetChunk returns the content of an unacknowledged chunk, which is valid until the next Apply.
+func (s *State) GetChunk(group int, sequence uint64) []byte {
+	var key chunkKey
+	content, _ := s.outbox.Get(key.encodeKey(group, sequence))
+	return content
+}
+
+func (s *State) trimOutbox(acknowledgment *enginepb.Acknowledgment) {
+	group := int(acknowledgment.Group)
+	stream := s.root.Streams[group]
+	var key chunkKey
+	for stream.LastAcknowledged < min(acknowledgment.Sequence, stream.LastSent) {
+		stream.LastAcknowledged++
+		stream.UnacknowledgedBytes -= uint64(len(s.GetChunk(group, stream.LastAcknowledged)))
+		s.outbox.Delete(key.encodeKey(group, stream.LastAcknowledged))
+	}
+}
+
+func (s *State) receiveChunk(chunk *enginepb.Chunk) {
+	stream := s.root.Streams[chunk.Group]
+	if chunk.Sequence != stream.LastReceived+1 {
+		return
+	}
+	stream.LastReceived++
+	reader := wire.NewReader(chunk.Content)
+	for reader.Next() {
+		if reader.Tag == chunkClockTag {
+			s.root.Clock = max(s.root.Clock, int64(reader.Number))
+		}
+	}
+	requireWellFormed(!reader.IsMalformed)
+	var storage [PrefetchBatchSize]*groupMessage
+	batch := storage[:0]
+	for reader = wire.NewReader(chunk.Content); reader.Next(); {
+		if reader.Tag != chunkMessagesTag {
+			continue
+		}
+		batch = append(batch, s.scratch.groupMessages.allocateElement())
+		if batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch); len(batch) == len(storage) {
+			s.handleGroupMessages(int(chunk.Group), batch)
+			batch = batch[:0]
+		}
+	}
+	s.handleGroupMessages(int(chunk.Group), batch)
+}
+
+func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
+	s.prefetchGroupMessages(source, messages)
+	for _, message := range messages {
+		isForeign := s.recordViolation(s.checkGroupMessage(source, message))
+		if isForeign {
+			continue
+		}
+		s.handleGroupMessage(source, message)
+		s.drainLocalQueue()
+	}
+	s.scratch.resetMessages()
+}
+
+// handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
+func (s *State) handleGroupMessage(source int, message *groupMessage) {
+	transaction := newReference(source, message.transaction)
+	switch message.kind {
+	case kindRequest:
+		s.handleRequest(transaction, message.request, message.timestamp)
+	case kindRelease:
+		s.handleRelease(transaction, message.operationID)
+	case kindPrepare:
+		s.handlePrepare(transaction, message.effects)
+	case kindCommit:
+		s.handleCommit(transaction, message.timestamp, message.mayHaveRunInSource)
+	case kindAbort:
+		s.handleAbort(transaction)
+	case kindAnswer:
+		s.handleTimedAnswer(source, message)
+	case kindPrepared:
+		s.handlePrepared(source, message)
+	case kindAborted:
+		s.handleAborted(source, message.transaction)
+	case kindSubscribe:
+		s.handleSubscribe(source, message.topic)
+	case kindUnsubscribe:
+		s.handleUnsubscribe(source, message.topic)
+	case kindPublication:
+		s.handlePublication(source, message.topic)
+	case kindExpire:
+		s.handleExpire(transaction, message.operationID)
+	case kindExpired:
+		s.handleExpired(source, message.transaction, message.operationID)
+	case kindProbeLock:
+		s.handleLockProbe(transaction, message.operationID, message.probe)
+	case kindProbeHolder:
+		s.handleHolderProbe(message.transaction, message.probe)
+	case kindDeadlock:
+		s.handleDeadlock(message.transaction, message.operationID)
+	case kindQueryRecipient:
+		s.handleRecipientQuery(source, message.recipient)
+	case kindReportRecipient:
+		s.handleRecipientReport(message.recipient)
+	case kindReject:
+		s.handleReject(transaction, message.operationID)
+	default:
+		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.kind))
+	}
+}

@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// extendOutputHash makes GetAttestedHash cover everything that a leader derives from this entry and the earlier
+// ones. The outbox already covers the chunks, and the history hash the outcomes.
+func (s *State) extendOutputHash(entry *enginepb.Entry) {
+	if s.GetFormatVersion() < formatversion.Confirmations {
+		return
+	}
+	r, stateHash := &s.result, s.data.GetHash()
+	if entry.FullAudit {
+		stateHash = s.GetHash()
+	}
+	buffer := binary.LittleEndian.AppendUint64(s.encodeBuffer[:0], stateHash)
+	// These counts differ on a replica that voids a step that the others accept.
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(r.Runnable))), uint64(len(r.Replays)))
+	// A step has just verified the other replays. A damaged copy must not count as a dissent, which would abort.
+	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
+		hash := HashTransaction(s.HashExecutionOf(r.Replays[i]), r.Replays[i].Ending.Completion)
+		buffer = append(buffer, hash[:]...)
+	}
+	for _, status := range r.Cancellations {
+		buffer = append(buffer, byte(status))
+	}
+	for i := range r.Changes {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Changes[i].Timestamp))
+	}
+	for _, fetches := range [...][]Fetch{r.Fetches, r.Claimed} {
+		for _, fetch := range fetches {
+			buffer = binary.LittleEndian.AppendUint64(buffer, fetch.HashRequest())
+		}
+	}
+	s.encodeBuffer, s.root.OutputHash = buffer, xxh3.HashSeed(buffer, s.root.OutputHash)
+}
+
+// findResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,
+// because the attestations and the history hash cover only the completion.
+func findResult(completion []byte) (result []byte) {
+	for reader := wire.NewReader(completion); reader.Next(); {
+		if reader.Tag == completionResultTag {
+			result = reader.Bytes
+		}
+	}
+	return result
+}
+
+// HashRequest returns a hash of everything that determines the fetch's request.
+func (f Fetch) HashRequest() uint64 {
+	return f.Transaction.HashRequest(f.Operation.Id, f.Operation.Endpoint, f.Operation.Body)
+}
+
+// HashRequest is Fetch.HashRequest for a request that need not be pending.
+func (t *Transaction) HashRequest(operationID uint32, endpoint string, body []byte) uint64 {
+	return xxh3.HashSeed(body, xxh3.HashStringSeed(endpoint, xxh3.HashStringSeed(t.Id, uint64(operationID))))
+}
+
+// HashInput returns the input_hash of a step of the transaction, which is not zero.
+func (t *Transaction) HashInput() uint32 {
+	return uint32(xxh3.HashStringSeed(t.Program, xxh3.HashStringSeed(t.Id, xxh3.Hash(t.Input)))) | 1
+}
+
+// matchesInputHash is false for a step that a leader ran on a damaged copy of the transaction.
+func (t *Transaction) matchesInputHash(step *enginepb.Step) bool {
+	return step.InputHash == 0 || step.InputHash == t.HashInput()
+}

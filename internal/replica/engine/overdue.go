@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// maxOverdueIDCount bounds OverdueTransactions.IDs.
+const maxOverdueIDCount = 20
+
+// OverdueTransactions counts transactions, and names the first few.
+type OverdueTransactions struct {
+	Count uint64
+	IDs   []string
+}
+
+func (o *OverdueTransactions) addTransaction(id string) {
+	o.Count++
+	if len(o.IDs) < maxOverdueIDCount {
+		o.IDs = append(o.IDs, strings.Clone(id))
+	}
+}
+
+// OverdueScan counts what would end at once if a restore did not hold the timers. Something with a margin has two
+// timers, and is counted at the ordinary one if both are due.
+type OverdueScan struct {
+	// PastDeadline has the transactions whose deadline has passed. PastTimeout has those of the others in which an
+	// After, a sleep, a lock timeout or the time limit of a fetch has passed.
+	PastDeadline, PastTimeout OverdueTransactions
+	// MessageCount is the number of messages and publications whose TTL has passed.
+	MessageCount uint64
+
+	time, monotonicTime int64
+	// next is the first timer that the scan has not visited.
+	next memory.Item
+}
+
+// BeginOverdueScan returns a scan for the log time now.
+func (s *State) BeginOverdueScan(now int64) *OverdueScan {
+	return &OverdueScan{time: now, monotonicTime: s.root.MonotonicTime}
+}
+
+// ContinueOverdueScan advances scan over at most timerLimit timers.
+func (s *State) ContinueOverdueScan(scan *OverdueScan, timerLimit int) (isComplete bool) {
+	for range timerLimit {
+		timer, exists := s.timers.Seek(scan.next)
+		switch {
+		case !exists || timer.Key > monotonicKeyBase+uint64(scan.monotonicTime):
+			return true
+		case timer.Key > uint64(scan.time) && timer.Key < monotonicKeyBase:
+			scan.next = memory.Item{Key: monotonicKeyBase}
+		default:
+			s.countOverdueTimer(scan, timer)
+			scan.next = timer
+			scan.next.Value++
+		}
+	}
+	return false
+}
+
+func (s *State) countOverdueTimer(scan *OverdueScan, timer memory.Item) {
+	isFirstVisit := func(ordinaryTime int64) bool { return timer.Key < monotonicKeyBase || ordinaryTime > scan.time }
+	switch timerKind((timer.Rank &^ monotonicRankFlag) >> 32) {
+	case timerDeadline:
+		t := s.FindTransaction(timer.Value)
+		if isFirstVisit(t.getDeadline()) {
+			scan.PastDeadline.addTransaction(t.Id)
+		}
+	case timerOperation:
+		t := s.FindTransaction(timer.Value)
+		first := s.findOverdueOperation(scan, t)
+		if first != nil && first.Id == uint32(timer.Rank) && isFirstVisit(first.TimeoutTime) {
+			scan.PastTimeout.addTransaction(t.Id)
+		}
+	case timerMessage:
+		m := s.messages.findRecord(timer.Value)
+		if !m.isCopy() && isFirstVisit(m.ExpiryTime) {
+			scan.MessageCount++
+		}
+	}
+}
+
+// findOverdueOperation returns the first overdue operation of t, or nil if there is none or the deadline has passed.
+func (s *State) findOverdueOperation(scan *OverdueScan, t *Transaction) *enginepb.PendingOperation {
+	index := slices.IndexFunc(t.Pending, func(pending *enginepb.PendingOperation) bool {
+		timer := newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)
+		return pending.TimeoutTime != 0 && s.isOverdue(scan, timer)
+	})
+	if index < 0 || s.isOverdue(scan, newTimer(t.getDeadline(), timerDeadline, 0, t.Number)) {
+		return nil
+	}
+	return t.Pending[index]
+}
+
+// isOverdue reports whether an ordinary timer or its monotonic timer is due.
+func (s *State) isOverdue(scan *OverdueScan, timer memory.Item) bool {
+	dueTime, hasMargin := s.findMonotonicTimer(timer)
+	return int64(timer.Key) <= scan.time || (hasMargin && int64(dueTime) <= scan.monotonicTime)
+}

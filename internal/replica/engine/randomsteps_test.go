@@ -1,0 +1,239 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// stepGenerator produces steps that are larger and more varied than those of the simulator's programs.
+type stepGenerator struct {
+	*rand.Rand
+	// breaksRules adds output that decodes, but that the SDK never produces: repeated operation IDs, addresses of the
+	// wrong kind, and numbers out of range.
+	breaksRules bool
+}
+
+func (g stepGenerator) drawViolation() bool { return g.breaksRules && g.IntN(8) == 0 }
+
+// drawCount usually stays within the storage inside a record, and sometimes exceeds a prefetch batch.
+func (g stepGenerator) drawCount() int { return g.IntN([]int{2, 3, 3, 6, 6, 45}[g.IntN(6)]) }
+
+func (g stepGenerator) drawNumber(limit int64) int64 {
+	if g.drawViolation() {
+		return []int64{-1, math.MinInt64, math.MaxInt64, monotonicKeyBase - initialTime - 1000, int64(g.Uint64())}[g.IntN(5)]
+	}
+	return g.Int64N(limit)
+}
+
+func (g stepGenerator) drawDuration() int64 { return g.drawNumber(40) * int64(g.IntN(2)) }
+
+func (g stepGenerator) drawAddress(kinds ...keyspace.Kind) []byte {
+	if g.drawViolation() {
+		kinds = []keyspace.Kind{keyspace.Counter, keyspace.Map, keyspace.Channel, keyspace.Topic}
+	}
+	if g.drawViolation() {
+		return nil
+	}
+	return keyspace.NewAddress(kinds[g.IntN(len(kinds))], "name", strings.Repeat("k", []int{1, 2, 3, 50, 51, 130, 300}[g.IntN(7)]))
+}
+
+func (g stepGenerator) drawAttributes() (attributes []*programpb.Attribute) {
+	for range g.IntN(5) - 2 {
+		attributes = append(attributes, &programpb.Attribute{Name: fmt.Sprint(g.IntN(2)), Value: strings.Repeat("v", g.IntN(2))})
+	}
+	return attributes
+}
+
+func (g stepGenerator) drawText() string { return strings.Repeat("t", []int{0, 0, 1, 200}[g.IntN(4)]) }
+
+func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
+	operation := &programpb.Operation{Id: id, Kind: programpb.OperationKind(1 + g.IntN(7)), Digest: g.Uint64()}
+	if g.drawViolation() {
+		operation.Id = g.Uint32N(id + 1)
+	}
+	switch operation.Kind {
+	case operationReserve:
+		operation.Address, operation.Amount = g.drawAddress(keyspace.Counter), g.drawNumber(50)
+	case operationLock:
+		operation.Address, operation.Exclusive, operation.Timeout = g.drawAddress(keyspace.Map), g.IntN(2) == 0, g.drawDuration()
+	case operationRead:
+		operation.Address = g.drawAddress(keyspace.Counter, keyspace.Map)
+	case operationFetch:
+		operation.Endpoint, operation.Body = fmt.Sprint(g.IntN(2)), []byte(g.drawText())
+	case operationSelect:
+		operation.Timeout = g.drawDuration()
+		for index := range g.drawCount() {
+			operation.Cases = append(operation.Cases, &programpb.SelectCase{
+				Index: uint32(index), Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Sender: g.drawText(), Attributes: g.drawAttributes(),
+			})
+		}
+	default:
+	}
+	return operation
+}
+
+func (g stepGenerator) drawEffect() *programpb.Effect {
+	switch kind := g.IntN(20); {
+	case kind == 0:
+		return &programpb.Effect{Kind: effectWrite, Address: g.drawAddress(keyspace.Map), Value: []byte(g.drawText())}
+	case kind == 1:
+		return &programpb.Effect{Kind: effectStart, Id: fmt.Sprint(g.Uint32()), Program: "child", Value: []byte(g.drawText()), Duration: g.drawDuration()}
+	case kind < 12:
+		return &programpb.Effect{Kind: effectAdd, Address: g.drawAddress(keyspace.Counter), Delta: g.drawNumber(40) - 2}
+	default:
+		return &programpb.Effect{
+			Kind: effectMessage, Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Id: fmt.Sprint(g.Uint32()), Sender: g.drawText(),
+			Value: []byte(g.drawText()), Attributes: g.drawAttributes(), Duration: g.drawDuration(), Consumers: g.Uint32N(4),
+		}
+	}
+}
+
+func (g stepGenerator) drawStep(operationCount uint32) []byte {
+	step := &programpb.Step{CancellationDisabled: g.IntN(10) == 0, Held: g.IntN(100) == 0, Diagnostic: g.drawText()}
+	for range g.drawCount() {
+		step.Operations = append(step.Operations, g.drawOperation(operationCount))
+		operationCount++
+	}
+	for range g.IntN(6) - 3 {
+		step.CancelledOperations = append(step.CancelledOperations, g.Uint32N(operationCount+1))
+	}
+	if g.IntN(3) == 0 {
+		completion := &programpb.Completion{Result: []byte("r" + g.drawText())}
+		for range g.drawCount() {
+			completion.Effects = append(completion.Effects, g.drawEffect())
+		}
+		if !g.breaksRules {
+			isChanged := map[string]bool{}
+			completion.Effects = slices.DeleteFunc(completion.Effects, func(e *programpb.Effect) bool {
+				isRepeated := isChanged[string(e.Address)]
+				isChanged[string(e.Address)] = e.Kind == effectAdd
+				return isRepeated
+			})
+		}
+		if g.IntN(10) == 0 {
+			completion.ErrorCode, completion.ErrorMessage, completion.Effects = "failed", g.drawText(), nil
+		}
+		step.Completion = wire.Encode(completion)
+	}
+	return wire.Encode(step)
+}
+
+// drawStartCheck returns a refusal, an existing ID, a reservation, or a void check that names an absent deployment.
+func (g stepGenerator) drawStartCheck(sequence uint64) *enginepb.StartCheck {
+	if g.IntN(8) == 0 {
+		return &enginepb.StartCheck{Sequence: sequence, FailureCode: "refused"}
+	}
+	return &enginepb.StartCheck{Sequence: sequence, Deployment: g.Uint32N(3)}
+}
+
+// runRandomSteps applies random transactions. Each group changes to the format version with margins at another
+// time, or never. From then on, every second entry has a margin. The latest version follows, or never does.
+func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
+	const roundCount = 40
+	c := newCluster(t, 1+generator.IntN(5))
+	c.checksInvariants = !generator.breaksRules
+	var upgradeRounds, latestRounds []int
+	hashBitCount := []int{2, 64}[generator.IntN(2)]
+	for _, state := range c.states {
+		state.SetAddressHashBits(hashBitCount)
+		latestRounds = append(latestRounds, generator.IntN(2*roundCount)-roundCount*3/4)
+		upgradeRounds = append(upgradeRounds, generator.IntN(2*roundCount)-roundCount/2)
+	}
+	if generator.breaksRules {
+		// Version 2 accepts invalid steps, after which the assertions of version 3 do not hold.
+		latestRounds = slices.Repeat([]int{roundCount}, len(c.states))
+		c.formatVersion = []uint32{0, formatversion.Latest}[generator.IntN(2)]
+	}
+	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
+	for round := range roundCount {
+		c.time++
+		for group, entry := range c.next {
+			if round >= upgradeRounds[group] {
+				entry.FormatVersion = formatversion.TimerMargins
+				if round >= latestRounds[group] {
+					entry.FormatVersion = formatversion.Latest
+				}
+				entry.ElapsedTime, entry.LatestTime = 1, c.time+generator.Int64N(2)*generator.Int64N(60)
+			}
+			for index := range generator.drawCount() / len(c.next) {
+				entry.Starts = append(entry.Starts, &enginepb.Start{
+					Id: fmt.Sprint(group, "-", round, "-", index), Deployment: 1, Duration: generator.Int64N(60), Step: &enginepb.Step{Progress: generator.drawStep(0)},
+				})
+			}
+			entry.Cancellations = append(entry.Cancellations, fmt.Sprint(group, "-", generator.IntN(round+1), "-0"))
+			c.isCutOff[group] = generator.IntN(8) == 0
+			_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
+			for _, sequence := range c.states[group].ListStartChecks() {
+				entry.StartChecks = append(entry.StartChecks, generator.drawStartCheck(sequence))
+			}
+		}
+		c.sendMessage(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(), generator.Int64N(30))
+		c.runRound()
+	}
+	clear(c.isCutOff)
+	c.runUntilIdle()
+	for group, entry := range c.next {
+		_, entry.ResolvedScheduledStarts = c.states[group].ListLeaderWork()
+	}
+	return c
+}
+
+func reloadState(t *testing.T, state *State) *State {
+	var dump bytes.Buffer
+	frozen, loaded := state.Freeze(), New(state.group, state.groupCount)
+	defer frozen.Release()
+	loaded.addressHashShift = state.addressHashShift
+	loaded.AttachData(maps.Clone(state.data.(mapData)))
+	if err := cmp.Or(frozen.Dump(&dump), loaded.Load(&dump)); err != nil {
+		t.Fatal(err)
+	}
+	return loaded
+}
+
+// requireCacheIndependence applies each log to a state that never flushes its caches, and to one that is often reloaded.
+func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
+	for group, log := range c.logs {
+		cached, reloaded := New(group, len(c.logs)), New(group, len(c.logs))
+		cached.addressHashShift, reloaded.addressHashShift = c.states[group].addressHashShift, c.states[group].addressHashShift
+		cached.AttachData(mapData{})
+		reloaded.AttachData(mapData{})
+		for index, entry := range log {
+			if !bytes.Equal(applyEncoded(cached, entry).EncodedBlock, applyEncoded(reloaded, entry).EncodedBlock) || cached.GetAttestedHash() != reloaded.GetAttestedHash() {
+				t.Fatalf("entry %d of group %d has another result after a reload", index, group)
+			}
+			if random.IntN(4) == 0 {
+				reloaded = reloadState(t, reloaded)
+			}
+		}
+		if expected := c.states[group].GetHash(); cached.GetHash() != expected || reloaded.GetHash() != expected {
+			t.Fatalf("group %d has the final hashes %016x and %016x, expected %016x", group, cached.GetHash(), reloaded.GetHash(), expected)
+		}
+	}
+}
+
+func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
+	for seed := range uint64(60) {
+		generator := stepGenerator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := runRandomSteps(t, generator)
+			c.requireCacheIndependence(t, generator.Rand)
+			if !generator.breaksRules {
+				c.requireNoLeak()
+			}
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+// A sender that chooses no TTL has not asked for its message to vanish while the recipient still works towards it.
+// At the end of the default TTL, the group therefore asks the home group of each key part in turn whether that part is
+// the ID of an open transaction. The message stays available meanwhile.
+
+// recipientQueryInterval is the time by which an open recipient extends a TTL.
+const recipientQueryInterval = 24 * time.Hour
+
+// expireMessage is called when the timer of m has fired.
+func (s *State) expireMessage(m *storedMessage) { s.queryRecipient(m, 0) }
+
+func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
+	var keyParts []string
+	if m.HasDefaultTtl {
+		_, keyParts = keyspace.SplitAddress(m.Content.Address)
+	}
+	if int(keyPartIndex) >= len(keyParts) {
+		m.HasDefaultTtl = false
+		s.settleMessage(m)
+		return
+	}
+	query := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex, KeyPart: keyParts[keyPartIndex]}
+	s.sendMessage(s.getHome(query.KeyPart), &groupMessage{kind: kindQueryRecipient, recipient: query})
+}
+
+func (s *State) handleRecipientQuery(source int, query *enginepb.RecipientQuery) {
+	_, isOpen := s.FindTransactionNumber(query.KeyPart)
+	report := &enginepb.RecipientQuery{Message: query.Message, KeyPartIndex: query.KeyPartIndex, IsOpen: isOpen}
+	s.sendMessage(source, &groupMessage{kind: kindReportRecipient, recipient: report})
+}
+
+func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
+	m := s.messages.modifyRecord(report.Message)
+	switch {
+	// A message that was unlisted and listed again has fired its timer twice, and gets two reports.
+	case m == nil || !m.HasDefaultTtl || m.ExpiryTime > s.root.Time:
+	case report.IsOpen:
+		isListed := m.Listed
+		s.setListed(m, false)
+		m.ExpiryTime = s.root.Time + recipientQueryInterval.Microseconds()
+		s.setListed(m, isListed)
+	default:
+		s.queryRecipient(m, report.KeyPartIndex+1)
+	}
+}

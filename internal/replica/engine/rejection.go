@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+)
+
+// A program rejects a message that is not valid for its deployment. The owner then makes the message available
+// again, but keeps the hold as a marker, so that the transaction is not granted it in a loop.
+
+// rejectMessages records the rejections of a step, and reports them to the participants.
+func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
+	for _, encoded := range encodedRejections {
+		if !s.hasOrdering() || t.Phase != phaseRunning {
+			return
+		}
+		rejection := &programpb.Rejection{}
+		err := rejection.UnmarshalVT(encoded)
+		if err != nil {
+			s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a rejection that does not decode")
+			return
+		}
+		t.RejectedOperations = append(t.RejectedOperations, rejection.Operation)
+		for _, group := range t.Participants {
+			s.sendOperationMessage(int(group), kindReject, t.Number, rejection.Operation)
+		}
+		s.extendRecord(t, wire.AppendField(nil, recordChoicesField, &programpb.Choice{Rejection: rejection}))
+	}
+}
+
+func (s *State) handleReject(transaction reference, operationID uint32) {
+	_, h := s.modifyHold(transaction, operationID)
+	if h != nil && h.message != 0 && !h.isRejected {
+		h.isRejected = true
+		s.releaseMessage(h.message, false)
+	}
+}
+
+// releaseRejections lets a transaction that changes its deployment receive the channel messages that it has rejected.
+func (s *State) releaseRejections(t *Transaction) {
+	for _, id := range t.RejectedOperations {
+		s.sendReleases(t, id, t.Participants, noGroup)
+	}
+	t.RejectedOperations = nil
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// newShardedState returns group 0 of three, with a replicated shard map.
+func newShardedState() *State {
+	state := New(0, 3)
+	state.AttachData(mapData{})
+	state.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: initialTime, ShardMap: state.EncodeShardMap()})
+	return state
+}
+
+func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
+	key := "0"
+	for number := 1; keyspace.GetHome(key, 3) != 2; number++ {
+		key = fmt.Sprint(number)
+	}
+	counter, channel := keyspace.NewAddress(keyspace.Counter, "c", key), keyspace.NewAddress(keyspace.Channel, "c", key)
+	topic := &enginepb.TopicMessage{
+		Content: &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Topic, "t", key)},
+	}
+	selection := decodeRequest(wire.Encode(&programpb.Operation{
+		Kind: operationSelect, Cases: []*programpb.SelectCase{{Address: channel}},
+	}))
+	credit := wire.Encode(&programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_ADD, Address: counter, Delta: 1})
+	newChunk := func(message groupMessage) *enginepb.Entry {
+		chunk := &enginepb.Chunk{Group: 1, Sequence: 1, Content: message.appendField(nil, chunkMessagesTag)}
+		return &enginepb.Entry{Chunks: []*enginepb.Chunk{chunk}}
+	}
+	laterMap := New(0, 3).EncodeShardMap()
+	laterMap.Epoch++
+	for name, entry := range map[string]*enginepb.Entry{
+		"start":          {Starts: []*enginepb.Start{{Id: key, Step: &enginepb.Step{}}}},
+		"message":        {Messages: []*enginepb.Message{{Content: &enginepb.MessageContent{Address: channel}}}},
+		"cancellation":   {Cancellations: []string{key}},
+		"chunk":          {Chunks: []*enginepb.Chunk{{Group: 3, Sequence: 1}}},
+		"acknowledgment": {Acknowledgments: []*enginepb.Acknowledgment{{Group: 3}}},
+		"read":           newChunk(groupMessage{kind: kindRequest, request: &request{kind: operationRead, address: counter}}),
+		"select":         newChunk(groupMessage{kind: kindRequest, request: &selection}),
+		"prepare":        newChunk(groupMessage{kind: kindPrepare, effects: appendEffect(nil, credit)}),
+		"subscription":   newChunk(groupMessage{kind: kindSubscribe, topic: topic}),
+		"publication":    newChunk(groupMessage{kind: kindPublication, topic: topic}),
+		"other groups":   {ShardMap: New(0, 2).EncodeShardMap()},
+		"other epoch":    {ShardMap: laterMap},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state := newShardedState()
+			expectedErr := state.CheckOwnership(proto.CloneOf(entry))
+			err := state.Apply(entry).OwnershipError
+			if err == nil || fmt.Sprint(err) != fmt.Sprint(expectedErr) {
+				t.Fatalf("Apply reports %v and CheckOwnership %v, expected the same error", err, expectedErr)
+			}
+			state.flushCaches()
+			for index, table := range state.listTables() {
+				if table.GetHash() != 0 {
+					t.Errorf("table %d has the hash %x, expected that of an empty one", index, table.GetHash())
+				}
+			}
+			testkit.RequireNoError(t, state.Apply(&enginepb.Entry{}).OwnershipError)
+		})
+	}
+}
+
+func TestSnapshotWithAnotherShardMapIsRefused(t *testing.T) {
+	state, loaded := newShardedState(), New(0, 3)
+	state.root.ShardMap.Epoch++
+	var dump bytes.Buffer
+	testkit.RequireNoError(t, state.Freeze().Dump(&dump))
+	loaded.AttachData(mapData{})
+	err := loaded.Load(&dump)
+	if !strings.Contains(fmt.Sprint(err), "shard map of 3 groups (epoch 2)") {
+		t.Fatalf("Load returns %v, expected a refusal that names epoch 2", err)
+	}
+}

@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+const (
+	dumpBufferBytes = 256 << 10
+	maxRootBytes    = 64 << 20
+)
+
+// dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow.
+type dumpHeader struct {
+	FormatVersion uint32
+	// InvertedVersion tells a damaged version from a newer one.
+	InvertedVersion uint32
+	RootBytes       uint32
+	// StateHash covers the data store too, so a dump is accepted only with its own checkpoint.
+	StateHash uint64
+}
+
+func (s *State) listContainers() []memory.Container {
+	var containers []memory.Container
+	tables, sets := s.listTables(), s.listSets()
+	tableCount, setCount := s.countContainers()
+	for _, table := range tables[:tableCount] {
+		containers = append(containers, table)
+	}
+	for _, set := range sets[:setCount] {
+		containers = append(containers, set)
+	}
+	return containers
+}
+
+// Snapshot is the frozen memory of a State.
+type Snapshot struct {
+	version   uint32
+	stateHash uint64
+	root      []byte
+	views     []memory.View
+}
+
+// Freeze returns the present state without the data store, which the caller checkpoints at the same
+// entry. Apply may continue while the snapshot is written.
+func (s *State) Freeze() *Snapshot {
+	s.flushCaches()
+	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
+	for _, container := range s.listContainers() {
+		snapshot.views = append(snapshot.views, container.Freeze())
+	}
+	return snapshot
+}
+
+// Dump writes the snapshot. It may run on any goroutine.
+func (s *Snapshot) Dump(destination io.Writer) error {
+	writer := bufio.NewWriterSize(destination, dumpBufferBytes)
+	err := binary.Write(writer, binary.LittleEndian, dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
+	if err == nil {
+		_, err = writer.Write(s.root)
+	}
+	for _, view := range s.views {
+		if err == nil {
+			err = view.Dump(writer)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return writer.Flush()
+}
+
+// Release must be called on the State's goroutine after Dump has returned.
+func (s *Snapshot) Release() {
+	for _, view := range s.views {
+		view.Release()
+	}
+}
+
+// Load fills a new State, whose data store is attached, from a dump, and verifies the state hash.
+func (s *State) Load(source io.Reader) error {
+	err := s.loadDump(bufio.NewReaderSize(source, dumpBufferBytes))
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, memory.ErrMalformed) {
+		return fmt.Errorf("%w: reading the memory dump: %w", platform.ErrCorrupt, err)
+	}
+	return err
+}
+
+func (s *State) loadDump(reader *bufio.Reader) error {
+	var header dumpHeader
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return err
+	}
+	if header.InvertedVersion != ^header.FormatVersion {
+		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed, header.FormatVersion, header.InvertedVersion)
+	}
+	if err := formatversion.CheckSupported(header.FormatVersion); err != nil {
+		return fmt.Errorf("reading the memory dump: %w", err)
+	}
+	root := make([]byte, min(header.RootBytes, maxRootBytes))
+	if _, err := io.ReadFull(reader, root); err != nil {
+		return err
+	}
+	s.root.Reset()
+	if err := s.root.UnmarshalVT(root); err != nil {
+		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
+	}
+	for _, container := range s.listContainers() {
+		if err := container.Load(reader); err != nil {
+			return err
+		}
+	}
+	if stateHash := s.GetHash(); stateHash != header.StateHash {
+		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
+			platform.ErrCorrupt, stateHash, header.StateHash)
+	}
+	if len(s.root.Streams) != s.groupCount {
+		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
+			platform.ErrUnsupportedFormat, len(s.root.Streams), s.groupCount)
+	}
+	if err := s.checkShardMap(s.root.ShardMap); err != nil {
+		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
+	}
+	s.buildRoutes()
+	return nil
+}

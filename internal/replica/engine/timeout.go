@@ -1,0 +1,197 @@
+package engine
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// A message wins against a timeout if and only if the owner of its key has accepted it first, and a lock if it has
+// become free first. Two rules make that independent of timer backlogs and of delays between groups:
+//
+//  1. A request carries its timeout time, and the owner grants a waiter nothing that is later.
+//  2. When the timer fires, the home group sends EXPIRE to each owner, and records the timeout only after every
+//     EXPIRED. Streams are ordered, so an earlier answer or publication arrives before that confirmation.
+//
+// The waiters of a topic are in the home group. It therefore confirms last, when it has every earlier publication.
+
+const (
+	// clockAllowance is added to a timeout time that is compared with another group's clock. Without it, a buffered
+	// message could lose against a short timeout because its owner's clock is ahead. EXPIRE usually ends the wait first.
+	clockAllowance = 250 * time.Millisecond
+	// confirmationRetryInterval is the time between attempts to confirm a timeout while a wake-up may reach the waiter.
+	confirmationRetryInterval = 10 * time.Millisecond
+)
+
+func (s *State) getClockAllowance(group int) int64 {
+	if group == s.group {
+		return 0
+	}
+	return clockAllowance.Microseconds()
+}
+
+// getAcceptTime returns the time at which a present event is compared with timeouts. While a restore holds the
+// timers, it precedes all of them.
+func (s *State) getAcceptTime() int64 {
+	if s.root.Restoration.GetHoldsTimers() {
+		return 0
+	}
+	return s.root.Time
+}
+
+// getRequestTimeoutTime returns the Hold.timeout_time of a request to group.
+func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group int) int64 {
+	if pending.TimeoutTime == 0 || !s.hasOrdering() {
+		return 0
+	}
+	return pending.TimeoutTime + s.getClockAllowance(group)
+}
+
+func (h *hold) isTooLate(acceptTime int64) bool {
+	return h.timeoutTime != 0 && acceptTime >= h.timeoutTime
+}
+
+// getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and zero for any other.
+// handleTimedAnswer then applies rule 1 instead. The timeout time is missing if the home group had format version 2
+// when it sent the request, which may be after this group's raise.
+func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
+	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
+	if h.position == 0 || knowsTimeoutTime || !s.hasOrdering() {
+		return 0
+	}
+	return acceptTime
+}
+
+func (s *State) handleTimedAnswer(source int, answer *groupMessage) {
+	if answer.timestamp != 0 {
+		_, pending := s.modifyPending(answer.transaction, answer.choice.Operation)
+		if pending.GetTimeoutTime() != 0 && answer.timestamp >= pending.TimeoutTime+s.getClockAllowance(source) {
+			return // The timeout releases the grant.
+		}
+	}
+	s.handleAnswer(source, answer.transaction, answer.choice)
+}
+
+// modifyPending returns an operation of a transaction from modifyUndecided. pending is nil if there is none.
+func (s *State) modifyPending(number uint64, operationID uint32) (t *Transaction, pending *enginepb.PendingOperation) {
+	t = s.modifyUndecided(number)
+	if t == nil {
+		return nil, nil
+	}
+	return t, t.FindPending(operationID)
+}
+
+// startOperationTimer sets the timeout of a new operation. One that continues a rejected operation keeps its time.
+func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
+	index := -1
+	if issued.continuedOperation != 0 {
+		index = slices.IndexFunc(t.StoppedTimers, func(stopped *enginepb.StoppedTimer) bool {
+			return stopped.Operation == issued.continuedOperation-1
+		})
+	}
+	if index < 0 {
+		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
+	} else {
+		stopped := t.StoppedTimers[index]
+		pending.TimeoutTime = stopped.TimeoutTime
+		if stopped.MonotonicTime != 0 {
+			s.insertMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number), stopped.MonotonicTime-s.root.MonotonicTime)
+		}
+	}
+	s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+}
+
+// saveOperationTimer keeps the timers of an answered SELECT until the next step, which may reject the message.
+func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOperation) {
+	monotonicTime, exists := s.findMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number))
+	stopped := &enginepb.StoppedTimer{Operation: pending.Id, TimeoutTime: pending.TimeoutTime}
+	if exists {
+		stopped.MonotonicTime = int64(monotonicTime)
+	} else if len(pending.UnconfirmedGroups) > 0 && pending.TimeoutTime > s.root.Time {
+		stopped.MonotonicTime = s.root.MonotonicTime // The monotonic timer has already fired.
+	}
+	t.StoppedTimers = append(t.StoppedTimers, stopped)
+}
+
+// expireOperation is called when the timer of an operation has fired.
+func (s *State) expireOperation(number uint64, operationID uint32) {
+	t, pending := s.modifyPending(number, operationID)
+	switch {
+	case pending == nil:
+	case IsFetch(pending) && s.GetFormatVersion() >= formatversion.FetchStates:
+		s.expireFetch(t, pending)
+	case len(pending.Groups) == 0 || !s.hasOrdering():
+		s.recordTimeout(t, pending, "")
+	default:
+		// A monotonic timer fires before the margin has passed. The log time alone may lag behind the owners' clocks.
+		pending.TimeoutTime = min(pending.TimeoutTime, s.root.Time+s.timerMargin)
+		pending.UnconfirmedGroups = s.listKeyOwners(t, pending)
+		for _, group := range pending.UnconfirmedGroups {
+			if int(group) != s.group {
+				s.sendOperationMessage(int(group), kindExpire, t.Number, pending.Id)
+			}
+		}
+		s.continueExpiry(t, pending)
+	}
+}
+
+// listKeyOwners returns the groups that were sent a request for an operation, and the owners of its topic keys.
+func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation) []uint32 {
+	owners := slices.Clone(pending.Groups)
+	if _, h := s.modifyHold(newReference(s.group, t.Number), pending.Id); h != nil {
+		for c := range h.visitCases {
+			owners = append(owners, uint32(s.getOwner(c.address)))
+		}
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// handleExpire is the owner's side of rule 2.
+func (s *State) handleExpire(transaction reference, operationID uint32) {
+	if p, h := s.modifyHold(transaction, operationID); h != nil && h.position != 0 {
+		// No later message may prolong the attempts below.
+		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
+		// The wake-up of an earlier message may not have reached the waiter yet.
+		isGranted, isDeferred := s.tryReceive(p, h)
+		if isDeferred {
+			retryTime := s.root.Time + confirmationRetryInterval.Microseconds()
+			s.timers.Insert(newTimer(retryTime, timerConfirmation, operationID, transaction))
+			return
+		}
+		if !isGranted {
+			s.handleRelease(transaction, operationID)
+		}
+	}
+	home, number := splitReference(transaction)
+	s.sendOperationMessage(home, kindExpired, number, operationID)
+}
+
+func (s *State) handleExpired(source int, number uint64, operationID uint32) {
+	t, pending := s.modifyPending(number, operationID)
+	if index := slices.Index(pending.GetUnconfirmedGroups(), uint32(source)); index >= 0 {
+		pending.UnconfirmedGroups = slices.Delete(pending.UnconfirmedGroups, index, index+1)
+		s.continueExpiry(t, pending)
+	}
+}
+
+func (s *State) continueExpiry(t *Transaction, pending *enginepb.PendingOperation) {
+	switch unconfirmed := pending.UnconfirmedGroups; {
+	case len(unconfirmed) == 0:
+		s.recordTimeout(t, pending, "")
+	case len(unconfirmed) == 1 && int(unconfirmed[0]) == s.group:
+		s.sendOperationMessage(s.group, kindExpire, t.Number, pending.Id)
+	}
+}
+
+func (s *State) recordTimeout(t *Transaction, pending *enginepb.PendingOperation, detail string) {
+	s.sendReleases(t, pending.Id, pending.Groups, noGroup)
+	s.recordChoice(t, pending, &programpb.Choice{
+		Operation: pending.Id, Status: programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT, Detail: detail,
+	})
+}

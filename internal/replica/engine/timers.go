@@ -1,0 +1,69 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// timerKind tells what the subject of a timer is. The values are part of the snapshot format.
+type timerKind uint64
+
+const (
+	timerDeadline     timerKind = 0 // A transaction's deadline.
+	timerOperation    timerKind = 1 // The timeout of a transaction's pending operation.
+	timerRelease      timerKind = 2 // An aborted transaction's wait for its participants.
+	timerMessage      timerKind = 3 // A listed message's expiry.
+	timerSubscription timerKind = 4 // The end of an idle subscription, by generation.
+	timerConfirmation timerKind = 5 // The next attempt to confirm a timeout, by reference.
+	timerDeadlock     timerKind = 6 // A transaction's next deadlock probe.
+)
+
+func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
+	return memory.Item{Key: uint64(dueTime), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
+}
+
+// getDuration returns microseconds, or fallback in microseconds if it is not positive.
+func getDuration(microseconds int64, fallback time.Duration) int64 {
+	if microseconds > 0 {
+		return microseconds
+	}
+	return fallback.Microseconds()
+}
+
+// HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
+func (s *State) HasDueTimer(entryTime int64) bool {
+	timer, exists := s.timers.Seek(memory.Item{})
+	return exists && int64(timer.Key) <= s.limitExpiryTime(entryTime)
+}
+
+func (s *State) fireTimers(budget int) {
+	for ; budget > 0 && s.HasDueMonotonicTimer(0); budget-- {
+		s.fireMonotonicTimer()
+	}
+	for ; budget > 0 && s.HasDueTimer(s.root.Time); budget-- {
+		timer, _ := s.timers.Seek(memory.Item{})
+		s.deleteTimer(timer)
+		s.fireTimer(timer)
+	}
+}
+
+func (s *State) fireTimer(timer memory.Item) {
+	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
+	case timerDeadline:
+		s.modifyUndecided(subject)
+	case timerOperation:
+		s.expireOperation(subject, uint32(timer.Rank))
+	case timerRelease:
+		s.reportAbort(s.transactions.modifyRecord(subject))
+	case timerMessage:
+		s.expireMessage(s.messages.modifyRecord(subject))
+	case timerConfirmation:
+		s.handleExpire(subject, uint32(timer.Rank))
+	case timerDeadlock:
+		s.startDeadlockProbe(s.transactions.modifyRecord(subject))
+	case timerSubscription:
+		s.endIdleSubscription(subject)
+	}
+	s.drainLocalQueue()
+}

@@ -1,0 +1,44 @@
+package history
+
+import "github.com/gendry-freight/reprise/internal/format/pb/historypb"
+
+// These bound the time for which ReadBlocksBackward occupies platform.QueueQuery.
+const (
+	maxBackwardBlocks = 256
+	maxBackwardBytes  = 256 << 10
+)
+
+// ReadBlocksBackward returns the block lastSequence and some that precede it, in descending order, or none if
+// lastSequence is 0. A block has its audits only if needsAudits, which runs off the loop, returns true for it.
+// The blocks share memory with the store and must not be modified.
+func (s *Store) ReadBlocksBackward(lastSequence uint64, needsAudits func(*historypb.Block) bool, done func([]*historypb.Block, error)) {
+	lastSequence = min(lastSequence, s.position)
+	var result []*historypb.Block
+	s.startQuery(s.checkComplete(), query{
+		runStep: func(blocks view) (bool, error) {
+			byteCount := 0
+			for sequence := lastSequence; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
+				encoded, err := blocks.readBlock(sequence, false)
+				if err != nil {
+					return true, err
+				}
+				block, err := decodeBlock(sequence, encoded)
+				if err == nil && needsAudits(block) {
+					block.Audits, err = readAudits(blocks, sequence)
+				}
+				if err != nil {
+					return true, err
+				}
+				result = append(result, block)
+				byteCount += block.SizeVT()
+			}
+			return true, nil
+		},
+		done: func(err error) {
+			if err != nil {
+				result = nil
+			}
+			done(result, err)
+		},
+	})
+}

@@ -1,0 +1,225 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+)
+
+// threadLoop is a platform.Loop on goroutines, in which a mutex stands for the loop's thread.
+type threadLoop struct {
+	platform.Loop
+	mutex     sync.Mutex
+	isStopped bool
+	start     time.Time
+	queues    [platform.QueueCount]chan func() func()
+	workers   sync.WaitGroup
+}
+
+func newThreadLoop() *threadLoop {
+	l := &threadLoop{start: time.Now()}
+	for index := range l.queues {
+		l.queues[index] = make(chan func() func(), 1<<14)
+		l.workers.Go(func() {
+			for job := range l.queues[index] {
+				l.runCallback(job())
+			}
+		})
+	}
+	return l
+}
+
+func (l *threadLoop) runCallback(callback func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if callback != nil && !l.isStopped {
+		callback()
+	}
+}
+
+func (l *threadLoop) stopWorkers() {
+	l.runCallback(func() { l.isStopped = true })
+	for _, queue := range l.queues {
+		close(queue)
+	}
+	l.workers.Wait()
+}
+
+func (l *threadLoop) Now() time.Duration                             { return time.Since(l.start) }
+func (l *threadLoop) Submit(queue platform.Queue, job func() func()) { l.queues[queue] <- job }
+func (l *threadLoop) After(delay time.Duration, callback func()) {
+	time.AfterFunc(delay, func() { l.runCallback(callback) })
+}
+
+func getCPUTime(who int) time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(who, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func getWrittenBytes() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return int64(usage.Oublock) * 512
+}
+
+func getContractID(number int) string {
+	return "contract-" + strconv.FormatUint(uint64(number)*0x9e3779b97f4a7c15, 16)
+}
+
+// fillContractBlock adds contracts whose audit has about 390 bytes, of which about 130 are random.
+func fillContractBlock(block *historypb.Block, firstNumber, count int, messageTTL time.Duration, random *rand.ChaCha8) (ids []string, digests [][16]byte) {
+	ids, digests = make([]string, count), make([][16]byte, count)
+	for index := range count {
+		ids[index] = getContractID(firstNumber + index)
+		var noise [128]byte
+		_, _ = random.Read(noise[:])
+		digests[index] = [16]byte(noise[112:])
+		audit := historypb.Audit{Program: "settle", Deployment: []byte("0123456789abcdefghijklmnopqrstuv"), Attesters: 31, StartTime: block.Time}
+		audit.Input = fmt.Appendf(make([]byte, 0, 160), "id%sshippershipper-%dcarriercarrier-%dlaneCNSHA-NLRTMbase%sfuel_litres%sescrow%svoyagev-12",
+			ids[index], binary.LittleEndian.Uint16(noise[0:]), noise[2], noise[3:6], noise[6:8], noise[8:11])
+		audit.Record = fmt.Appendf(make([]byte, 0, 200), "reserve%sselect%sproofcarrier-%dfetch%sprice%ssignature%s",
+			noise[11:19], noise[19:27], noise[2], noise[27:35], noise[35:36], noise[36:100])
+		result := append([]byte("\xa1fpayout\x1a\x00"), noise[100:103]...)
+		audit.Completion = fmt.Appendf(make([]byte, 0, 100), "%stransfercaccountsshipper-%dcaccountscarrier-%d%s",
+			result, binary.LittleEndian.Uint16(noise[0:]), noise[2], noise[100:112])
+		encodedAudit, _ := audit.MarshalVT()
+		block.Outcomes = append(block.Outcomes, &historypb.Outcome{Id: ids[index], Timestamp: block.Time + int64(index), Result: result})
+		block.Messages = append(block.Messages, &historypb.MessageReceipt{Digest: digests[index][:], ExpiryTime: block.Time + messageTTL.Microseconds()})
+		block.Audits = append(block.Audits, encodedAudit)
+	}
+	return ids, digests
+}
+
+type benchmarkCase struct {
+	name              string
+	contractsPerBlock int
+	isLeader          bool
+	retention         time.Duration
+}
+
+// BenchmarkContract reports the CPU time of the whole process per contract, including compactions and merges,
+// without the thread that generates blocks. Choose the history's size with, for example, -benchtime 3000000x.
+// Blocks are 20 microseconds of block time apart per contract, and are appended as fast as they are written.
+func BenchmarkContract(b *testing.B) {
+	for _, test := range []benchmarkCase{
+		{name: "follower-10", contractsPerBlock: 10},
+		{name: "follower-100", contractsPerBlock: 100},
+		{name: "follower-300", contractsPerBlock: 300},
+		{name: "leader-10", contractsPerBlock: 10, isLeader: true},
+		{name: "leader-100", contractsPerBlock: 100, isLeader: true},
+		{name: "retention-100", contractsPerBlock: 100, retention: 40 * time.Second},
+	} {
+		b.Run(test.name, func(b *testing.B) { runContractBenchmark(b, test) })
+	}
+}
+
+func runContractBenchmark(b *testing.B, test benchmarkCase) {
+	loop := newThreadLoop()
+	store, err := Open(Config{Loop: loop, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: b.TempDir(), Retention: test.retention})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer store.Close()
+	defer loop.stopWorkers()
+	// A node's heap is large and mostly without pointers, which makes collections rare.
+	ballast := make([]byte, 1<<30)
+	defer runtime.KeepAlive(ballast)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	startCPUTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD)
+	startWrittenBytes := getWrittenBytes()
+
+	random := rand.NewChaCha8([32]byte{})
+	var previousHash, peakHeapBytes uint64
+	var latencies []time.Duration
+	var pendingLookupCount int
+	for number, sequence := 0, uint64(1); number < b.N && !b.Failed(); number, sequence = number+test.contractsPerBlock, sequence+1 {
+		block := &historypb.Block{Sequence: sequence, Time: 1.8e15 + 20*int64(number), PreviousHash: previousHash}
+		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, cmp.Or(test.retention, DefaultRetention), random)
+		previousHash = historyhash.HashBlock(block)
+		encoded, _ := block.MarshalVT()
+		isOverloaded := false
+		loop.runCallback(func() {
+			if test.isLeader {
+				pendingLookupCount++
+				start := time.Now()
+				store.Lookup(ids, digests, block.Time, func(transactionExists []bool, receipts []Receipt, err error) {
+					pendingLookupCount--
+					latencies = append(latencies, time.Since(start))
+					hasReceipt := slices.ContainsFunc(receipts, func(receipt Receipt) bool { return receipt.Exists })
+					if err != nil || slices.Contains(transactionExists, true) || hasReceipt {
+						b.Errorf("look-up before block %d found a key or failed: %v", sequence, err)
+					}
+				})
+			}
+			store.Append(sequence, encoded)
+			isOverloaded = store.GetBacklogBytes() > 4<<20 || pendingLookupCount > 8
+		})
+		if isOverloaded {
+			time.Sleep(5 * time.Millisecond)
+		}
+		if number%999_900 == 0 {
+			peakHeapBytes = max(peakHeapBytes, getLiveHeapBytes()-uint64(len(ballast)+8*cap(latencies)))
+		}
+	}
+	synced := make(chan error, 1)
+	loop.runCallback(func() { store.Sync(func(err error) { synced <- err }) })
+	if err := <-synced; err != nil {
+		b.Fatal(err)
+	}
+	for isBusy := true; isBusy; time.Sleep(time.Millisecond) {
+		loop.runCallback(func() {
+			isBusy = pendingLookupCount > 0 || store.maintenance.isMerging || store.maintenance.isRetaining
+		})
+	}
+	cpuTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD) - startCPUTime
+	b.StopTimer()
+	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-us/contract")
+	b.ReportMetric(float64(peakHeapBytes>>20), "live-heap-MiB")
+	b.ReportMetric(float64(getWrittenBytes()-startWrittenBytes)/float64(b.N), "written-B/contract")
+	if slices.Sort(latencies); test.isLeader {
+		b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "lookup-p99-us")
+	}
+	b.ReportMetric(measureFindOutcomes(b, loop, store), "find-us/id")
+}
+
+func getLiveHeapBytes() uint64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return statistics.HeapAlloc
+}
+
+// measureFindOutcomes checks that 10,000 random contracts are found, and returns the microseconds per ID.
+func measureFindOutcomes(b *testing.B, loop *threadLoop, store *Store) float64 {
+	ids := make([]string, 10_000)
+	for index := range ids {
+		ids[index] = getContractID(rand.IntN(b.N))
+	}
+	start, found := time.Now(), make(chan []Entry, 1)
+	loop.runCallback(func() { store.FindOutcomes(ids, false, func(entries []Entry, _ error) { found <- entries }) })
+	entries := <-found
+	elapsed := time.Since(start)
+	for index, id := range ids {
+		if index >= len(entries) || entries[index].Outcome.GetId() != id {
+			b.Fatalf("outcome %q was not found", id)
+		}
+	}
+	return float64(elapsed.Microseconds()) / float64(len(ids))
+}

@@ -1,0 +1,86 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/history/hashindex"
+)
+
+func newSampleBlock() *historypb.Block {
+	return &historypb.Block{
+		Sequence: 7, Time: 1_800_000_000_000_000, PreviousHash: 99, DetailsHash: 3,
+		Outcomes: []*historypb.Outcome{{Id: "a", Timestamp: 5, Result: []byte("r")}, {Id: "b", ErrorCode: "deadline", ErrorMessage: "m"}},
+		Messages: []*historypb.MessageReceipt{{Digest: make([]byte, 16), ExpiryTime: 9}},
+		Audits:   [][]byte{[]byte("first"), []byte("second")},
+	}
+}
+
+func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
+	original := historyhash.HashBlock(newSampleBlock())
+	for name, changeBlock := range map[string]func(*historypb.Block){
+		"sequence":      func(b *historypb.Block) { b.Sequence++ },
+		"time":          func(b *historypb.Block) { b.Time++ },
+		"previous hash": func(b *historypb.Block) { b.PreviousHash++ },
+		"details hash":  func(b *historypb.Block) { b.DetailsHash++ },
+		"ID":            func(b *historypb.Block) { b.Outcomes[0].Id = "c" },
+		"error code":    func(b *historypb.Block) { b.Outcomes[1].ErrorCode = "cancelled" },
+		"timestamp":     func(b *historypb.Block) { b.Outcomes[0].Timestamp++ },
+		"field border":  func(b *historypb.Block) { b.Outcomes[1].Id, b.Outcomes[1].ErrorCode = "bd", "eadline" },
+		"order":         func(b *historypb.Block) { b.Outcomes[0], b.Outcomes[1] = b.Outcomes[1], b.Outcomes[0] },
+	} {
+		block := newSampleBlock()
+		if changeBlock(block); historyhash.HashBlock(block) == original {
+			t.Errorf("the hash does not cover the %s", name)
+		}
+	}
+	block := newSampleBlock()
+	block.Audits, block.Messages, block.Outcomes[0].Result, block.Outcomes[1].ErrorMessage = nil, nil, nil, ""
+	if historyhash.HashBlock(block) != original {
+		t.Error("the hash covers a field that retention removes")
+	}
+}
+
+func TestParseBlockAgreesWithDecodedBlock(t *testing.T) {
+	block := newSampleBlock()
+	encoded, _ := block.MarshalVT()
+	var entries []hashindex.Entry
+	parsed, err := parseBlock(block.Sequence, encoded, &entries)
+	if err != nil || parsed.hash != historyhash.HashBlock(block) || parsed.time != block.Time || len(entries) != 3 {
+		t.Fatalf("parseBlock returned %+v with %d entries and error %v", parsed, len(entries), err)
+	}
+	audits, err := decodeBlock(block.Sequence, parsed.audits)
+	if err != nil || !proto.Equal(audits, &historypb.Block{Audits: block.Audits}) {
+		t.Fatalf("the audit part is %v with error %v", audits, err)
+	}
+}
+
+func FuzzParseBlock(f *testing.F) {
+	sample := encodeProto(newSampleBlock())
+	for length := range len(sample) + 1 {
+		f.Add(sample[:length])
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		parsed, err := parseBlock(7, encoded, new([]hashindex.Entry))
+		if err != nil && !errors.Is(err, platform.ErrCorrupt) {
+			t.Fatalf("%v does not match ErrCorrupt", err)
+		}
+		if err == nil && !bytes.Equal(append(bytes.Clone(parsed.summary), parsed.audits...), encoded) {
+			t.Fatal("summary and audits do not add up to the block")
+		}
+	})
+}
+
+func BenchmarkHashBlock(b *testing.B) {
+	block := (&group{}).addBlock(100)
+	b.ReportAllocs()
+	for b.Loop() {
+		historyhash.HashBlock(block)
+	}
+}

@@ -1,0 +1,55 @@
+package history
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
+)
+
+// The source has tombstones, and blocks after the cut. The import fills its index several times.
+func TestImportedStoreEqualsTheExportedPrefix(t *testing.T) {
+	g := newGroup(t, 1)
+	g.retention = 48 * time.Hour
+	g.addBlocks(50)
+	source := g.startSyncedReplica(0)
+	source.advanceBlockTime(49)
+	for range 100 {
+		g.addBlock(200)
+	}
+	lastSequence := g.getLastSequence()
+	g.addBlocks(5)
+	source.applyBlocks()
+
+	var exported []byte
+	partCount := 0
+	for sequence := uint64(1); sequence <= lastSequence; partCount++ {
+		data, err := waitForResult(source, func(done func([]byte, error)) {
+			source.store.ExportBlocks(sequence, lastSequence, func(data []byte, nextSequence uint64, err error) {
+				sequence = nextSequence
+				done(data, err)
+			})
+		})
+		g.checkError(err)
+		exported = append(exported, data...)
+	}
+	fileSystem := g.world.GetMachine(platform.NodeID{Group: 3, Slot: 1}).GetFileSystem()
+	config := Config{FileSystem: fileSystem, Engine: memorykv.NewEngine(fileSystem), Directory: "/node/history", MaxUnflushedEntryCount: 200}
+	g.checkError(Import(config, func(add func([]byte) error) (err error) {
+		for len(exported) > 0 && err == nil {
+			encoded, length := protowire.ConsumeBytes(exported)
+			exported, err = exported[length:], add(encoded)
+		}
+		return err
+	}))
+
+	target := g.startReplica(1, lastSequence)
+	target.restartAt(lastSequence)
+	if partCount < 2 || target.store.known.getPrefixLength() != lastSequence {
+		t.Fatalf("after %d parts and a power loss the store has the blocks %v, expected several parts and 1 to %d", partCount, target.store.known, lastSequence)
+	}
+	target.checkContents(g.getExpiredBlocks()[:lastSequence])
+}

@@ -1,0 +1,154 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// maxIDsPerStep bounds the time for which FindOutcomes occupies platform.QueueQuery and the index's mutex.
+	maxIDsPerStep = 256
+	// MaxPendingQueryCount limits the unfinished calls of FindOutcomes and ReadBlocks.
+	MaxPendingQueryCount = 1 << 16
+)
+
+// ErrOverloaded is matched by the error of a call beyond MaxPendingQueryCount.
+var ErrOverloaded = errors.New("history has too many pending queries")
+
+// Entry is the result of FindOutcomes for one ID.
+type Entry struct {
+	// Outcome is nil if the ID is unknown. After the retention period it has only the tombstone fields.
+	Outcome *historypb.Outcome
+	// Audit is nil if it was not requested or has expired.
+	Audit *historypb.Audit
+	// Time is the time of the log entry that produced the outcome.
+	Time int64
+}
+
+// Receipt is the result of Lookup for one message digest.
+type Receipt struct {
+	Exists bool
+	// ContentDigest is zero for a message that was accepted before format version 3.
+	ContentDigest uint64
+}
+
+// query is a call of FindOutcomes or ReadBlocks.
+type query struct {
+	// runStep runs in a job, repeatedly until it is finished or fails.
+	runStep func(view) (isFinished bool, err error)
+	done    func(error)
+}
+
+// reader is the state of look-ups and queries. Every pending query has one step on platform.QueueQuery, so
+// queries take turns, and the number of loop events that one needs does not depend on the others.
+type reader struct {
+	pendingQueryCount int
+	// lookupSearcher is confined to platform.QueueLookup, and querySearcher to platform.QueueQuery.
+	lookupSearcher, querySearcher searcher
+}
+
+// Lookup reports for each transaction ID whether it has an outcome, and for each digest whether it has a
+// receipt with expiry_time + limits.DeduplicationMargin > now. It sees every block that the store has at the call,
+// and does not wait for writes. The arguments must not be modified until done is called. Calls complete in order.
+func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now int64,
+	done func(transactionExists []bool, receipts []Receipt, err error)) {
+	blocks, err := s.newView(), s.checkComplete()
+	s.config.Loop.Submit(platform.QueueLookup, func() func() {
+		if err != nil {
+			return func() { done(nil, nil, err) }
+		}
+		transactionExists, receipts, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
+		return func() {
+			s.handleError("look up", err)
+			done(transactionExists, receipts, err)
+		}
+	})
+}
+
+// FindOutcomes returns one Entry per ID. It sees every block that was appended before the call.
+// ids must not be modified until done is called.
+func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry, error)) {
+	entries := make([]Entry, len(ids))
+	start := 0
+	s.startQuery(s.checkComplete(), query{
+		runStep: func(blocks view) (bool, error) {
+			end := min(start+maxIDsPerStep, len(ids))
+			err := s.reader.querySearcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
+			start = end
+			return end == len(ids), err
+		},
+		done: func(err error) {
+			if err != nil {
+				entries = nil
+			}
+			done(entries, err)
+		},
+	})
+}
+
+// ReadBlocks returns the consecutive blocks that follow afterSequence, up to the first that brings their
+// encoded size to maxBytes, or none if afterSequence is the latest. The blocks share memory with the store
+// and must not be modified. It fails with ErrIncomplete only if the first block is in a gap.
+func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool, done func([]*historypb.Block, error)) {
+	available, isFound := s.known.findRange(afterSequence + 1)
+	refusal := s.err
+	if !isFound && afterSequence < s.position {
+		refusal = s.checkComplete()
+	}
+	var result []*historypb.Block
+	s.startQuery(refusal, query{
+		runStep: func(blocks view) (bool, error) {
+			for sequence := afterSequence + 1; isFound && sequence <= available.Last && (maxBytes > 0 || result == nil); sequence++ {
+				encoded, err := blocks.readBlock(sequence, includeAudit)
+				if err != nil {
+					return true, err
+				}
+				block, err := decodeBlock(sequence, encoded)
+				if err != nil {
+					return true, err
+				}
+				result = append(result, block)
+				maxBytes -= len(encoded)
+			}
+			return true, nil
+		},
+		done: func(err error) {
+			if err != nil {
+				result = nil
+			}
+			done(result, err)
+		},
+	})
+}
+
+// startQuery queues a query, or fails it with refusal unless that is nil.
+func (s *Store) startQuery(refusal error, added query) {
+	if refusal == nil && s.reader.pendingQueryCount >= MaxPendingQueryCount {
+		refusal = fmt.Errorf("%w: the limit is %d", ErrOverloaded, MaxPendingQueryCount)
+	}
+	if refusal != nil {
+		s.config.Loop.After(0, func() { added.done(refusal) })
+		return
+	}
+	s.reader.pendingQueryCount++
+	s.submitQueryStep(added)
+}
+
+func (s *Store) submitQueryStep(active query) {
+	blocks := s.newView()
+	s.config.Loop.Submit(platform.QueueQuery, func() func() {
+		isFinished, err := active.runStep(blocks)
+		return func() {
+			if err == nil && !isFinished {
+				s.submitQueryStep(active)
+				return
+			}
+			s.reader.pendingQueryCount--
+			s.handleError("read", err)
+			active.done(err)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package leader
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// A service answers 409 while an earlier attempt with the same key is running. The leader waits for that attempt for
+// conflictTimeoutFactor times the endpoint's timeout, and at least for minConflictPeriod.
+const (
+	conflictTimeoutFactor = 6
+	minConflictPeriod     = 30 * time.Second
+)
+
+const (
+	statusOK             = programpb.ChoiceStatus_CHOICE_STATUS_OK
+	statusFetchFailed    = programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED
+	statusOutcomeUnknown = programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN
+)
+
+// handleResult proposes statusFetchFailed only if it is certain that the service has processed no attempt.
+func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
+	job := attempt.job
+	_, operation := f.findFetch(job)
+	switch status := result.HTTPStatus; {
+	case operation == nil:
+		f.endJob(job)
+	case result.Status == platform.FetchReplied && httpstatus.IsSuccess(status):
+		f.proposeResult(job, statusOK, result)
+	case result.Status == platform.FetchRevoked:
+		result.Detail = "the leader's lease had expired, or the configuration had changed"
+		f.retryFetch(job, operation, result)
+	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
+		f.retryFetch(job, operation, result)
+	case result.Status == platform.FetchInvalidSignature:
+		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
+		f.keepReply(&job, result, attempt.publicKeys)
+		f.proposeUnverifiedReply(&job)
+		f.retryFetch(job, operation, result)
+	case httpstatus.IsSuccess(status): // The request was processed, but its reply cannot be recorded.
+		f.proposeResult(job, statusOutcomeUnknown, result)
+	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:
+		f.proposeResult(job, statusFetchFailed, result)
+	case status == httpstatus.Conflict && !f.hasConflictPeriodEnded(job):
+		f.retryFetch(job, operation, result)
+	case httpstatus.IsFinalRefusal(status): // It may come from a gateway that does not know the idempotency key.
+		result.Detail = fmt.Sprint("an attempt before the one with status ", status, " may have been processed")
+		f.proposeResult(job, statusOutcomeUnknown, result)
+	case job.ownsClaim:
+		result.Detail = describeResult(result)
+		f.proposeResult(job, statusOutcomeUnknown, result)
+	default:
+		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
+		f.retryFetch(job, operation, result)
+	}
+}
+
+// describeResult returns the cause of an attempt's failure.
+func describeResult(result platform.FetchResult) string {
+	if result.Status == platform.FetchReplied {
+		return fmt.Sprint("HTTP status ", result.HTTPStatus)
+	}
+	return result.Detail
+}
+
+func (f *fetchScheduler) hasConflictPeriodEnded(job fetchJob) bool {
+	if job.retry == nil || job.retry.firstConflictTime == 0 {
+		return false
+	}
+	period := max(minConflictPeriod, conflictTimeoutFactor*f.getEndpoint(job.queue.name).Timeout)
+	return f.Loop.Now()-job.retry.firstConflictTime >= period
+}
+
+func (f *fetchScheduler) proposeUnknownOutcome(job fetchJob, detail string) {
+	f.proposeResult(job, statusOutcomeUnknown, platform.FetchResult{Detail: detail})
+}
+
+// proposeResult ends job.
+func (f *fetchScheduler) proposeResult(job fetchJob, status programpb.ChoiceStatus, result platform.FetchResult) {
+	f.endJob(job)
+	t, operation := f.findFetch(job)
+	if operation == nil {
+		return
+	}
+	choice := f.newChoices.New()
+	choice.Operation, choice.Status, choice.Number = job.operation, status, int64(result.HTTPStatus)
+	choice.Value, choice.Signature, choice.Detail = result.Body, result.Signature, result.Detail
+	f.State.SetBodyRule(t, choice)
+	entry := &f.proposer.reserveBytes(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
+	reply := f.newReplies.New()
+	reply.Transaction, reply.Choice = job.transaction, choice
+	entry.FetchReplies = append(entry.FetchReplies, reply)
+	f.steps.predictStep(t, f.State.PredictRecord(t, operation, choice), true)
+}

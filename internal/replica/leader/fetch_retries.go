@@ -1,0 +1,187 @@
+package leader
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	firstRetryDelay = 20 * time.Millisecond
+	maxRetryDelay   = 5 * time.Second
+)
+
+// fetchRetry is the state of a job that has had to wait. Its times are those of the loop.
+type fetchRetry struct {
+	failure FetchFailure
+	// delay doubles with each wait.
+	delay time.Duration
+	// startTime is the beginning of the first wait. No attempt starts before earliestTime.
+	startTime, earliestTime time.Duration
+	// firstConflictTime is zero until an attempt has got the status 409.
+	firstConflictTime time.Duration
+	// isStalled is set while the service refuses or defers a job that has waited for minOutageDuration.
+	isStalled bool
+	// unverifiedReply, unless nil, does not match the value checkedKeys of Endpoint.PublicKeys.
+	unverifiedReply *platform.FetchResult
+	checkedKeys     string
+}
+
+// FetchFailure is the last of AttemptCount failed attempts of one fetch.
+type FetchFailure struct {
+	AttemptCount uint32
+	// HTTPStatus is zero unless it is the cause. Detail is then platform.FetchResult.Detail.
+	HTTPStatus int32
+	Detail     string
+	// Time is the time of the last log entry before the failure.
+	Time int64
+}
+
+// FetchProgress is what this Leader knows about a pending fetch. The counts cover the whole endpoint.
+type FetchProgress struct {
+	Failure                    FetchFailure
+	InFlightCount, QueuedCount int
+}
+
+// GetFetchProgress returns the progress of a pending fetch of the transaction with the given number.
+func (l *Leader) GetFetchProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
+	queue := l.fetches.getQueue(operation.Endpoint)
+	progress := FetchProgress{InFlightCount: queue.usedSlotCount, QueuedCount: queue.fresh.Len() + queue.backlog.Len()}
+	if retry := l.fetches.retries[fetchKey{transaction, operation.Id}]; retry != nil {
+		progress.Failure = retry.failure
+	}
+	return progress
+}
+
+func (f *fetchScheduler) ensureRetry(job *fetchJob) *fetchRetry {
+	if job.retry == nil {
+		if f.retries == nil {
+			f.retries = map[fetchKey]*fetchRetry{}
+		}
+		job.retry = &fetchRetry{delay: firstRetryDelay, startTime: f.Loop.Now()}
+		f.retries[job.fetchKey] = job.retry
+	}
+	return job.retry
+}
+
+func (f *fetchScheduler) removeRetry(job fetchJob) {
+	if job.retry == nil {
+		return
+	}
+	job.setStalled(false)
+	if job.hasUnverifiedReply() {
+		job.queue.unverifiedCount--
+	}
+	delete(f.retries, job.fetchKey)
+	if len(f.retries) == 0 {
+		f.retries = nil // A map never shrinks, and an outage can have filled it.
+	}
+}
+
+func (j *fetchJob) setStalled(isStalled bool) {
+	if j.retry.isStalled {
+		j.queue.stalledCount--
+	}
+	j.retry.isStalled = isStalled
+	if isStalled {
+		j.queue.stalledCount++
+	}
+}
+
+// takeOverRetry continues the wait that an earlier leader has logged in state, which may be nil.
+func (f *fetchScheduler) takeOverRetry(job *fetchJob, state *enginepb.FetchState) {
+	if reply := state.GetUnverifiedReply(); reply != nil {
+		f.keepReply(job, platform.FetchResult{
+			HTTPStatus: int(reply.HttpStatus), Body: bytes.Clone(reply.Body), Signature: bytes.Clone(reply.Signature),
+		}, "")
+	}
+	if retryTime := state.GetRetryTime(); retryTime != 0 {
+		f.ensureRetry(job).earliestTime = f.Loop.Now() + time.Duration(retryTime-f.Clock.GetTime())*time.Microsecond
+	}
+}
+
+func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResult) {
+	retry, now := f.ensureRetry(job), f.Loop.Now()
+	attemptCount := retry.failure.AttemptCount + 1
+	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.State.GetTime()}
+	if result.Status == platform.FetchReplied {
+		retry.failure.HTTPStatus = int32(result.HTTPStatus)
+	}
+	retry.earliestTime = max(retry.earliestTime, now+result.RetryAfter)
+	if result.HTTPStatus == httpstatus.Conflict {
+		retry.firstConflictTime = cmp.Or(retry.firstConflictTime, now)
+	}
+	if result.Status == platform.FetchInvalidSignature {
+		retry.delay = maxRetryDelay // A key is not corrected within milliseconds.
+	}
+}
+
+// retryFetch postpones job after a failed attempt, and logs what a later leader must know about that attempt.
+func (f *fetchScheduler) retryFetch(job fetchJob, operation *enginepb.PendingOperation, result platform.FetchResult) {
+	f.recordFailure(&job, result)
+	releasesClaim := f.shouldReleaseClaim(job, operation, result.RetryAfter)
+	if f.FormatVersion < formatversion.FetchStates || (!releasesClaim && result.RetryAfter == 0) {
+		f.postponeJob(job)
+		return
+	}
+	update := &enginepb.FetchUpdate{ReleasesClaim: releasesClaim}
+	if result.RetryAfter != 0 {
+		update.RetryTime = f.Clock.GetTime() + result.RetryAfter.Microseconds()
+	}
+	if releasesClaim {
+		f.disownClaim(&job)
+	}
+	// An attempt that started before the release is applied would be in flight without a claim.
+	next := f.proposeUpdate(job.fetchKey, update)
+	next.callbacks = append(next.callbacks, func(isApplied bool) {
+		if isApplied {
+			f.postponeJob(job)
+		}
+	})
+}
+
+// shouldReleaseClaim requires that no attempt was processed. A request to an idempotent endpoint is released only if
+// that can change its result, because each release and the following claim cost two commands in the log.
+func (f *fetchScheduler) shouldReleaseClaim(
+	job fetchJob, operation *enginepb.PendingOperation, retryAfter time.Duration,
+) bool {
+	claimTime := operation.Fetch.GetFirstSendTime()
+	switch {
+	case job.firstSendTime != 0:
+		return false
+	case job.ownsClaim:
+		return true
+	case claimTime == 0 || job.hasUnknownHistory:
+		return false
+	}
+	keyRetention := f.getEndpoint(job.queue.name).KeyRetention
+	claimAge := time.Duration(f.State.GetTime()-claimTime)*time.Microsecond + retryAfter
+	return operation.TimeoutTime != 0 || (keyRetention != 0 && claimAge > keyRetention/4)
+}
+
+func (f *fetchScheduler) proposeUpdate(key fetchKey, update *enginepb.FetchUpdate) *proposal {
+	update.Transaction, update.Operation = key.transaction, key.operation
+	next := f.proposer.reserveBytes(update.SizeVT())
+	next.entry.FetchUpdates = append(next.entry.FetchUpdates, update)
+	return next
+}
+
+// postponeJob returns job to the backlog after a growing delay. It does so within maxRetryDelay even if no attempt is
+// due by then, so that the job notices new keys and the end of its operation.
+func (f *fetchScheduler) postponeJob(job fetchJob) {
+	retry, now := job.retry, f.Loop.Now()
+	isRefused := httpstatus.IsTemporaryRefusal(int(retry.failure.HTTPStatus)) || now < retry.earliestTime
+	job.setStalled(isRefused && !job.hasUnverifiedReply() && now-retry.startTime >= minOutageDuration)
+	if retry.isStalled {
+		f.logFault(job.queue, EndpointFailing)
+	}
+	jitter := time.Duration(f.Loop.Random().Int64N(int64(retry.delay / 2)))
+	delay := min(max(retry.delay/2, retry.earliestTime-now)+jitter, maxRetryDelay)
+	retry.delay = min(2*retry.delay, maxRetryDelay)
+	f.scheduleCallback(delay, func() { job.queue.backlog.Push(job) })
+}

@@ -1,0 +1,51 @@
+package leader
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The first reply with an invalid signature is kept, and verified again whenever the endpoint's keys have changed.
+// An idempotent endpoint also gets the request again, because the wrong key may be the service's own. Only a valid
+// reply, the fetch's timeout or the end of the transaction ends the wait.
+
+func (j *fetchJob) hasUnverifiedReply() bool { return j.retry != nil && j.retry.unverifiedReply != nil }
+
+// keepReply takes the value of Endpoint.PublicKeys that reply does not match, or "" if that is unknown.
+func (f *fetchScheduler) keepReply(job *fetchJob, reply platform.FetchResult, checkedKeys string) {
+	retry := f.ensureRetry(job)
+	retry.unverifiedReply, retry.checkedKeys = &reply, checkedKeys
+	job.queue.unverifiedCount++
+}
+
+// proposeUnverifiedReply passes the kept reply on to later leaders, so that a handover need not wait for job.
+func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
+	if f.FormatVersion < formatversion.FetchStates {
+		return
+	}
+	reply := job.retry.unverifiedReply
+	f.disownClaim(job)
+	f.proposeUpdate(job.fetchKey, &enginepb.FetchUpdate{UnverifiedReply: &enginepb.UnverifiedReply{
+		HttpStatus: uint32(reply.HTTPStatus), Body: reply.Body, Signature: reply.Signature,
+	}})
+}
+
+func (f *fetchScheduler) verifyReply(job fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
+	job.retry.checkedKeys = endpoint.PublicKeys
+	job.queue.usedSlotCount++
+	f.Fetcher.VerifyReply(request, *job.retry.unverifiedReply, func(result platform.FetchResult) {
+		if f.closed {
+			return
+		}
+		job.queue.usedSlotCount--
+		if result.Status == platform.FetchReplied {
+			job.queue.faults[EndpointSignatureInvalid].count = 0
+			f.proposeResult(job, statusOK, result)
+			return
+		}
+		f.recordFault(job.queue, EndpointSignatureInvalid, result.Detail)
+		f.recordFailure(&job, result)
+		f.postponeJob(job)
+	})
+}

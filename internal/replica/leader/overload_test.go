@@ -1,0 +1,40 @@
+package leader
+
+import (
+	"testing"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
+	writes := NewRequest(&reprisev1.SubmitRequest{Publications: []*reprisev1.MessageRequest{
+		{Id: "m", Name: "subscribed", Key: []string{"key"}}, {Id: "m", Name: "unsubscribed", Key: []string{"key"}},
+	}}).writes
+	address := writes[0].message.Content.Address
+	owner := keyspace.GetOwner(address, 2)
+	subscription := wire.Encode(&enginepb.ChunkContent{Messages: []*enginepb.GroupMessage{{
+		Kind:  enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE,
+		Topic: &enginepb.TopicMessage{Generation: 1, Content: &enginepb.MessageContent{Address: address}},
+	}}})
+	state := engine.New(owner, 2)
+	state.Apply(&enginepb.Entry{Chunks: []*enginepb.Chunk{{Group: uint32(1 - owner), Sequence: 1, Content: subscription}}})
+
+	full := load{state: state, messageWithoutWaiter: &reprisev1.Error{Code: reprisev1.ErrorCode_ERROR_CODE_OVERLOADED}}
+	for index, expected := range []*reprisev1.Error{nil, full.messageWithoutWaiter} {
+		if refusal := full.checkWrite(&writes[index]); refusal != expected {
+			t.Errorf("the publication on %q has the refusal %v, expected %v", writes[index].name, refusal, expected)
+		}
+	}
+
+	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
+		full.messageWithoutWaiter, full.message = new(Leader).checkMessageBuffer(bufferedMiB << 20)
+		refusal := full.checkWrite(&writes[0])
+		if (refusal != nil) != isRefused {
+			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)
+		}
+	}
+}

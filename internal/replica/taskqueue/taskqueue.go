@@ -1,0 +1,261 @@
+// Package taskqueue collects tasks for user code into batches, one series per deployment.
+package taskqueue
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/pacer"
+)
+
+const (
+	maxBatchTasks = 512
+	maxBatchBytes = 2 << 20
+	maxSpareBytes = 256 << 10
+	// maxRunningBatches applies to each deployment.
+	maxRunningBatches = 16
+	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
+	overlapDelay = 10 * time.Millisecond
+	retryDelay   = 100 * time.Millisecond
+	// downloadTolerance is how long an executable may be absent before that counts as a failure. A deployment
+	// needs only a majority of copies, so the other nodes download theirs while its tasks wait.
+	downloadTolerance = 30 * time.Second
+	// batchTasksField is the field number of TaskBatch.tasks.
+	batchTasksField = 1
+)
+
+// The failure codes that the queue adds to those of workers.
+const (
+	// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
+	CodeDeploymentRemoved = "deployment_removed"
+	// CodeMachineFault is the failure code of a task that was dropped after EnableDropping.
+	CodeMachineFault = "machine_fault"
+)
+
+var errNotStored = errors.New("the executable is not yet stored on this node")
+
+// Config holds the dependencies of a Queue.
+type Config struct {
+	Loop     platform.Loop
+	Executor platform.Executor
+	// FindExecutable returns the path of a deployment's executable if it is stored.
+	FindExecutable func(deployment uint32) (string, bool)
+	// IsRemoved reports whether a deployment no longer exists.
+	IsRemoved func(deployment uint32) bool
+	// Interval is the time between partial batches under sustained load. Zero sends them at once.
+	Interval time.Duration
+}
+
+// Queue runs tasks. A batch that cannot run is retried until the queue is closed.
+type Queue struct {
+	config Config
+	// queues has one element per deployment that has had a task.
+	queues                 []*deploymentQueue
+	taskCount, byteCount   int
+	closed                 bool
+	dropsAfterMachineFault bool
+	// machineFault is the last error that matched platform.ErrMachineFault, at machineFaultTime. The success of
+	// other batches does not clear it: they may merely need less memory.
+	machineFault     error
+	machineFaultTime time.Duration
+}
+
+type batch struct {
+	encoded []byte
+	// callbacks is nil at the tasks that have had their result.
+	callbacks    []func(*programpb.TaskResult)
+	hasDelivered bool
+}
+
+type deploymentQueue struct {
+	deployment uint32
+	// failure is the last error, unless a batch has succeeded since. The first one was at failingSince.
+	failure      error
+	failingSince time.Duration
+
+	open, spare batch
+	sealed      fifo.Queue[*batch]
+	pacer       *pacer.Pacer
+	// runningCount includes batches that wait for a retry.
+	runningCount  int
+	taskCount     int
+	lastStartTime time.Duration
+	timerIsSet    bool
+}
+
+// New returns an empty queue.
+func New(config Config) *Queue { return &Queue{config: config} }
+
+// EnableDropping ends the unanswered tasks of a batch with CodeMachineFault after platform.ErrMachineFault, instead
+// of retrying them. It is for tasks that other replicas execute too.
+func (q *Queue) EnableDropping() { q.dropsAfterMachineFault = true }
+
+// Add queues a copy of task. done runs on the loop, unless the queue is closed first.
+func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
+	d := q.findDeploymentQueue(deployment)
+	if d == nil {
+		d = &deploymentQueue{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
+		q.queues = append(slices.DeleteFunc(q.queues, func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }), d)
+	}
+	d.taskCount++
+	previousSize := len(d.open.encoded)
+	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
+	size := task.SizeVT()
+	encoded := protowire.AppendVarint(protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
+	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
+	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
+	d.open.callbacks = append(d.open.callbacks, done)
+	q.taskCount++
+	q.byteCount += len(d.open.encoded) - previousSize
+	if len(d.open.callbacks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
+		d.sealBatch()
+	}
+}
+
+func (q *Queue) findDeploymentQueue(deployment uint32) *deploymentQueue {
+	for _, d := range q.queues {
+		if d.deployment == deployment {
+			return d
+		}
+	}
+	return nil
+}
+
+// HasTasks reports whether a deployment has unfinished tasks.
+func (q *Queue) HasTasks(deployment uint32) bool {
+	d := q.findDeploymentQueue(deployment)
+	return d != nil && d.taskCount > 0
+}
+
+// sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
+func (d *deploymentQueue) sealBatch() {
+	d.sealed.Push(new(d.open))
+	d.open, d.spare = d.spare, batch{}
+}
+
+// Flush starts the batches that are due.
+func (q *Queue) Flush() {
+	if q.taskCount == 0 {
+		return
+	}
+	for _, d := range q.queues {
+		if len(d.open.callbacks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
+			d.sealBatch()
+		}
+		for d.sealed.Len() > 0 && d.runningCount < maxRunningBatches {
+			d.runningCount++
+			d.lastStartTime = q.config.Loop.Now()
+			q.runBatch(d, d.sealed.Pop())
+		}
+	}
+}
+
+func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
+	if d.runningCount == 0 {
+		return d.pacer.TryAcquire(len(d.open.callbacks))
+	}
+	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
+	if delay > 0 && !d.timerIsSet {
+		d.timerIsSet = true
+		q.config.Loop.After(delay, func() { d.timerIsSet = false })
+	}
+	return delay <= 0
+}
+
+func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
+	if q.closed {
+		return
+	}
+	if q.config.IsRemoved(d.deployment) {
+		q.config.Loop.After(0, func() { q.failTasks(d, b, CodeDeploymentRemoved, "the deployment was removed") })
+		return
+	}
+	path, isStored := q.config.FindExecutable(d.deployment)
+	if !isStored {
+		q.retryBatch(d, b, errNotStored)
+		return
+	}
+	q.config.Executor.Execute(path, b.encoded, func(results []*programpb.TaskResult, err error) {
+		switch {
+		case err == nil:
+			q.deliverResults(d, b, results)
+		case errors.Is(err, platform.ErrMachineFault):
+			q.handleMachineFault(d, b, err)
+		default:
+			q.retryBatch(d, b, err)
+		}
+	})
+}
+
+func (q *Queue) handleMachineFault(d *deploymentQueue, b *batch, err error) {
+	q.machineFault, q.machineFaultTime = err, q.config.Loop.Now()
+	if q.dropsAfterMachineFault {
+		q.failTasks(d, b, CodeMachineFault, err.Error())
+	} else {
+		q.retryBatch(d, b, err)
+	}
+}
+
+// failTasks ends the unanswered tasks of b.
+func (q *Queue) failTasks(d *deploymentQueue, b *batch, code, message string) {
+	failure := &programpb.TaskResult{FailureCode: code, FailureMessage: message}
+	q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks)))
+}
+
+func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programpb.TaskResult) {
+	d.failure = nil
+	// The tasks that remain after the first delivery run apart from the other batches.
+	isFirstDelivery := !b.hasDelivered
+	if isFirstDelivery {
+		b.hasDelivered = true
+		d.runningCount--
+		q.byteCount -= len(b.encoded)
+	}
+	for i, result := range results {
+		if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
+			b.callbacks[i] = nil
+			q.taskCount--
+			d.taskCount--
+			done(result)
+		}
+	}
+	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxSpareBytes {
+		d.spare = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
+	}
+}
+
+func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
+	if d.failure == nil || errors.Is(d.failure, errNotStored) != errors.Is(cause, errNotStored) {
+		d.failingSince = q.config.Loop.Now()
+	}
+	d.failure = cause
+	q.config.Loop.After(retryDelay, func() { q.runBatch(d, b) })
+}
+
+// GetBacklog returns the number and the size of the unfinished tasks.
+func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
+
+// GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance,
+// or for longer than downloadTolerance if its executable is absent. It returns a machine fault at once, and for the
+// duration of tolerance, because the executor has already made several attempts.
+func (q *Queue) GetFailure(tolerance time.Duration) error {
+	if q.machineFault != nil && q.config.Loop.Now()-q.machineFaultTime < tolerance {
+		return q.machineFault
+	}
+	for _, d := range q.queues {
+		duration := q.config.Loop.Now() - d.failingSince
+		if d.failure != nil && duration > tolerance && (duration > downloadTolerance || !errors.Is(d.failure, errNotStored)) {
+			return d.failure
+		}
+	}
+	return nil
+}
+
+// Close drops every unfinished task.
+func (q *Queue) Close() { q.closed = true }

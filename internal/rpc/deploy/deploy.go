@@ -1,0 +1,135 @@
+// Package deploy interprets lists of deployments: it merges those of the groups, and selects a deployment from
+// them. It does no I/O.
+package deploy
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+)
+
+// Short names of the API's actions.
+const (
+	RollBack = reprisev1.DeploymentAction_DEPLOYMENT_ACTION_ROLL_BACK
+	Pause    = reprisev1.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
+	Resume   = reprisev1.DeploymentAction_DEPLOYMENT_ACTION_RESUME
+	Remove   = reprisev1.DeploymentAction_DEPLOYMENT_ACTION_REMOVE
+)
+
+// The values of DeploymentStatus.state.
+const (
+	StateActive   = "active"
+	StateDraining = "draining"
+	StateInactive = "inactive"
+	StateStaged   = "staged"
+	StatePaused   = "paused"
+	StatePartial  = "partial"
+)
+
+const failedPrecondition = reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION
+
+// GetState returns the state of a deployment on which the groups agree.
+func GetState(isPaused, hasProgramRoute bool, openTransactionCount uint64, activationTime int64) string {
+	switch {
+	case isPaused:
+		return StatePaused
+	case hasProgramRoute:
+		return StateActive
+	case openTransactionCount > 0:
+		return StateDraining
+	case activationTime != 0:
+		return StateInactive
+	default:
+		return StateStaged
+	}
+}
+
+// MergeLists combines one list per group, with the most recently activated deployment first.
+func MergeLists(lists []*reprisev1.ListDeploymentsResponse) (merged []*reprisev1.DeploymentStatus) {
+	for _, list := range lists {
+		for _, status := range list.GetDeployments() {
+			index := slices.IndexFunc(merged, func(other *reprisev1.DeploymentStatus) bool { return other.Id == status.Id })
+			if index < 0 {
+				index, merged = len(merged), append(merged, &reprisev1.DeploymentStatus{Id: status.Id, Programs: status.Programs})
+			}
+			merged[index].ActivationTimeMicros = max(merged[index].ActivationTimeMicros, status.ActivationTimeMicros)
+			merged[index].Groups = append(merged[index].Groups, status.Groups...)
+		}
+	}
+	for _, status := range merged {
+		summarizeGroups(status, len(lists))
+	}
+	slices.SortStableFunc(merged, func(a, b *reprisev1.DeploymentStatus) int {
+		return cmp.Compare(b.ActivationTimeMicros, a.ActivationTimeMicros)
+	})
+	return merged
+}
+
+func summarizeGroups(status *reprisev1.DeploymentStatus, groupCount int) {
+	first := status.Groups[0]
+	isPaused, hasRoute := first.State == StatePaused, len(first.RoutedPrograms) > 0
+	// A group that has removed a deployment agrees with those that still drain it.
+	isPartial := hasRoute && len(status.Groups) < groupCount
+	for _, group := range status.Groups {
+		status.OpenTransactionCount += group.OpenTransactionCount
+		status.HeldTransactionCount += group.HeldTransactionCount
+		isPartial = isPartial || (group.State == StatePaused) != isPaused || !slices.Equal(group.RoutedPrograms, first.RoutedPrograms)
+	}
+	if status.State = GetState(isPaused, hasRoute, status.OpenTransactionCount, status.ActivationTimeMicros); isPartial {
+		status.State = StatePartial
+	}
+}
+
+// FindByPrefix returns the only deployment whose ID starts with prefix, in any letter case.
+func FindByPrefix(deployments []*reprisev1.DeploymentStatus, prefix string) (*reprisev1.DeploymentStatus, *reprisev1.Error) {
+	prefix = strings.ToLower(strings.TrimSpace(prefix))
+	matches := slices.DeleteFunc(slices.Clone(deployments), func(status *reprisev1.DeploymentStatus) bool { return !strings.HasPrefix(status.Id, prefix) })
+	switch {
+	case prefix == "":
+		return nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id: must not be empty")
+	case len(matches) == 0:
+		return nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: no deployment's ID starts with %q", payload.Abbreviate(prefix))
+	case len(matches) > 1:
+		return nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id: the IDs of %d deployments start with %q", len(matches), prefix)
+	}
+	return matches[0], nil
+}
+
+// FindPrevious returns the last deployment that was activated before the newest one and shares a program with it.
+// deployments is a result of MergeLists.
+func FindPrevious(deployments []*reprisev1.DeploymentStatus) (*reprisev1.DeploymentStatus, *reprisev1.Error) {
+	isInNewest := func(program string) bool { return slices.Contains(deployments[0].Programs, program) }
+	for index, status := range deployments {
+		if index > 0 && status.ActivationTimeMicros != 0 && slices.ContainsFunc(status.Programs, isInNewest) {
+			return status, nil
+		}
+	}
+	return nil, reprisev1.NewError(failedPrecondition, "no stored deployment precedes the newest one and shares a program with it")
+}
+
+// CheckStored returns an error unless every group stores the deployment.
+func CheckStored(status *reprisev1.DeploymentStatus, groupCount int) *reprisev1.Error {
+	if len(status.Groups) < groupCount {
+		return reprisev1.NewError(failedPrecondition, "only %d of %d groups store deployment %.12s; deploy its executable again", len(status.Groups), groupCount, status.Id)
+	}
+	return nil
+}
+
+// CheckRemoval returns an error if a route or an open transaction of any group uses the deployment.
+func CheckRemoval(status *reprisev1.DeploymentStatus) *reprisev1.Error {
+	for _, group := range status.Groups {
+		switch {
+		case len(group.RoutedPrograms) > 0:
+			return reprisev1.NewError(failedPrecondition, "deployment %.12s gets the starts of the programs %q; deploy or roll back to another one first", status.Id, group.RoutedPrograms)
+		case len(group.RoutedChannels) > 0:
+			return reprisev1.NewError(failedPrecondition, "deployment %.12s is the newest that declares the channels or topics %q", status.Id, group.RoutedChannels)
+		case group.OpenTransactionCount > 0:
+			return reprisev1.NewError(failedPrecondition, "deployment %.12s has %d open transactions in group %d; migrate or cancel them, or let them end",
+				status.Id, group.OpenTransactionCount, group.Group)
+		}
+	}
+	return nil
+}

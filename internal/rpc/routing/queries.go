@@ -1,0 +1,152 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+const (
+	// The chunk sizes bound a node's response to a look-up, whose results and records can be large.
+	lookupChunkSize      = 2000
+	auditLookupChunkSize = 200
+	// heartbeatTimeout ends a stream that has missed several of its heartbeats, which come each second.
+	heartbeatTimeout = 3 * time.Second
+)
+
+// Lookup returns the state of any number of transactions, in the order of request.Ids.
+func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
+	indexesByGroup := make([][]int, len(r.groups))
+	for index, id := range request.Ids {
+		group := keyspace.GetHome(id, len(r.groups))
+		indexesByGroup[group] = append(indexesByGroup[group], index)
+	}
+	chunkSize := lookupChunkSize
+	if request.IncludeAudit {
+		chunkSize = auditLookupChunkSize
+	}
+	transactions := make([]*reprisev1.Transaction, len(request.Ids))
+	tasks, ctx := errgroup.WithContext(ctx)
+	failures := make([]error, len(r.groups))
+	for group, indexes := range indexesByGroup {
+		if len(indexes) == 0 {
+			continue
+		}
+		tasks.Go(func() error {
+			for chunk := range slices.Chunk(indexes, chunkSize) {
+				if failures[group] = r.lookupChunk(ctx, group, request, chunk, transactions); failures[group] != nil {
+					break
+				}
+			}
+			return failures[group]
+		})
+	}
+	if err := tasks.Wait(); err != nil {
+		return nil, selectError(err, failures)
+	}
+	return &reprisev1.LookupResponse{Transactions: transactions}, nil
+}
+
+// lookupChunk sets transactions[index] for each of indexes.
+func (r *Router) lookupChunk(ctx context.Context, group int, request *reprisev1.LookupRequest, indexes []int, transactions []*reprisev1.Transaction) error {
+	chunk := &reprisev1.LookupRequest{Ids: make([]string, len(indexes)), IncludeAudit: request.IncludeAudit}
+	for chunkIndex, index := range indexes {
+		chunk.Ids[chunkIndex] = request.Ids[index]
+	}
+	return r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) error {
+		response, err := node.Lookup(ctx, chunk)
+		if err != nil {
+			return err
+		}
+		if len(response.Transactions) != len(indexes) {
+			return reprisev1.NewError(rpc.Internal, "group %d returned %d transactions for %d IDs", group, len(response.Transactions), len(indexes))
+		}
+		for chunkIndex, index := range indexes {
+			transactions[index] = response.Transactions[chunkIndex]
+		}
+		return nil
+	}})
+}
+
+// Wait returns a transaction once it has finished, or its open state after timeout. An unknown ID is a
+// NOT_FOUND error.
+func (r *Router) Wait(ctx context.Context, id string, timeout time.Duration, includeAudit bool) (transaction *reprisev1.Transaction, err error) {
+	deadline := time.Now().Add(timeout)
+	err = r.runCall(ctx, call{
+		group:      keyspace.GetHome(id, len(r.groups)),
+		timeout:    timeout + defaultAttemptTimeout,
+		isLongPoll: true,
+		invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+			remainingMs := max((time.Until(deadline) + time.Millisecond - 1).Milliseconds(), 1)
+			transaction, err = node.Wait(ctx, &reprisev1.WaitRequest{Id: id, TimeoutMs: remainingMs, IncludeAudit: includeAudit})
+			return err
+		},
+	})
+	if err == nil && transaction.Status == reprisev1.TransactionStatus_TRANSACTION_STATUS_NOT_FOUND {
+		return nil, reprisev1.NewError(rpc.NotFound, "no transaction has the ID %q", id)
+	}
+	return transaction, err
+}
+
+// Read returns one snapshot. Its coordinator is the local replica with LocalOnly, and otherwise a node
+// of the group that owns the first key, so that the read depends on no further group.
+func (r *Router) Read(ctx context.Context, request *reprisev1.ReadRequest) (response *reprisev1.ReadResponse, err error) {
+	first := request.Keys[0]
+	address := keyspace.NewAddress(keyspace.Counter, first.Counter, first.Key)
+	if first.Counter == "" {
+		address = keyspace.NewAddress(keyspace.Map, first.Map, first.Key)
+	}
+	group := keyspace.GetOwner(address, len(r.groups))
+	if r.config.LocalOnly {
+		group = r.config.LocalID.Group
+	}
+	err = r.runCall(ctx, call{group: group, acceptsFollower: true, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = node.Read(ctx, request)
+		if err == nil && len(response.Values) != len(request.Keys) {
+			return reprisev1.NewError(rpc.Internal, "group %d returned %d values for %d keys", group, len(response.Values), len(request.Keys))
+		}
+		return err
+	}})
+	return response, err
+}
+
+// StreamOutcomes passes the batches of one group to send, and resumes after the last one that it passed
+// when the leader changes. It always ends with an error; an error of send is returned unchanged.
+func (r *Router) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
+	cursor, fromLatest := request.Cursor, request.FromLatest
+	var sendErr error
+	err := r.runCall(ctx, call{
+		group:      int(request.Group),
+		timeout:    heartbeatTimeout,
+		isLongPoll: true,
+		invoke: func(ctx context.Context, node Node, progress *attempt) error {
+			resumption := &reprisev1.StreamOutcomesRequest{
+				Group: request.Group, Cursor: cursor, FromLatest: fromLatest, IncludeAudit: request.IncludeAudit,
+			}
+			err := node.StreamOutcomes(ctx, resumption, func(batch *reprisev1.OutcomeBatch) error {
+				progress.stopWaiting()
+				defer progress.startWaiting()
+				cursor, fromLatest = batch.Cursor, false
+				sendErr = send(batch)
+				return sendErr
+			})
+			if sendErr != nil {
+				return nil
+			}
+			if err == nil {
+				return reprisev1.NewError(rpc.Unavailable, "the node ended the stream")
+			}
+			return err
+		},
+	})
+	if sendErr != nil {
+		return sendErr
+	}
+	return err
+}

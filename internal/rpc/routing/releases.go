@@ -1,0 +1,114 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
+)
+
+// migrationTimeout allows for a chunk of slow replays.
+const migrationTimeout = 5 * time.Minute
+
+// runChange is runCall for an idempotent request with side effects. Its error is OUTCOME_UNKNOWN if an attempt
+// may have applied, except for NOT_FOUND: a group without the deployment keeps no effect of a request about it.
+func runChange[Response any](ctx context.Context, r *Router, group int, timeout time.Duration, invoke func(context.Context, Node) (*Response, error)) (*Response, error) {
+	response, mayHaveApplied, err := runCallWithEffects(ctx, r, group, timeout, invoke)
+	if err != nil && mayHaveApplied && rpc.DecodeError(err).Code != rpc.NotFound {
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "the request may have taken effect in group %d: %v", group, err)
+	}
+	return response, err
+}
+
+// ListDeployments returns the merged deployments of all groups, or of request.Group if it is set.
+func (r *Router) ListDeployments(ctx context.Context, request *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	lists := make([]*reprisev1.ListDeploymentsResponse, len(r.groups))
+	err := cmp.Or(r.CallAllGroups(func(group int) error {
+		if request.Group != nil && int(*request.Group) != group {
+			return nil
+		}
+		return r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+			lists[group], err = node.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{Group: new(uint32(group))})
+			return err
+		}})
+	})...)
+	if err != nil {
+		return nil, err
+	}
+	if request.Group != nil {
+		lists = lists[*request.Group:][:1]
+	}
+	return &reprisev1.ListDeploymentsResponse{Deployments: deploy.MergeLists(lists)}, nil
+}
+
+// selectDeployment returns the complete ID that request refers to, after checking the action against all groups.
+// A pause or resumption by complete ID needs no list, so it reaches the available groups while another is down.
+func (r *Router) selectDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (string, error) {
+	if validation.CheckDeploymentID(request.Id) == nil && (request.Action == deploy.Pause || request.Action == deploy.Resume) {
+		return request.Id, nil
+	}
+	list, err := r.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{})
+	if err != nil {
+		return "", err
+	}
+	status, refusal := deploy.FindByPrefix(list.Deployments, request.Id)
+	if request.Id == "" && request.Action == deploy.RollBack {
+		status, refusal = deploy.FindPrevious(list.Deployments)
+	}
+	if refusal == nil && request.Action == deploy.RollBack {
+		refusal = deploy.CheckStored(status, len(r.groups))
+	} else if refusal == nil && request.Action == deploy.Remove {
+		refusal = deploy.CheckRemoval(status)
+	}
+	if refusal != nil {
+		return "", refusal
+	}
+	return status.Id, nil
+}
+
+// ChangeDeployment performs request in all groups, or in request.Group if it is set. The error is
+// OUTCOME_UNKNOWN if it may have taken effect in only some.
+func (r *Router) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	if request.Group != nil {
+		return runChange(ctx, r, int(*request.Group), activateTimeout, func(ctx context.Context, node Node) (*reprisev1.Deployment, error) {
+			return node.ChangeDeployment(ctx, request)
+		})
+	}
+	id, err := r.selectDeployment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	deployments := make([]*reprisev1.Deployment, len(r.groups))
+	failures := r.CallAllGroups(func(group int) (err error) {
+		deployment, err := r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: request.Action, Group: new(uint32(group))})
+		if err == nil {
+			deployments[group] = deployment
+		} else if request.Action != deploy.RollBack && rpc.DecodeError(err).Code == rpc.NotFound {
+			return nil // Each group removes a deployment when it no longer needs it.
+		}
+		return err
+	})
+	changed, failure := cmp.Or(deployments...), cmp.Or(failures...)
+	mayHaveApplied := changed != nil || slices.ContainsFunc(failures, func(err error) bool { return err != nil && !rpc.IsRefusal(rpc.DecodeError(err)) })
+	switch {
+	case failure != nil && mayHaveApplied:
+		return nil, reprisev1.NewError(rpc.OutcomeUnknown, "deployment %s may have changed in only some groups; repeat the call with this ID: %v", id, failure)
+	case failure != nil:
+		return nil, failure
+	case changed == nil && request.Action != deploy.Remove:
+		return nil, reprisev1.NewError(rpc.NotFound, "id: no group has the deployment %s", id)
+	}
+	return cmp.Or(changed, &reprisev1.Deployment{Id: id}), nil
+}
+
+// MigrateTransactions performs one chunk of a migration.
+func (r *Router) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return runChange(ctx, r, int(request.Group), migrationTimeout, func(ctx context.Context, node Node) (*reprisev1.MigrateTransactionsResponse, error) {
+		return node.MigrateTransactions(ctx, request)
+	})
+}

@@ -1,0 +1,161 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/platform/contexttime"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+const (
+	// defaultAttemptTimeout ends an attempt whose node answers probes but not the request.
+	defaultAttemptTimeout = 10 * time.Second
+	// establishedDuration is the time after which a long poll has outlived the detection of a failed
+	// node, so that its failure starts a new series of retries.
+	establishedDuration = 2 * probeTimeout
+
+	// immediateRetryCount lets a caller leave a failed node and follow one hint without delay.
+	immediateRetryCount = 2
+	minRetryDelay       = 5 * time.Millisecond
+	maxRetryDelay       = 100 * time.Millisecond
+)
+
+// Backoff computes exponential, jittered delays between retries. The zero value is ready for use.
+type Backoff struct {
+	failureCount int
+}
+
+// RecordFailure returns the delay before the retry of an attempt that failed with err.
+func (b *Backoff) RecordFailure(err *reprisev1.Error) time.Duration {
+	b.failureCount++
+	if b.failureCount <= immediateRetryCount && err.Code != rpc.Overloaded {
+		return 0
+	}
+	exponent := min(max(b.failureCount-immediateRetryCount-1, 0), 16)
+	delay := min(minRetryDelay<<exponent, maxRetryDelay)
+	return delay/2 + rand.N(delay/2)
+}
+
+// Wait records the failure err and sleeps until the retry is due. It returns false if ctx ends first.
+func (b *Backoff) Wait(ctx context.Context, err *reprisev1.Error) bool {
+	return contexttime.Sleep(ctx, b.RecordFailure(err))
+}
+
+// call is one request to one group.
+type call struct {
+	group int
+	// timeout limits the time that an attempt waits without progress. Zero selects the default.
+	timeout    time.Duration
+	isLongPoll bool
+	// acceptsFollower marks a request that any replica serves. Its failures say nothing about the leader.
+	acceptsFollower bool
+	// invoke makes one attempt. rpc.DecodeError classifies its error.
+	invoke func(ctx context.Context, node Node, progress *attempt) error
+}
+
+// runAttempt makes one attempt on the node slotOffset slots after the presumed leader.
+func (r *Router) runAttempt(ctx context.Context, request call, slotOffset int) *reprisev1.Error {
+	if r.config.LocalOnly {
+		if request.group != r.config.LocalID.Group {
+			return reprisev1.NewError(rpc.NotLeader, "node %s is not in group %d", r.config.LocalID, request.group)
+		}
+		return rpc.DecodeError(request.invoke(ctx, r.config.Local, new(attempt)))
+	}
+	members := r.groups[request.group]
+	slot := (members.getLeaderSlot() + slotOffset) % len(members.monitors)
+	err := rpc.DecodeError(members.monitors[slot].runAttempt(ctx, request))
+	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !request.acceptsFollower {
+		members.recordFailure(slot, err)
+		select {
+		case r.failures <- struct{}{}:
+		default:
+		}
+	}
+	return err
+}
+
+// shouldRetry reports whether this router's configuration retries err.
+func (r *Router) shouldRetry(err *reprisev1.Error) bool {
+	return rpc.IsRetryable(err) && !r.config.LocalOnly && (err.Code != rpc.Overloaded || r.config.RetryTimeout == 0)
+}
+
+// runCall makes attempts until one succeeds or retrying ends. It reports a missing answer as
+// UNAVAILABLE, so a caller with side effects must track itself whether an attempt may have applied.
+func (r *Router) runCall(ctx context.Context, request call) error {
+	var (
+		backoff          Backoff
+		lastErr          *reprisev1.Error
+		firstFailureTime time.Time
+		// wasLeaderless is set once a node has answered that it knows no leader.
+		wasLeaderless bool
+	)
+	for slotOffset := 0; ctx.Err() == nil; {
+		startTime := time.Now()
+		err := r.runAttempt(ctx, request, slotOffset)
+		if err == nil {
+			return nil
+		}
+		if !rpc.IsRetryable(err) || r.config.LocalOnly && err.Code != rpc.OutcomeUnknown {
+			return err
+		}
+		if request.isLongPoll && time.Since(startTime) > establishedDuration {
+			backoff, lastErr, wasLeaderless = Backoff{}, nil, false
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		if lastErr == nil {
+			firstFailureTime = time.Now()
+		}
+		lastErr, wasLeaderless = err, wasLeaderless || (err.Code == rpc.NotLeader && err.LeaderSlot == nil)
+		if request.acceptsFollower {
+			slotOffset++
+		}
+		isExpired := r.config.RetryTimeout > 0 && time.Since(firstFailureTime) >= r.config.RetryTimeout
+		if isExpired || !r.shouldRetry(err) || !backoff.Wait(ctx, err) {
+			break
+		}
+	}
+	if lastErr == nil {
+		return ctx.Err()
+	}
+	if request.acceptsFollower && lastErr.Code == rpc.Unavailable {
+		return lastErr // It may be about another group than the one that was asked.
+	}
+	if wasLeaderless && lastErr.Code != rpc.Overloaded {
+		lastErr = reprisev1.NewError(lastErr.Code, "it had no leader, see 'reprise cluster status' (last attempt: %s)", lastErr.Message)
+	}
+	return newUnavailableError(request.group, lastErr)
+}
+
+// runCallWithEffects is runCall for a request with side effects. It also reports whether a failed attempt may have applied.
+func runCallWithEffects[Response any](ctx context.Context, r *Router, group int, timeout time.Duration,
+	invoke func(context.Context, Node) (*Response, error)) (response *Response, mayHaveApplied bool, err error) {
+	err = r.runCall(ctx, call{group: group, timeout: timeout, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
+		response, err = invoke(ctx, node)
+		mayHaveApplied = mayHaveApplied || err != nil && !rpc.IsRefusal(rpc.DecodeError(err))
+		return err
+	}})
+	return response, mayHaveApplied, err
+}
+
+// newUnavailableError reports that retries ended with the retryable error lastErr.
+func newUnavailableError(group int, lastErr *reprisev1.Error) *reprisev1.Error {
+	if lastErr.Code == rpc.Overloaded {
+		return lastErr
+	}
+	return reprisev1.NewError(rpc.Unavailable, "group %d is unavailable: %s", group, lastErr.Message)
+}
+
+// selectError returns firstErr, unless that is a context's error and one of failures names a cause.
+func selectError(firstErr error, failures []error) error {
+	for _, err := range append([]error{firstErr}, failures...) {
+		if _, namesCause := err.(*reprisev1.Error); namesCause {
+			return err
+		}
+	}
+	return firstErr
+}

@@ -1,0 +1,201 @@
+// Package validation checks requests of the client API against package limits. The Go client and the
+// server both use it. Each function returns nil or an INVALID_ARGUMENT error that names the field.
+package validation
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+)
+
+// NewError returns an INVALID_ARGUMENT error about field.
+func NewError(field, format string, arguments ...any) *reprisev1.Error {
+	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s: %s", field, fmt.Sprintf(format, arguments...))
+}
+
+// CheckStart checks the start of a transaction.
+func CheckStart(request *reprisev1.StartRequest) *reprisev1.Error {
+	return cmp.Or(
+		CheckID(request.GetId()),
+		checkRequiredText("program", request.GetProgram(), limits.MaxNameBytes),
+		checkPayload("input", request.GetInput()),
+		checkDuration("deadline_ms", request.GetDeadlineMs(), limits.MaxDuration),
+	)
+}
+
+// CheckSend checks a message for a channel.
+func CheckSend(request *reprisev1.MessageRequest) *reprisev1.Error {
+	if request.GetConsumers() > limits.MaxConsumers {
+		return NewError("consumers", "%d exceeds the limit of %d", request.GetConsumers(), limits.MaxConsumers)
+	}
+	return checkMessage(request)
+}
+
+// CheckPublication checks a message for a topic.
+func CheckPublication(request *reprisev1.MessageRequest) *reprisev1.Error {
+	if request.GetConsumers() != 0 {
+		return NewError("consumers", "must be 0 for a publication, got %d", request.GetConsumers())
+	}
+	return checkMessage(request)
+}
+
+func checkMessage(request *reprisev1.MessageRequest) *reprisev1.Error {
+	return cmp.Or(
+		CheckID(request.GetId()),
+		checkRequiredText("name", request.GetName(), limits.MaxNameBytes),
+		checkKey(request.GetKey()),
+		checkText("sender", request.GetSender(), limits.MaxIDBytes),
+		checkPayload("payload", request.GetPayload()),
+		checkAttributes(request.GetAttributes()),
+		checkDuration("ttl_ms", request.GetTtlMs(), limits.MaxDuration),
+	)
+}
+
+func checkKey(parts []string) *reprisev1.Error {
+	if err := checkCount("key", len(parts), "parts", limits.MaxKeyParts); err != nil {
+		return err
+	}
+	for index, part := range parts {
+		if err := checkText("", part, limits.MaxIDBytes); err != nil {
+			return prefixElement(err, "key", index)
+		}
+	}
+	return nil
+}
+
+func checkAttributes(attributes map[string]string) *reprisev1.Error {
+	if err := checkCount("attributes", len(attributes), "entries", limits.MaxAttributes); err != nil {
+		return err
+	}
+	for name, value := range attributes {
+		if err := cmp.Or(checkRequiredText(" name", name, limits.MaxIDBytes), checkText("", value, limits.MaxIDBytes)); err != nil {
+			err.Message = fmt.Sprintf("attributes[%q]%s", payload.Abbreviate(name), err.Message)
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckID checks the ID of a transaction or a message.
+func CheckID(id string) *reprisev1.Error { return checkRequiredText("id", id, limits.MaxIDBytes) }
+
+// CheckIDs checks each ID of a look-up, but not their number.
+func CheckIDs(ids []string) *reprisev1.Error {
+	for index, id := range ids {
+		if err := checkRequiredText("", id, limits.MaxIDBytes); err != nil {
+			return prefixElement(err, "ids", index)
+		}
+	}
+	return nil
+}
+
+// CheckBatchSize checks the number of writes or IDs in one request.
+func CheckBatchSize(field string, itemCount int) *reprisev1.Error {
+	return checkCount(field, itemCount, "items", limits.MaxBatchItems)
+}
+
+// CheckWait checks a request to wait for a transaction.
+func CheckWait(request *reprisev1.WaitRequest) *reprisev1.Error {
+	return cmp.Or(CheckID(request.GetId()), checkDuration("timeout_ms", request.GetTimeoutMs(), limits.MaxWaitTimeout))
+}
+
+// CheckRead checks a snapshot read.
+func CheckRead(request *reprisev1.ReadRequest) *reprisev1.Error {
+	if len(request.GetKeys()) == 0 {
+		return NewError("keys", "must not be empty")
+	}
+	if err := checkCount("keys", len(request.GetKeys()), "items", limits.MaxReadKeys); err != nil {
+		return err
+	}
+	for index, key := range request.GetKeys() {
+		err := cmp.Or(
+			checkText(".counter", key.GetCounter(), limits.MaxNameBytes),
+			checkText(".map", key.GetMap(), limits.MaxNameBytes),
+			checkText(".key", key.GetKey(), limits.MaxIDBytes),
+		)
+		if (key.GetCounter() == "") == (key.GetMap() == "") {
+			err = NewError("", "exactly one of counter and map must be set")
+		}
+		if err != nil {
+			return prefixElement(err, "keys", index)
+		}
+	}
+	return nil
+}
+
+// CheckGroup checks that a cluster of groupCount groups has the given group.
+func CheckGroup(group uint32, groupCount int) *reprisev1.Error {
+	if int64(group) >= int64(groupCount) {
+		return NewError("group", "%d is outside the range 0 to %d", group, groupCount-1)
+	}
+	return nil
+}
+
+// CheckExecutable checks the size of a deployment's executable.
+func CheckExecutable(executable []byte) *reprisev1.Error {
+	if len(executable) == 0 {
+		return NewError("executable", "must not be empty")
+	}
+	return checkCount("executable", len(executable), "bytes", limits.MaxExecutableBytes)
+}
+
+// CheckDeploymentID checks that id has the form in which staging returns it.
+func CheckDeploymentID(id string) *reprisev1.Error {
+	if digest, err := hex.DecodeString(id); err != nil || len(digest) != sha256.Size || hex.EncodeToString(digest) != id {
+		return NewError("id", "%q is not %d lowercase hexadecimal digits", payload.Abbreviate(id), 2*sha256.Size)
+	}
+	return nil
+}
+
+// prefixElement completes an error about a part of a list's element. Formatting the index only after
+// a failure keeps the checks free of allocations.
+func prefixElement(err *reprisev1.Error, field string, index int) *reprisev1.Error {
+	err.Message = fmt.Sprintf("%s[%d]%s", field, index, err.Message)
+	return err
+}
+
+func checkCount(field string, count int, unit string, limit int) *reprisev1.Error {
+	if count > limit {
+		return NewError(field, "%d %s exceed the limit of %d", count, unit, limit)
+	}
+	return nil
+}
+
+func checkRequiredText(field, text string, maxBytes int) *reprisev1.Error {
+	if text == "" {
+		return NewError(field, "must not be empty")
+	}
+	return checkText(field, text, maxBytes)
+}
+
+func checkText(field, text string, maxBytes int) *reprisev1.Error {
+	if !utf8.ValidString(text) {
+		return NewError(field, "%q is not valid UTF-8", payload.Abbreviate(text))
+	}
+	return checkCount(field, len(text), "bytes", maxBytes)
+}
+
+func checkPayload(field string, value *reprisev1.Payload) *reprisev1.Error {
+	if err := checkCount(field, len(value.GetCbor()), "bytes", limits.MaxPayloadBytes); err != nil {
+		return err
+	}
+	if err := apipayload.Validate(value); err != nil {
+		return NewError(field, "%v", err)
+	}
+	return nil
+}
+
+func checkDuration(field string, milliseconds int64, limit time.Duration) *reprisev1.Error {
+	if milliseconds < 0 || milliseconds > limit.Milliseconds() {
+		return NewError(field, "%d is outside the range 0 to %d", milliseconds, limit.Milliseconds())
+	}
+	return nil
+}

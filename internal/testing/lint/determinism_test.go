@@ -1,0 +1,156 @@
+package lint
+
+import (
+	"fmt"
+	"go/ast"
+	"go/types"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/tools/go/packages"
+	"golang.org/x/tools/go/types/typeutil"
+
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+const internalPrefix = "github.com/gendry-freight/reprise/internal/"
+
+// exemptions maps a PACKAGE or a PACKAGE/FILE to the reason why it is not checked.
+var exemptions = map[string]string{
+	"topology":             "a replica uses only the type Settings",
+	"disk/os.go":           "it implements disk.OS",
+	"disk/remove_linux.go": "it implements disk.OS",
+	"disk/remove_other.go": "it implements disk.OS",
+	"disk/sync_linux.go":   "it implements disk.OS",
+	"signing/batch.go":     "only the fetch client verifies signatures",
+}
+
+// unorderedLoops maps each PACKAGE.FUNCTION that iterates over a map to the reason why the order has no effect.
+var unorderedLoops = map[string]string{
+	"executables.Recheck":        "it sets the same fields in every value",
+	"leader.hasStart":            "it tests whether any value matches",
+	"leader.readPage":            "it copies into a map",
+	"numbermap.growSlots":        "the order decides only where a key is stored",
+	"replica.GetCounts":          "it copies into a map",
+	"transfer.isDownloadingTo":   "it tests whether any value matches",
+	"validation.checkAttributes": "the order selects one of several errors, before anything is logged",
+}
+
+// forbiddenFunctions maps a package to those of its functions that a replica must get from package platform. nil
+// stands for all of them.
+var forbiddenFunctions = map[string][]string{
+	"time":        {"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"},
+	"context":     {"WithTimeout", "WithTimeoutCause", "WithDeadline", "WithDeadlineCause", "AfterFunc"},
+	"crypto/rand": nil, "math/rand": nil, "math/rand/v2": nil,
+	"net": nil, "net/http": nil, "os": nil, "os/exec": nil,
+}
+
+// TestReplicaIsDeterministic checks package replica and all that it imports from this module. The simulator can
+// reproduce a run only if time, concurrency, randomness and I/O come from package platform.
+func TestReplicaIsDeterministic(t *testing.T) {
+	roots, err := packages.Load(&packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}, internalPrefix+"replica")
+	testkit.RequireNoError(t, err)
+	var paths []string
+	packages.Visit(roots, func(p *packages.Package) bool {
+		name, isInternal := strings.CutPrefix(p.PkgPath, internalPrefix)
+		if !isInternal || exemptions[name] != "" {
+			return false
+		}
+		paths = append(paths, p.PkgPath)
+		return true
+	}, nil)
+	if !slices.Contains(paths, internalPrefix+"replica/engine") {
+		t.Fatalf("the checked packages are %q, expected engine among them", paths)
+	}
+	for _, violation := range findViolations(t, paths...) {
+		t.Error(violation)
+	}
+}
+
+func TestViolationsAreFound(t *testing.T) {
+	expected := []string{"time.Now", "starts a goroutine", "WaitGroup).Go", "rand/v2.IntN", "os.Getpid", "disk.OS", "iterates over a map", "maps.Keys"}
+	violations := findViolations(t, "./testdata/nondeterministic")
+	if !slices.EqualFunc(violations, expected, strings.Contains) {
+		t.Errorf("the violations are %q, expected %q", violations, expected)
+	}
+}
+
+func findViolations(t *testing.T, patterns ...string) (violations []string) {
+	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, patterns...)
+	testkit.RequireNoError(t, err)
+	if packages.PrintErrors(loaded) > 0 {
+		t.Fatalf("the packages %q do not compile", patterns)
+	}
+	for _, p := range loaded {
+		for _, file := range p.Syntax {
+			if ast.IsGenerated(file) || exemptions[p.Name+"/"+filepath.Base(p.Fset.File(file.Pos()).Name())] != "" {
+				continue
+			}
+			ast.PreorderStack(file, nil, func(node ast.Node, ancestors []ast.Node) bool {
+				position, function := p.Fset.Position(node.Pos()), p.Name
+				if len(ancestors) > 1 {
+					if declaration, isFunction := ancestors[1].(*ast.FuncDecl); isFunction {
+						function += "." + declaration.Name.Name
+					}
+				}
+				cause := describeForbiddenUse(p.TypesInfo, node)
+				if cause == "" && unorderedLoops[function] == "" {
+					cause = describeMapIteration(p.TypesInfo, node, ancestors)
+				}
+				if cause != "" {
+					violations = append(violations, fmt.Sprintf("%s:%d: %s %s", filepath.Base(position.Filename), position.Line, function, cause))
+				}
+				return true
+			})
+		}
+	}
+	return violations
+}
+
+// describeForbiddenUse returns "" unless node starts a goroutine, or names disk.OS or one of forbiddenFunctions.
+func describeForbiddenUse(info *types.Info, node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "starts a goroutine"
+	case *ast.Ident:
+		if name, isType := info.Uses[node].(*types.TypeName); isType && name.Type().String() == internalPrefix+"platform/disk.OS" {
+			return "uses disk.OS"
+		}
+		function, isFunction := info.Uses[node].(*types.Func)
+		if !isFunction || function.Pkg() == nil {
+			return ""
+		}
+		names, isListed := forbiddenFunctions[function.Pkg().Path()]
+		isForbidden := isListed && function.Signature().Recv() == nil && (names == nil || slices.Contains(names, function.Name()))
+		if isForbidden || function.Name() == "Go" && strings.Contains(function.Pkg().Path(), "sync") {
+			return "uses " + function.FullName()
+		}
+	}
+	return ""
+}
+
+// describeMapIteration returns "" unless node visits a map in an order that is not sorted at once.
+func describeMapIteration(info *types.Info, node ast.Node, ancestors []ast.Node) string {
+	if loop, isLoop := node.(*ast.RangeStmt); isLoop {
+		if _, isMap := info.TypeOf(loop.X).Underlying().(*types.Map); isMap {
+			return "iterates over a map"
+		}
+	}
+	callee := getCalleeName(info, node)
+	if slices.Contains([]string{"maps.Keys", "maps.Values", "maps.All"}, callee) && !strings.HasPrefix(getCalleeName(info, ancestors[len(ancestors)-1]), "slices.Sorted") {
+		return "does not sort " + callee
+	}
+	return ""
+}
+
+// getCalleeName returns "" unless node calls a declared function.
+func getCalleeName(info *types.Info, node ast.Node) string {
+	if call, isCall := node.(*ast.CallExpr); isCall {
+		if function := typeutil.StaticCallee(info, call); function != nil {
+			return function.FullName()
+		}
+	}
+	return ""
+}

@@ -1,0 +1,2 @@
+// Package lint holds the tests that enforce the layers of docs/architecture.md on the source code.
+package lint

@@ -1,0 +1,125 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// lockWait is what the log of a key's owner has shown of a lock request.
+type lockWait struct {
+	// hasArrived is set once the owner has applied the request from another group.
+	hasArrived bool
+	// mustTimeOut is set if another transaction still held the lock when the owner's clock had passed the timeout.
+	mustTimeOut bool
+}
+
+// noteLockArrivals is called before the group applies chunks.
+func (c *Checker) noteLockArrivals(g *groupLog, chunks []*enginepb.Chunk) {
+	appliedCounts := make([]uint64, len(c.groups))
+	for _, chunk := range chunks {
+		if chunk.Sequence != g.state.GetStream(int(chunk.Group)).LastReceived+appliedCounts[chunk.Group]+1 {
+			continue
+		}
+		appliedCounts[chunk.Group]++
+		var content enginepb.ChunkContent
+		decodeMessage(chunk.Content, &content)
+		for _, message := range content.Messages {
+			if message.Operation.GetKind() == programpb.OperationKind_OPERATION_KIND_LOCK {
+				c.noteLockArrival(c.groups[chunk.Group], message)
+			}
+		}
+	}
+}
+
+func (c *Checker) noteLockArrival(home *groupLog, request *enginepb.GroupMessage) {
+	stored := home.state.FindTransaction(request.Transaction)
+	if stored == nil {
+		return
+	}
+	for _, wait := range c.transactions[stored.Id].locks {
+		wait.hasArrived = wait.hasArrived || wait.Id == request.Operation.Id
+	}
+}
+
+// markLostLockWaits is called when the owner g has the time of an entry, but has not applied its commands.
+func (c *Checker) markLostLockWaits(g *groupLog) {
+	for _, home := range c.groups {
+		for _, t := range home.openTransactions {
+			for _, wait := range t.locks {
+				isQueued := wait.choice == nil && c.getOwner(wait.Address) == g.group && (wait.hasArrived || home == g)
+				if isQueued && wait.isOrdered && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
+					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait)
+				}
+			}
+		}
+	}
+}
+
+func (c *Checker) hasConflictingHolder(wait *issuedOperation) bool {
+	return slices.ContainsFunc(c.requests[string(wait.Address)], func(other *issuedOperation) bool {
+		return other.transaction != wait.transaction && (other.Exclusive || wait.Exclusive) && !other.isCancelled &&
+			other.choice != nil && other.mayBeGranted() && c.isRunning(other.transaction)
+	})
+}
+
+// mayBeGranted includes an unanswered request, whose grant may be on its way to the home group.
+func (o *issuedOperation) mayBeGranted() bool {
+	return o.choice == nil || o.choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
+}
+
+func (c *Checker) isRunning(t *transaction) bool {
+	state := c.groups[t.home].state
+	number, isOpen := state.FindTransactionNumber(t.id)
+	return isOpen && state.FindTransaction(number).Phase == enginepb.Phase_PHASE_RUNNING
+}
+
+func checkLockGrant(wait *issuedOperation) {
+	if wait.mustTimeOut {
+		Fail(CheckOrder, "operation %d of transaction %q gets a lock that became free after its timeout",
+			wait.Id, wait.transaction.id)
+	}
+}
+
+// checkLockTimeout requires that a delay between the groups alone does not cause a timeout.
+func (c *Checker) checkLockTimeout(wait *issuedOperation) {
+	isCompetitor := func(other *issuedOperation) bool { return other.transaction != wait.transaction }
+	if !slices.ContainsFunc(c.requests[string(wait.Address)], isCompetitor) {
+		Fail(CheckOrder, "operation %d of transaction %q times out on a lock that no other transaction has requested",
+			wait.Id, wait.transaction.id)
+	}
+}
+
+// checkDeadlockVictim requires a cycle through victim in the union of the wait-for graphs during its wait.
+func (c *Checker) checkDeadlockVictim(victim *issuedOperation) {
+	c.countEvent("deadlock")
+	reached := c.listBlockingWaits(victim, victim.issueEntry)
+	for index := 0; index < len(reached); index++ {
+		for _, wait := range c.listBlockingWaits(reached[index], victim.issueEntry) {
+			if !slices.Contains(reached, wait) {
+				reached = append(reached, wait)
+			}
+		}
+	}
+	if !slices.Contains(reached, victim) {
+		Fail(CheckLock, "operation %d of transaction %q ends as a deadlock, but was on no cycle of waits",
+			victim.Id, victim.transaction.id)
+	}
+}
+
+// listBlockingWaits returns the waits that the other holders of the lock of wait have had since firstEntry.
+func (c *Checker) listBlockingWaits(wait *issuedOperation, firstEntry int) (blocking []*issuedOperation) {
+	for _, held := range c.requests[string(wait.Address)] {
+		holder := held.transaction
+		if holder == wait.transaction || !held.mayBeGranted() || (holder.outcome != nil && holder.outcomeEntry < firstEntry) {
+			continue
+		}
+		for _, next := range holder.locks {
+			if next != held && (next.choice == nil || next.answerEntry >= firstEntry) {
+				blocking = append(blocking, next)
+			}
+		}
+	}
+	return blocking
+}

@@ -1,0 +1,99 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+const (
+	// restoreDelay is the time between a backup and its restore. It exceeds the timeouts of random scripts.
+	restoreDelay = time.Minute
+	// After the resumption, each group applies resumedEntryCount entries at intervals of resumedEntryInterval.
+	resumedEntryCount    = 10
+	resumedEntryInterval = 20 * time.Millisecond
+	resumedEntryBudget   = 1000
+)
+
+// checkOrderAfterRestore sends a message to each receiver whose timeout has become overdue since the backup, and then
+// resumes the restored groups. None of these receivers may time out.
+func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
+	if slices.ContainsFunc(r.states, func(s *engine.State) bool { return s.GetFormatVersion() < formatversion.Ordering }) {
+		return
+	}
+	waits, now := c.listTimedReceives(r), c.getTrueTime()+restoreDelay.Microseconds()
+	for index, wait := range waits {
+		selectCase := wait.Cases[0]
+		content := &enginepb.MessageContent{
+			Address: selectCase.Address, Id: fmt.Sprint(index), Sender: selectCase.Sender, Attributes: selectCase.Attributes,
+		}
+		// Other receivers of the key must not use the message up.
+		consumerCount := uint32(len(c.requests[string(selectCase.Address)]))
+		r.applyEntry(r.states[c.getOwner(selectCase.Address)], &enginepb.Entry{
+			Time: now, Messages: []*enginepb.Message{{Content: content, Consumers: consumerCount}},
+		})
+	}
+	for range resumedEntryCount {
+		now += resumedEntryInterval.Microseconds()
+		for _, state := range r.states {
+			r.applyEntry(state, &enginepb.Entry{
+				Time: now, Resumption: &enginepb.Resumption{}, TimerBudget: resumedEntryBudget, WakeBudget: resumedEntryBudget,
+			})
+		}
+		for r.deliverChunks() {
+		}
+	}
+	for _, wait := range waits {
+		c.checkRestoredAnswer(r.findOpen(wait.transaction), wait)
+	}
+}
+
+// listTimedReceives returns the pending waits for a message whose timers had not fired at the backup.
+func (c *Checker) listTimedReceives(r *restoredCluster) (waits []*issuedOperation) {
+	for _, id := range c.transactionIDs {
+		t := c.transactions[id]
+		stored := r.findOpen(t)
+		if stored == nil {
+			continue
+		}
+		for _, pending := range stored.Pending {
+			wait := t.operations[operationKey{pending.Id, pending.Digest}]
+			if len(wait.Cases) > 0 && wait.Timeout != 0 && len(pending.UnconfirmedGroups) == 0 {
+				waits = append(waits, wait)
+			}
+		}
+	}
+	return waits
+}
+
+func (r *restoredCluster) findOpen(t *transaction) *engine.Transaction {
+	number, isOpen := r.states[t.home].FindTransactionNumber(t.id)
+	if !isOpen {
+		return nil
+	}
+	return r.states[t.home].FindTransaction(number)
+}
+
+// checkRestoredAnswer accepts nil for a transaction whose deadline has passed.
+func (c *Checker) checkRestoredAnswer(stored *engine.Transaction, wait *issuedOperation) {
+	if stored == nil {
+		return
+	}
+	var record programpb.Record
+	decodeMessage(stored.Record, &record)
+	for _, choice := range record.Choices {
+		if choice.Operation != wait.Id || choice.Rejection != nil {
+			continue
+		}
+		if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_TIMEOUT {
+			Fail(CheckOrder, "after a restore, operation %d of transaction %q times out despite a message before the resumption",
+				wait.Id, stored.Id)
+		}
+		c.countEvent("message precedes a timeout after a restore")
+	}
+}

@@ -1,0 +1,149 @@
+package simulator
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// latentDamageLifetime is when a process is restarted whose damage nothing has used, or has healed by an eviction.
+const latentDamageLifetime = 6 * time.Second
+
+// Damage names a part of a replica's memory that DamageState changes.
+type Damage string
+
+// The kinds of Damage.
+const (
+	// DamagedBalances raises balances consistently with their checksums, like a wrong addition.
+	DamagedBalances Damage = "balances"
+	// DamagedCachedValues changes the bytes of cached balances in place.
+	DamagedCachedValues Damage = "cached values"
+	// DamagedReservedTotals lowers the reserved amounts of the cached counters.
+	DamagedReservedTotals Damage = "reserved totals"
+	// DamagedParticipations raises the amounts of cached reservations and prepared effects.
+	DamagedParticipations Damage = "participations"
+	// DamagedInputs, DamagedRecords and DamagedResults change the cached open transactions.
+	DamagedInputs  Damage = "inputs"
+	DamagedRecords Damage = "records"
+	DamagedResults Damage = "results"
+	// DamagedChunks changes the unacknowledged chunks in place.
+	DamagedChunks Damage = "chunks"
+	// DamagedStreams raises the number of chunks that were received from each group.
+	DamagedStreams Damage = "streams"
+)
+
+// Damages lists every kind of Damage.
+var Damages = []Damage{
+	DamagedBalances, DamagedCachedValues, DamagedReservedTotals, DamagedParticipations,
+	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks, DamagedStreams,
+}
+
+func (f *faultInjector) damageState(node *Node) {
+	if !f.Checker.HasFormatVersion(formatversion.Confirmations) {
+		return
+	}
+	// Some kinds are the same on every replica, and the promises assume that two replicas are damaged differently.
+	isAltered := func(other *Node) bool { return other.loss.alteration != notAltered }
+	if f.mayLoseData(node) && !slices.ContainsFunc(f.groups[node.ID.Group], isAltered) {
+		node.DamageState(drawElement(f.random, Damages...), accounts...)
+	}
+}
+
+// DamageState changes the memory of the running replica in its next event, whether or not it leads.
+// damagedAccounts matters for the kinds that concern balances.
+func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
+	n.recordLoss("fault: damaged " + string(damage))
+	n.Post(0, func() {
+		if n.state == nil {
+			return
+		}
+		n.recordLoss("state altered", "damage", damage)
+		n.loss.alteration = max(n.loss.alteration, alteredState)
+		switch damage {
+		case DamagedBalances, DamagedCachedValues:
+			n.damageAccounts(damage, damagedAccounts)
+		case DamagedReservedTotals:
+			for _, slot := range getField(reflect.ValueOf(n.state), "counters", "slots").Seq2() {
+				reserved := getField(slot, "reserved")
+				reserved.SetInt(reserved.Int() - 1 - n.cluster.random.Int64N(100))
+			}
+		case DamagedParticipations:
+			n.damageParticipations()
+		case DamagedInputs, DamagedRecords, DamagedResults:
+			n.damageTransactions(damage)
+		case DamagedChunks:
+			n.damageChunks()
+		case DamagedStreams:
+			for group := range n.cluster.groups {
+				n.state.GetStream(group).LastReceived += 1 + n.cluster.random.Uint64N(1000)
+			}
+		}
+		n.Post(latentDamageLifetime, n.Crash)
+	})
+}
+
+// getField returns a writable nested field, which may be unexported. The engine has no method that damages it.
+func getField(value reflect.Value, names ...string) reflect.Value {
+	for _, name := range names {
+		field := reflect.Indirect(value).FieldByName(name)
+		value = reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
+	}
+	return value
+}
+
+func (n *Node) flipBit(content []byte) []byte {
+	if random := n.cluster.random; len(content) > 0 {
+		content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+	}
+	return content
+}
+
+func (n *Node) damageAccounts(damage Damage, damagedAccounts []string) {
+	for _, account := range damagedAccounts {
+		change := engine.Change{Address: newAccountAddress(account), Delta: 1000 + n.cluster.random.Int64N(1<<30)}
+		if value := n.data.Get(change.Address); damage == DamagedCachedValues {
+			n.flipBit(value)
+		} else {
+			n.data.Put(change.Address, change.ApplyTo(value))
+		}
+	}
+}
+
+func (n *Node) damageParticipations() {
+	for _, participation := range getField(reflect.ValueOf(n.state), "participations", "residents").Seq2() {
+		for _, names := range [][2]string{{"holds", "amount"}, {"effects", "delta"}} {
+			for _, element := range getField(participation, names[0]).Seq2() {
+				amount := getField(element, names[1])
+				amount.SetInt(amount.Int() + 1 + n.cluster.random.Int64N(1000))
+			}
+		}
+	}
+}
+
+// damageTransactions changes copies of the fields, which share memory with log entries.
+func (n *Node) damageTransactions(damage Damage) {
+	for _, t := range getField(reflect.ValueOf(n.state), "transactions", "residents").Interface().([]*engine.Transaction) {
+		switch {
+		case damage == DamagedInputs:
+			t.Input = n.flipBit(slices.Clone(t.Input))
+			// This kind always reaches the table and the next snapshot. The others may stay in the cache.
+			getField(reflect.ValueOf(t), "modified").SetBool(true)
+		case damage == DamagedRecords:
+			t.Record = n.flipBit(slices.Clone(t.Record))
+		case t.Ending != nil:
+			t.Ending.Result = n.flipBit(slices.Clone(t.Ending.Result))
+		}
+	}
+}
+
+func (n *Node) damageChunks() {
+	for group := range n.cluster.groups {
+		stream := n.state.GetStream(group)
+		for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
+			n.flipBit(n.state.GetChunk(group, sequence))
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package simulator
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// MaxPrice is the highest price that an endpoint quotes.
+const MaxPrice = 1000
+
+const (
+	// keyChangeInterval is how often the operator changes the public keys, so that a kept reply is verified again.
+	keyChangeInterval = time.Second
+	maxConnectDelay   = 200 * time.Millisecond
+)
+
+// FetchStage is a moment in the life of a request.
+type FetchStage uint8
+
+// The stages of a request. A node that is stopped at FetchSending sends nothing.
+const (
+	FetchSending FetchStage = iota
+	// FetchServed means that the endpoint has processed the request, and its reply is on the way.
+	FetchServed
+	// FetchDelivered means that the replica has handled the result, but has not yet proposed it.
+	FetchDelivered
+)
+
+// FetchFaults describes all endpoints.
+type FetchFaults struct {
+	// FailureProbability ends an attempt in one of the ways of drawFailure. SlowProbability delays a reply by
+	// up to a second, and a connection by up to maxConnectDelay.
+	FailureProbability, SlowProbability float64
+	// HTTPStatus, unless zero, is the status of every reply.
+	HTTPStatus int
+}
+
+// endpoints have few slots, so that requests queue.
+var endpoints = map[string]platform.Endpoint{
+	settlement.FuelPriceEndpoint: {Idempotent: true, MaxConcurrency: 16},
+	script.IdempotentEndpoint:    {Idempotent: true, MaxConcurrency: 2},
+	script.OneShotEndpoint:       {MaxConcurrency: 2},
+}
+
+// fetcher implements platform.Fetcher for one process.
+type fetcher struct {
+	node *Node
+	loop platform.Loop
+}
+
+// SetConfiguration does nothing, because every configuration declares the variable endpoints.
+func (f fetcher) SetConfiguration(*enginepb.Configuration) {}
+
+func (f fetcher) GetEndpoint(name string) (platform.Endpoint, bool) {
+	endpoint, isConfigured := endpoints[name]
+	endpoint.PublicKeys = strconv.Itoa(int(f.node.cluster.World.Now() / keyChangeInterval))
+	return endpoint, isConfigured
+}
+
+func (f fetcher) VerifyReply(
+	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
+) {
+	c := f.node.cluster
+	reply.Status = platform.FetchReplied
+	if c.drawChance(c.FetchFaults.FailureProbability) {
+		reply.Status = platform.FetchInvalidSignature
+	}
+	c.Checker.ObserveVerification(request, reply)
+	f.loop.After(0, func() { done(reply) })
+}
+
+func (f fetcher) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
+	c, connectDelay := f.node.cluster, time.Duration(0)
+	if c.drawChance(c.FetchFaults.SlowProbability) {
+		connectDelay = c.drawDuration(0, maxConnectDelay)
+	}
+	f.loop.After(connectDelay, func() {
+		if request.MaySend() {
+			f.writeRequest(request, done)
+		} else {
+			done(platform.FetchResult{Status: platform.FetchRevoked})
+		}
+	})
+	f.runHook(FetchSending, request)
+}
+
+func (f fetcher) writeRequest(request platform.FetchRequest, done func(platform.FetchResult)) {
+	c := f.node.cluster
+	c.Checker.ObserveRequestWrite(f.node.ID, request, endpoints[request.Endpoint].Idempotent)
+	c.World.After(c.drawDuration(100*time.Microsecond, 2*time.Millisecond), func() {
+		result := f.serveRequest(request)
+		delay := c.drawDuration(100*time.Microsecond, 20*time.Millisecond)
+		if c.drawChance(c.FetchFaults.SlowProbability) {
+			delay = c.drawDuration(0, time.Second)
+		}
+		f.loop.After(delay, func() {
+			done(result)
+			f.runHook(FetchDelivered, request)
+		})
+	})
+}
+
+func (f fetcher) runHook(stage FetchStage, request platform.FetchRequest) {
+	if hook := f.node.cluster.Hooks.OnFetch; hook != nil {
+		hook(f.node, stage, request)
+	}
+}
+
+// serveRequest quotes a new price unless an idempotent endpoint knows the key.
+func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResult {
+	c, isIdempotent := f.node.cluster, endpoints[request.Endpoint].Idempotent
+	result, isKnown := c.replies[request.IdempotencyKey]
+	if !isKnown {
+		body := fmt.Appendf(nil, `{"price":%d,"serial":%d}`, 1+c.random.IntN(MaxPrice), c.random.Uint32())
+		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusOK, Body: body}
+	}
+	if isIdempotent {
+		c.replies[request.IdempotencyKey] = result
+	}
+	if c.drawChance(c.FetchFaults.FailureProbability) {
+		result = f.drawFailure(result.Body)
+	}
+	if status := c.FetchFaults.HTTPStatus; status != 0 {
+		result = platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status}
+	}
+	if result.Status != platform.FetchNotSent {
+		c.logDetail("fetch", "node", f.node.ID, "request", string(request.Body), "status", result.Status, "http_status", result.HTTPStatus)
+		c.Checker.ObserveFetch(f.node.ID, request, isIdempotent, result)
+		f.runHook(FetchServed, request)
+	}
+	return result
+}
+
+func (f fetcher) drawFailure(body []byte) platform.FetchResult {
+	return drawElement(f.node.cluster.random,
+		platform.FetchResult{Status: platform.FetchNotSent},
+		platform.FetchResult{Status: platform.FetchLost},
+		platform.FetchResult{Status: platform.FetchInvalidSignature, HTTPStatus: http.StatusOK, Body: body},
+		platform.FetchResult{Status: platform.FetchReplyTooLarge, HTTPStatus: http.StatusOK},
+		platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusUnauthorized},
+		platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusConflict},
+		platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusServiceUnavailable},
+		platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusTooManyRequests, RetryAfter: time.Second},
+		platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: http.StatusNotFound},
+	)
+}

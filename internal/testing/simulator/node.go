@@ -1,0 +1,203 @@
+package simulator
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
+)
+
+const (
+	dataDirectory = "/node"
+	markerPath    = "/run/marker"
+	// fullHashInterval is the number of entries between the full state hashes of the odd slots. That hash flushes the
+	// engine's caches, so only these slots keep unwritten records across entries, as a real node does.
+	fullHashInterval = 32
+)
+
+// Node is a machine that runs a replica. The methods of the Machine inject faults. Like a service manager,
+// the cluster restarts a stopped process within 100 ms, unless HoldDown was called. Faults that lose data
+// must be injected through the methods of Node, so that the checks allow the rebuild that follows.
+type Node struct {
+	*simulation.Machine
+	ID platform.NodeID
+	// ExecutionAlteration makes this node's workers differ from those of the others.
+	ExecutionAlteration Alteration
+	workerCapacity
+
+	cluster *Cluster
+	// downUntil is the time before which the process is not restarted.
+	downUntil time.Duration
+	logFiles  logFileTracker
+	clock     clockState
+	// These three belong to the present process, and are nil until it has loaded a snapshot.
+	history *history.Store
+	state   *engine.State
+	data    engine.Data
+	loss    dataLoss
+}
+
+func newNode(c *Cluster, id platform.NodeID) *Node {
+	return &Node{Machine: c.World.GetMachine(id), ID: id, cluster: c}
+}
+
+func (n *Node) initializeAndStart() {
+	err := consensus.Initialize(n.GetFileSystem(), dataDirectory, clusterID, n.ID)
+	if err = errors.Join(err, n.Start(n.openReplica)); err != nil {
+		checker.Fail(checker.CheckLiveness, "node %v does not start: %v", n.ID, err)
+	}
+}
+
+func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simulation.Process, error) {
+	c := n.cluster
+	n.state, n.data, n.history, n.clock.hasAppliedRecentEntry = nil, nil, nil, false
+	n.endAlteration()
+	fileSystem := n.trackLogFiles(n.GetFileSystem())
+	opened, err := replica.Open(replica.Config{
+		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
+		Loop: observedLoop{loop, n}, Network: network, Executor: newExecutor(n, loop, fileSystem), Fetcher: fetcher{n, loop},
+		Logger: slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
+		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
+		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
+		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,
+	})
+	if err != nil {
+		c.logEvent("replica does not open", "node", n.ID, "error", err)
+		n.checkStopCause(err)
+		return nil, err
+	}
+	return hostedReplica{opened, n}, nil
+}
+
+// hostedReplica implements simulation.Process.
+type hostedReplica struct {
+	*replica.Replica
+	node *Node
+}
+
+// Flush lets a replica with altered state end its process on a broken invariant, as it would on a real node.
+func (h hostedReplica) Flush() {
+	if h.node.loss.alteration != notAltered {
+		defer func() {
+			if failure := recover(); failure != nil {
+				if _, isViolation := failure.(*checker.Violation); isViolation {
+					panic(failure)
+				}
+				h.node.cluster.logEvent("altered replica panics", "node", h.node.ID, "failure", failure)
+				h.node.Crash()
+			}
+		}()
+	}
+	h.Replica.Flush()
+}
+
+// GetReplica returns the replica of the running process, or nil. Call its methods through Post or Call.
+func (n *Node) GetReplica() *replica.Replica {
+	hosted, _ := n.GetProcess().(hostedReplica)
+	return hosted.Replica
+}
+
+// GetStatus returns the status of the replica, whose role is "stopped" if there is none.
+func (n *Node) GetStatus() *reprisev1.NodeStatus {
+	if running := n.GetReplica(); running != nil {
+		return running.GetStatus()
+	}
+	return &reprisev1.NodeStatus{Group: uint32(n.ID.Group), Slot: uint32(n.ID.Slot), Role: "stopped"}
+}
+
+func (n *Node) isServing() bool {
+	running := n.GetReplica()
+	return running != nil && running.IsServing()
+}
+
+// HoldDown keeps a stopped process from being restarted for duration, or until Restart or Finish.
+func (n *Node) HoldDown(duration time.Duration) { n.downUntil = n.cluster.World.Now() + duration }
+
+func (n *Node) superviseProcess() {
+	if !n.IsRunning() && n.cluster.World.Now() >= n.downUntil {
+		_ = n.Restart() // openReplica has reported a failure, and the next call tries again.
+	}
+	n.noticeRecovery()
+}
+
+// observedLoop reports why a replica restarts itself.
+type observedLoop struct {
+	platform.Loop
+	node *Node
+}
+
+func (l observedLoop) Restart(cause error) {
+	l.node.cluster.logEvent("replica restarts itself", "node", l.node.ID, "cause", cause)
+	l.node.checkStopCause(cause)
+	l.Loop.Restart(cause)
+}
+
+// observer implements replica.Observer.
+type observer struct{ *Node }
+
+func (o observer) ObserveState(state *engine.State, data engine.Data, history *history.Store) {
+	o.state, o.data, o.history = state, data, history
+	o.endAlteration()
+	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
+}
+
+func (o observer) ObserveProposal(data []byte) {
+	if o.loss.alteration == alteredUnconfirmedBalances {
+		o.Crash()
+		return
+	}
+	o.cluster.Checker.ObserveProposal(o.ID.Group, o.GetStatus().Term, data, o.getTimeAllowance())
+	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
+}
+
+func (o observer) ObserveEntry(index uint64, data []byte) {
+	c := o.cluster
+	if c.options.LogOutput != nil && index > c.Checker.GetLastIndex(o.ID.Group) {
+		c.logDetail("commit", "node", o.ID, "index", index, "entry", describeEntry(data))
+	}
+	if isFirst := c.Checker.ObserveEntry(o.ID, index, data); isFirst && len(data) > 0 {
+		o.runEntryHook(c.Hooks.OnCommit, data)
+	}
+}
+
+func (o observer) ObserveApplied(index uint64) {
+	o.recordEntryTime(o.state.GetTime())
+	if o.loss.alteration != notAltered {
+		return
+	}
+	o.cluster.Checker.ObserveAttestedHash(o.ID, index, o.state.GetAttestedHash())
+	if o.ID.Slot%2 == 0 || index%fullHashInterval == 0 {
+		o.cluster.Checker.ObserveStateHash(o.ID, index, o.state.GetHash())
+	}
+}
+
+func (o observer) runEntryHook(hook func(*Node, *enginepb.Entry), data []byte) {
+	if hook != nil {
+		hook(o.Node, decodeEntry(data))
+	}
+}
+
+func decodeEntry(data []byte) *enginepb.Entry {
+	entry := &enginepb.Entry{}
+	if err := entry.UnmarshalVT(data); err != nil {
+		checker.Fail(checker.CheckLogAgreement, "an entry of %d bytes does not decode: %v", len(data), err)
+	}
+	return entry
+}
+
+// describeEntry omits the fields that every entry has.
+func describeEntry(data []byte) string {
+	entry := decodeEntry(data)
+	entry.FormatVersion, entry.TimerBudget, entry.WakeBudget, entry.RandomSeed = 0, 0, 0, nil
+	return entry.String()
+}

@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
+)
+
+// maxReleaseChanges bounds the deployments and pauses of one random schedule.
+const maxReleaseChanges = 3
+
+// GetDeploymentID returns the ID of a version's deployment.
+func GetDeploymentID(version int) string {
+	return fmt.Sprintf("%x", sha256.Sum256(getExecutable(version)))
+}
+
+// ChangeDeployment repeats an action on a version in one group until it succeeds. done may be nil.
+func (c *Cluster) ChangeDeployment(group, version int, action reprisev1.DeploymentAction, done func(*reprisev1.Deployment)) {
+	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
+		r.ChangeDeployment(&reprisev1.ChangeDeploymentRequest{Id: GetDeploymentID(version), Action: action}, func(changed *reprisev1.Deployment, err *reprisev1.Error) {
+			if action == deploy.Remove && err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND {
+				err = nil // An earlier attempt has succeeded.
+			}
+			reply(changed, err)
+		})
+	}, done)
+}
+
+// Migration is the progress of Migrate.
+type Migration struct {
+	IsComplete    bool
+	MigratedCount uint64
+	Failures      []*reprisev1.MigrationFailure
+}
+
+// Migrate starts to move the open transactions of a group to a version, chunk by chunk.
+func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
+	migration := &Migration{}
+	var requestChunk func(cursor string)
+	requestChunk = func(cursor string) {
+		request := &reprisev1.MigrateTransactionsRequest{Id: GetDeploymentID(version), DryRun: isDryRun, Cursor: cursor}
+		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.MigrateTransactionsResponse, *reprisev1.Error)) {
+			r.MigrateTransactions(request, reply)
+		}, func(chunk *reprisev1.MigrateTransactionsResponse) {
+			migration.MigratedCount += chunk.MigratedCount
+			for _, failure := range chunk.Failures {
+				c.coverage["refused migration"]++
+				migration.Failures = append(migration.Failures, failure)
+			}
+			if migration.IsComplete = chunk.Cursor == ""; !migration.IsComplete {
+				requestChunk(chunk.Cursor)
+			}
+		})
+	}
+	requestChunk("")
+	return migration
+}
+
+// changeRelease activates a version, which may be a rollback, and then migrates to it or pauses it for a while.
+func (w *workload) changeRelease() {
+	if w.releaseChangeCount++; w.releaseChangeCount > maxReleaseChanges {
+		return
+	}
+	version, isPause := drawElement(w.random, 1, 2, 3, 3), w.drawChance(0.3)
+	w.deployVersion(version, func(group int) {
+		if !isPause {
+			w.Migrate(group, version, w.drawChance(0.2))
+			return
+		}
+		w.ChangeDeployment(group, version, deploy.Pause, func(*reprisev1.Deployment) {
+			w.Schedule(w.drawDuration(0, time.Second), func() { w.ChangeDeployment(group, version, deploy.Resume, nil) })
+		})
+	})
+}

@@ -1,0 +1,201 @@
+package schedules
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// The groups of a transfer across groups.
+const homeGroup, payerGroup, payeeGroup = 0, 1, 2
+
+var (
+	threeGroups = simulator.Options{GroupCount: 3}
+
+	hasRequest  = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REQUEST)
+	hasAnswer   = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_ANSWER)
+	hasPrepare  = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PREPARE)
+	hasPrepared = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_PREPARED)
+	hasCommit   = hasGroupMessage(enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_COMMIT)
+)
+
+// createTransferAccounts returns a payer with 100 and a payee with 5.
+func (s *scenario) createTransferAccounts() []string {
+	accounts := []string{s.createAccount(payerGroup, 100), s.createAccount(payeeGroup, 5)}
+	s.World.RunFor(settleTime)
+	return accounts
+}
+
+// failGroup stops the leader, and with it two more nodes if losesMajority is set.
+func (s *scenario) failGroup(group int, losesMajority bool) (stopped []*simulator.Node) {
+	stopped = []*simulator.Node{s.FindLeader(group)}
+	if losesMajority {
+		stopped = append(stopped, s.listPeers(stopped[0])[:2]...)
+	}
+	stopNodes(stopped...)
+	return stopped
+}
+
+func TestGroupFailsInEachPhaseOfCommit(t *testing.T) {
+	for _, phase := range []struct {
+		name    string
+		group   int
+		matches func(*enginepb.Entry) bool
+	}{
+		{"start", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Starts) > 0 }},
+		{"reservation", payerGroup, hasRequest},
+		{"answer", homeGroup, hasAnswer},
+		{"last step", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Steps) > 0 }},
+		{"prepare", payerGroup, hasPrepare},
+		{"prepared", homeGroup, hasPrepared},
+		{"verdict", homeGroup, hasVerdict},
+		{"commit", payerGroup, hasCommit},
+	} {
+		for _, failingGroup := range []int{homeGroup, payerGroup} {
+			for variant := range 4 {
+				isCommitted, losesMajority := variant&1 != 0, variant&2 != 0
+				name := fmt.Sprintf("%s, committed %t, group %d, loses majority %t", phase.name, isCommitted, failingGroup, losesMajority)
+				runSchedule(t, name, threeGroups, func(s *scenario) {
+					accounts := s.createTransferAccounts()
+					id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30))
+
+					// The group fails when the entry of the phase is proposed, or when it is committed.
+					hook := &s.Hooks.OnProposal
+					if isCommitted {
+						hook = &s.Hooks.OnCommit
+					}
+					var stopped []*simulator.Node
+					s.injectAtEntry(hook, phase.group, phase.matches, func(*simulator.Node) { stopped = s.failGroup(failingGroup, losesMajority) })
+
+					// A read during the failure sees all of the transfer or none, if it succeeds.
+					concurrent := s.readOnce(s.GetGroup(payeeGroup)[0], accounts...)
+					if losesMajority {
+						// The outage outlasts every timeout of the protocol, and does not affect the third group.
+						s.commitTransactions(payeeGroup, 1)
+						s.World.RunFor(4 * time.Second)
+						s.require(s.FindLeader(failingGroup) == nil, "group %d has a leader", failingGroup)
+						restartNodes(stopped...)
+					}
+					balances := s.waitForRead(concurrent).balances
+					s.require(balances == nil || slices.Equal(balances, []int64{100, 5}) || slices.Equal(balances, []int64{70, 35}), "a read returns %v", balances)
+					s.requireOutcome(id, committed)
+					s.requireBalances(accounts, 70, 35)
+				})
+			}
+		}
+	}
+}
+
+func TestDeadlinePassesWhileParticipantIsPreparedAndDown(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts, id := s.createTransferAccounts(), s.newName("transfer", homeGroup)
+		s.Start(id, script.ProgramName, newScript(newTransfer(accounts[0], accounts[1], 30)), time.Second)
+
+		// The payer's group prepares, and fails before it can say so. The home aborts without its release.
+		var stopped []*simulator.Node
+		s.injectAtEntry(&s.Hooks.OnCommit, payerGroup, hasPrepare, func(*simulator.Node) { stopped = s.failGroup(payerGroup, true) })
+		s.require(s.requireOutcome(id, abortcode.Deadline).ReleasePending, "the abort has no release_pending")
+		s.requireBalances(accounts[1:], 5)
+
+		// It returns still prepared, and its late vote changes nothing.
+		restartNodes(stopped...)
+		s.requireBalances(accounts, 100, 5)
+		s.requireOutcome(s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 100)), committed)
+	})
+}
+
+func TestCancellationOvertakesAnswerToReservation(t *testing.T) {
+	for _, crashesPayer := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("leader crash ", crashesPayer), threeGroups, func(s *scenario) {
+			accounts := s.createTransferAccounts()
+			countHolders := func() int { return s.Checker.GetState(payerGroup).GetUsage().ParticipationCount }
+
+			// The whole balance is reserved, but the answer does not reach the home before the cancellation.
+			s.dropChunks(payerGroup, homeGroup)
+			id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 100))
+			s.runUntil("the reservation is granted", func() bool { return countHolders() == 1 })
+			s.requireOutcome(s.startScript(payerGroup, newTransfer(accounts[0], accounts[1], 1)), abortcode.InsufficientFunds)
+			if crashesPayer {
+				s.failGroup(payerGroup, false)
+			}
+			s.require(s.WaitForResult(s.Cancel(id)).Error == nil, "the cancellation is refused")
+			s.require(len(s.findOpen(homeGroup, id).Record) == 0, "the answer has arrived first")
+
+			// The grant arrives late and is ignored. Once the abort is reported, the funds are free.
+			s.World.SetMessageFilter(nil)
+			outcome := s.requireOutcome(id, abortcode.Cancelled)
+			s.require(len(outcome.Audit.Record) == 0 && !outcome.ReleasePending && countHolders() == 0, "the late grant has an effect: {%v}", outcome)
+			s.requireOutcome(s.startScript(payeeGroup, newTransfer(accounts[0], accounts[1], 100)), committed)
+			s.requireBalances(accounts, 0, 105)
+		})
+	}
+}
+
+func TestReadWaitsForCommitThatOneGroupHasNotApplied(t *testing.T) {
+	runSchedule(t, "", threeGroups, func(s *scenario) {
+		accounts := s.createTransferAccounts()
+		coordinator := s.GetGroup(payerGroup)[0]
+
+		// The commit is acknowledged and the payer is debited, but the payee's group is only prepared.
+		id := s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30))
+		s.injectAtEntry(&s.Hooks.OnCommit, payeeGroup, hasPrepare, func(*simulator.Node) { s.dropChunks(homeGroup, payeeGroup) })
+		s.requireOutcome(id, committed)
+		s.requireBalances(accounts[:1], 70)
+
+		failed := s.waitForRead(s.readOnce(coordinator, accounts[1]))
+		s.require(failed.err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE && strings.Contains(failed.err.Message, "verdict of group 0"),
+			"a read of the payee ends with %+v", failed)
+
+		waiting := s.readOnce(coordinator, accounts...)
+		s.World.RunFor(settleTime)
+		s.require(!waiting.isDone, "the read does not wait: %+v", waiting)
+		s.World.SetMessageFilter(nil)
+		s.require(slices.Equal(s.waitForRead(waiting).balances, []int64{70, 35}), "the read ends with %+v", waiting)
+	})
+}
+
+func TestCommitBetweenSamplesOfOneRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		isHeld   func(simulation.Message) bool
+		expected []int64
+	}{
+		// The payer's group samples before the transfer, and the payee's afterwards and with the higher clock.
+		"second sample is late": {func(message simulation.Message) bool {
+			return message.To.Group == payeeGroup && len(decodeFrame(message).ReadRequests) > 0
+		}, []int64{70, 35}},
+		// Both have sampled, and the payee's group learns the timestamp only after the transfer.
+		"completion is late": {func(message simulation.Message) bool {
+			requests := decodeFrame(message).ReadRequests
+			return message.To.Group == payeeGroup && len(requests) > 0 && len(requests[0].Addresses) == 0
+		}, []int64{100, 5}},
+	} {
+		runSchedule(t, name, threeGroups, func(s *scenario) {
+			accounts := s.createTransferAccounts()
+			var held []simulation.Message
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				if test.isHeld(message) {
+					held = append(held, message)
+				}
+				return !test.isHeld(message)
+			})
+			racing := s.readOnce(s.WaitForLeader(homeGroup), accounts...)
+			s.World.RunFor(settleTime)
+			s.requireOutcome(s.startScript(homeGroup, newTransfer(accounts[0], accounts[1], 30)), committed)
+			s.World.RunFor(settleTime)
+			s.require(len(held) == 1 && !racing.isDone, "%d requests are held, and the read is %+v", len(held), racing)
+
+			s.World.SetMessageFilter(nil)
+			s.World.Deliver(held[0])
+			s.require(slices.Equal(s.waitForRead(racing).balances, test.expected), "the read ends with %+v, expected %v", racing, test.expected)
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package schedules
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+func setStealPercent(percent uint32, nodes ...*simulator.Node) {
+	for _, node := range nodes {
+		node.Post(0, func() { node.GetReplica().SetStealPercent(percent) })
+	}
+}
+
+func TestLeaderWithStealTimeHandsOver(t *testing.T) {
+	runSchedule(t, "handover", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+
+		// Replicas that share a machine report the same value, but sample it up to a second apart.
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+		setStealPercent(40, leader)
+		s.World.RunFor(time.Second)
+		setStealPercent(40, followers...)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with the same steal time")
+
+		setStealPercent(12, followers[0])
+		setStealPercent(2, followers[2])
+		successor := s.waitForSuccessor(leader)
+		s.require(successor == followers[2], "node %v leads, expected %v, which has the least steal time", successor.ID, followers[2].ID)
+		s.commitTransactions(0, 3)
+	})
+}
+
+func TestLeaderIgnoresPeerWithoutStealMeasurement(t *testing.T) {
+	runSchedule(t, "unmeasured", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(100, leader)
+		s.World.RunFor(10 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer that has not measured its steal time")
+	})
+}
+
+func TestLeaderWithStealTimeFinishesClaimedFetchesFirst(t *testing.T) {
+	runSchedule(t, "claims", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.listPeers(leader)...)
+		s.World.RunFor(10 * time.Second)
+		s.Hooks.OnFetch = func(*simulator.Node, simulator.FetchStage, platform.FetchRequest) { setStealPercent(40, leader) }
+		for range 200 {
+			id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			code := s.requireReport(id).Values[1]
+			s.require(code == "", "the fetch of %s has the code %q", id, code)
+			s.require(leader.GetStatus().Term == term, "the leader hands over between requests that are not idempotent")
+		}
+		s.waitForSuccessor(leader)
+	})
+}
+
+func TestLeaderWithSlowDiskHandsOver(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	runSchedule(t, "slow disk", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term, followers := leader.GetStatus().Term, s.listPeers(leader)
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+
+		for _, node := range s.GetGroup(0) {
+			node.SetDiskDelay(delay)
+		}
+		s.World.RunFor(20 * time.Second)
+		s.require(leader.GetStatus().Serving && leader.GetStatus().Term == term, "the leader hands over to a peer with an equally slow disk")
+
+		for _, node := range followers[1:] {
+			node.SetDiskDelay(0)
+		}
+		s.World.RunFor(5 * time.Second)
+		successor := s.WaitForLeader(0)
+		s.require(successor != leader && successor != followers[0], "node %v leads, although its disk is slow", successor.ID)
+		elapsed := s.measureCommit(0)
+		s.require(elapsed < delay, "a commit takes %v while two followers need %v per write", elapsed, delay)
+	})
+}
+
+// An idle group writes once per second, so a comparison of single writes finds a faster peer by chance.
+func TestLeaderStaysIfAllDisksVaryAlike(t *testing.T) {
+	const medianDelay, maxDelay = 30 * time.Millisecond, 500 * time.Millisecond
+	runSchedule(t, "varying disks", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		term := leader.GetStatus().Term
+		setStealPercent(0, s.GetGroup(0)...)
+		for range 1000 {
+			for _, node := range s.GetGroup(0) {
+				node.SetDiskDelay(min(maxDelay, time.Duration(float64(medianDelay)*math.Exp(s.World.Random().NormFloat64()))))
+			}
+			s.World.RunFor(100 * time.Millisecond)
+			s.require(leader.GetStatus().Term == term, "the leader hands over to a peer whose writes have the same distribution")
+		}
+	})
+}
+
+// A follower whose write never ends keeps reporting the durations of its earlier, fast writes.
+func TestLeaderWithSlowDiskSkipsPeerWithStalledDisk(t *testing.T) {
+	runSchedule(t, "stalled peer", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		followers := s.listPeers(leader)
+		setStealPercent(0, followers...)
+		s.World.RunFor(10 * time.Second)
+
+		followers[0].SetDiskStalled(true)
+		leader.SetDiskDelay(300 * time.Millisecond)
+		s.World.RunFor(20 * time.Second)
+		successor := s.WaitForLeader(0)
+		s.require(successor != leader && successor != followers[0], "node %v leads, although its disk is slow", successor.ID)
+		followers[0].SetDiskStalled(false)
+	})
+}
