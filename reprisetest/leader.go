@@ -94,8 +94,8 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 		}
 	}
 	for _, t := range result.Replays {
-		verdict := &enginepb.Verdict{Transaction: t.Number, Attesters: allAttesters}
-		g.nextEntry.Verdicts = append(g.nextEntry.Verdicts, verdict)
+		decision := &enginepb.Decision{Transaction: t.Number, Attesters: allAttesters}
+		g.nextEntry.Decisions = append(g.nextEntry.Decisions, decision)
 	}
 	for _, sequence := range result.ScheduledStarts {
 		c.admitScheduledStart(g, sequence)

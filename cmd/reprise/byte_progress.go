@@ -56,7 +56,7 @@ func (p *byteProgress) setBytes(doneBytes, totalBytes int64) {
 
 func (p *byteProgress) renderLocked() {
 	if p.bar != nil {
-		// A bar that reaches its maximum ends for good, but the total may still grow.
+		// A bar that reaches its maximum ends permanently, but the total may still grow.
 		if maximum := max(p.doneBytes, p.totalBytes) + 1; maximum != p.bar.GetMax64() {
 			p.bar.ChangeMax64(maximum)
 		}

@@ -90,7 +90,7 @@ func TestInvalidArgumentsAreNamedWithoutSecrets(t *testing.T) {
 	}
 }
 
-func TestInitAndVouchRequireTheRightDirectory(t *testing.T) {
+func TestInitAndMarkDiskCurrentRequireTheRightDirectory(t *testing.T) {
 	nodeFlags := writeNodeFlags(t)
 	for index, step := range []struct {
 		arguments []string

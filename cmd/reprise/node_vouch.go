@@ -24,7 +24,7 @@ Vouching for a disk that was restored from a backup or a snapshot can lose ackno
 			if err != nil {
 				return err
 			}
-			runtimeDirectory, err := node.Vouch(config)
+			runtimeDirectory, err := node.MarkDiskCurrent(config)
 			if err != nil {
 				return err
 			}

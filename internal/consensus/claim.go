@@ -2,7 +2,7 @@ package consensus
 
 // A node that rejoins is no voter from the moment it gives up its old ID until the swap is complete. If
 // the group loses its quorum in that period, nobody can complete the swap. Two reboots and one lost disk
-// in quick succession would stop the group for good, although four disks are intact.
+// in quick succession would stop the group permanently, although four disks are intact.
 //
 // The argument in recovery.go is about a slot, not an ID: a node that has passed the two leaderless
 // rounds knows all that matters about the promises of every ID that its slot has had. So in a group that

@@ -232,11 +232,11 @@ func (c *testCluster) wipeDisks(slots ...int) {
 	}
 }
 
-func (c *testCluster) vouchForDisks(slots ...int) {
+func (c *testCluster) markDisksCurrent(slots ...int) {
 	c.t.Helper()
 	for _, slot := range slots {
 		c.crashNodes(slot)
-		c.requireNoError(Vouch(c.buildConfig(slot)))
+		c.requireNoError(MarkDiskCurrent(c.buildConfig(slot)))
 		c.startNodes(slot)
 	}
 }

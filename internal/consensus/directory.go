@@ -17,14 +17,14 @@ import (
 // Paths in the data directory. The identity file is what makes the other files a replica: without
 // it, Open sets them aside.
 const (
-	consensusDirectory = "consensus"
-	identityPath       = consensusDirectory + "/identity"
-	condemnedPath      = consensusDirectory + "/identity.condemned"
-	causePath          = consensusDirectory + "/cause.txt"
-	logDirectory       = consensusDirectory + "/log"
-	snapshotDirectory  = consensusDirectory + "/snapshots"
-	trashDirectory     = consensusDirectory + "/trash"
-	damagedDirectory   = "damaged"
+	consensusDirectory       = "consensus"
+	identityPath             = consensusDirectory + "/identity"
+	corruptMarkerPath        = consensusDirectory + "/identity.condemned"
+	causePath                = consensusDirectory + "/cause.txt"
+	logDirectory             = consensusDirectory + "/log"
+	snapshotDirectory        = consensusDirectory + "/snapshots"
+	pendingDeletionDirectory = consensusDirectory + "/trash"
+	damagedDirectory         = "damaged"
 
 	identityVersion = 1
 )
@@ -62,11 +62,11 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))
 }
 
-// Condemn durably makes the next Open treat directory as empty and set its data aside. It is for
+// MarkCorrupt durably makes the next Open treat directory as empty and set its data aside. It is for
 // corruption that the application finds while no Node runs on directory; see also Node.Rebuild.
-func Condemn(fileSystem platform.FileSystem, directory string, cause error) error {
+func MarkCorrupt(fileSystem platform.FileSystem, directory string, cause error) error {
 	// A rename works on a full disk, and the note for the operator is optional.
-	err := fileSystem.Rename(path.Join(directory, identityPath), path.Join(directory, condemnedPath))
+	err := fileSystem.Rename(path.Join(directory, identityPath), path.Join(directory, corruptMarkerPath))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = fileSystem.SyncDirectory(path.Join(directory, consensusDirectory))
 	}
@@ -111,11 +111,11 @@ func writeIdentity(fileSystem platform.FileSystem, directory string, identity *c
 	return disk.WriteChecksummedFile(fileSystem, path.Join(directory, identityPath), identityVersion, payload)
 }
 
-// setReplicaAside empties a directory that has no identity, and can be repeated after a crash. It moves
+// quarantineReplica empties a directory that has no identity, and can be repeated after a crash. It moves
 // the data to damagedDirectory, because it may be irreplaceable if other disks are damaged too. A copy
 // that is already there is kept instead: the node has not been a voter since, so the older copy is the
 // one that may hold acknowledged data.
-func setReplicaAside(fileSystem platform.FileSystem, directory string) error {
+func quarantineReplica(fileSystem platform.FileSystem, directory string) error {
 	if err := disk.MakeDirectoriesDurably(fileSystem, directory); err != nil {
 		return err
 	}
@@ -146,18 +146,18 @@ func moveDurably(fileSystem platform.FileSystem, sourcePath, targetPath string) 
 	return errors.Join(fileSystem.SyncDirectory(path.Dir(targetPath)), fileSystem.SyncDirectory(path.Dir(sourcePath)))
 }
 
-// removeDamagedCopy deletes what setReplicaAside kept. It renames the copy first, so that a half-deleted
+// removeDamagedCopy deletes what quarantineReplica kept. It renames the copy first, so that a half-deleted
 // one never takes precedence over newer data.
 func removeDamagedCopy(fileSystem platform.FileSystem, directory string) error {
-	damagedPath, trashPath := path.Join(directory, damagedDirectory), path.Join(directory, trashDirectory)
-	if err := fileSystem.RemoveAll(trashPath); err != nil {
+	damagedPath, pendingDeletionPath := path.Join(directory, damagedDirectory), path.Join(directory, pendingDeletionDirectory)
+	if err := fileSystem.RemoveAll(pendingDeletionPath); err != nil {
 		return err
 	}
 	if exists, err := disk.Exists(fileSystem, damagedPath); !exists {
 		return err
 	}
-	if err := moveDurably(fileSystem, damagedPath, trashPath); err != nil {
+	if err := moveDurably(fileSystem, damagedPath, pendingDeletionPath); err != nil {
 		return err
 	}
-	return fileSystem.RemoveAll(trashPath)
+	return fileSystem.RemoveAll(pendingDeletionPath)
 }

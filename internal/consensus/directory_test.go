@@ -54,7 +54,7 @@ func TestOpenLeavesUnusableDataUnchanged(t *testing.T) {
 	}
 }
 
-func TestSettingAsideSurvivesPowerLoss(t *testing.T) {
+func TestQuarantineSurvivesPowerLoss(t *testing.T) {
 	t.Parallel()
 	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
 		c := newCluster(t, uint64(operationCount), noSnapshots)
@@ -63,7 +63,7 @@ func TestSettingAsideSurvivesPowerLoss(t *testing.T) {
 		for _, name := range append([]string{"notes"}, applicationDirectories...) {
 			c.requireNoError(disk.MakeDirectoriesDurably(fileSystem, path.Join(testDirectory, name)))
 		}
-		c.requireNoError(Condemn(fileSystem, testDirectory, errors.New("test")))
+		c.requireNoError(MarkCorrupt(fileSystem, testDirectory, errors.New("test")))
 		c.getMachine(0).LosePowerAfter(operationCount)
 		hasCrashed = c.tryStart(0) != nil
 		c.crashNodes(0)
@@ -79,13 +79,13 @@ func TestSettingAsideSurvivesPowerLoss(t *testing.T) {
 	}
 }
 
-func TestVouchRefusesEmptyDirectory(t *testing.T) {
+func TestMarkDiskCurrentRefusesEmptyDirectory(t *testing.T) {
 	c := newStoppedCluster(t, 1)
 	c.wipeDisks(0, 1)
 	c.startNodes(1)
 	c.crashNodes(1)
 	for _, slot := range []int{0, 1} {
-		if err := Vouch(c.buildConfig(slot)); err == nil {
+		if err := MarkDiskCurrent(c.buildConfig(slot)); err == nil {
 			t.Errorf("Vouch accepted the empty directory of slot %d", slot)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// lastResortTimeouts is the number of election timeouts that a node which cannot lead adds to its own.
-	lastResortTimeouts = 3
+	// fallbackElectionTimeouts is the number of election timeouts that a node which cannot lead adds to its own.
+	fallbackElectionTimeouts = 3
 	// abstentionTimeouts is the number of election timeouts for which a node cannot lead after StepDown.
 	abstentionTimeouts = 5
 	// maxBacklogBytes is the committed and unapplied log with which a node still campaigns or asks for
@@ -36,10 +36,10 @@ type electionState struct {
 
 	// canLead and requestsPromotion are sent with each Raft message.
 	canLead, requestsPromotion bool
-	// abstainUntilTick is the end of the period that StepDown begins.
-	abstainUntilTick int
-	isTransferring   bool
-	nextTransferTick int
+	// noCampaignUntilTick is the end of the period that StepDown begins.
+	noCampaignUntilTick int
+	isTransferring      bool
+	nextTransferTick    int
 	// recentCommits holds the commit index at the last two heartbeats, the older one first.
 	recentCommits [2]uint64
 }
@@ -95,7 +95,7 @@ func (n *Node) hasBacklog() bool {
 func (n *Node) updateReadiness() {
 	e := &n.election
 	isReady := n.canCampaign() && n.snapshots.incoming == nil && n.damageReason == ""
-	e.canLead = isReady && n.tickCount >= e.abstainUntilTick && n.config.Application.CanLead()
+	e.canLead = isReady && n.tickCount >= e.noCampaignUntilTick && n.config.Application.CanLead()
 	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] && n.config.Application.CanVote()
 	if n.tickCount%heartbeatTicks == 0 {
 		e.recentCommits = [2]uint64{e.recentCommits[1], n.hardState.commit}
@@ -121,8 +121,8 @@ func (n *Node) tickElection() {
 	if e.elapsedTicks++; e.elapsedTicks < e.timeoutTicks {
 		return
 	}
-	isLastResort := e.leaderlessTicks >= (1+lastResortTimeouts)*n.electionTicks
-	mayCampaign := n.canCampaign() && n.membership.isVoter(n.identity.RaftId) && (e.canLead || isLastResort)
+	isFallbackCandidate := e.leaderlessTicks >= (1+fallbackElectionTimeouts)*n.electionTicks
+	mayCampaign := n.canCampaign() && n.membership.isVoter(n.identity.RaftId) && (e.canLead || isFallbackCandidate)
 	n.callRaft(func(r *raft.RawNode) {
 		_ = r.ForgetLeader()
 		if mayCampaign {
@@ -151,7 +151,7 @@ func (n *Node) tickLeader() {
 // StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
 // for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
 func (n *Node) StepDown() {
-	n.election.abstainUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
+	n.election.noCampaignUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
 	n.election.canLead = false
 	n.transferLeadership(true, platform.NoSlot)
 	n.scheduleWake()

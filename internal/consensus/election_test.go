@@ -172,7 +172,7 @@ func TestFailedTransferResumesServing(t *testing.T) {
 	c.commitEntries(1)
 }
 
-func TestNodeThatCannotLeadIsLastResort(t *testing.T) {
+func TestNodeThatCannotLeadIsFallbackCandidate(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		c.cannotLead = [...]bool{true, true, true, true, true}

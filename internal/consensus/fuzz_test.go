@@ -60,7 +60,7 @@ func FuzzDecodeMembership(f *testing.F) {
 		}
 		c := newStoppedCluster(t, 1)
 		c.requireNoError(err)
-		c.vouchForDisks(0)
+		c.markDisksCurrent(0)
 		c.callOnLoop(0, func(p *testProcess) { p.node.membership = decoded })
 		c.waitUntil("raft starts", time.Second, func() bool { return c.getProcess(0).node.raft != nil })
 	})

@@ -22,8 +22,8 @@ const (
 	markerAbsent markerKind = iota
 	// markerCurrent states that a disk with this ID, term, vote and entry holds all that was acknowledged.
 	markerCurrent
-	// markerVouched is markerCurrent, and adds the operator's statement that the disk was never rolled back.
-	markerVouched
+	// markerSetByOperator is markerCurrent, and adds the operator's statement that the disk was never rolled back.
+	markerSetByOperator
 	// markerStale states that the disk is known to be old.
 	markerStale
 )
@@ -46,7 +46,7 @@ func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last pos
 // restarted process tell its own disk from an older copy. It is never synced: it counts only during
 // the boot that wrote it.
 //
-// Invariant: while the stored kind is markerCurrent or markerVouched, the node has acknowledged
+// Invariant: while the stored kind is markerCurrent or markerSetByOperator, the node has acknowledged
 // nothing beyond the stored record.
 //
 // File layout, inside disk.EncodeChecksummed: scope, then markerRecord in little-endian order.

@@ -16,8 +16,8 @@ const (
 	// slotBits is the number of low bits of a Raft ID that hold its slot.
 	slotBits = 8
 	slotMask = 1<<slotBits - 1
-	// spentVote is a vote for no node. It keeps a node from voting in that term.
-	spentVote = slotMask
+	// sentinelVote is a vote for no node. It keeps a node from voting in that term.
+	sentinelVote = slotMask
 )
 
 func getSlot(raftID uint64) int { return int(raftID & slotMask) }

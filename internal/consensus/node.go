@@ -104,7 +104,7 @@ func Open(config Config) (*Node, error) {
 		hardState:     state.hardState,
 		membership:    state.membership,
 		writer:        logWriter{marker: state.marker, durableState: decodeHardState(state.log.GetHardState()), durableLast: getLastPosition(state.log)},
-		recovery:      recoveryState{isVouched: state.diskState == diskCurrent && state.marker.stored.Kind == markerVouched},
+		recovery:      recoveryState{isMarkedCurrent: state.diskState == diskCurrent && state.marker.stored.Kind == markerSetByOperator},
 		snapshots:     snapshotState{store: state.store, lastName: state.latestSnapshot.GetName()},
 	}
 	n.notifiedState = n.getRoleState()
@@ -336,21 +336,21 @@ func (n *Node) handleTick() {
 // node applies no further entry and leaves Raft at once.
 func (n *Node) Rebuild(cause error) {
 	if n.haltActivity(fmt.Sprintf("discarding this replica: %v", cause)) {
-		n.condemnAndRestart(cause)
+		n.markCorruptAndRestart(cause)
 	}
 }
 
-func (n *Node) condemnAndRestart(cause error) {
+func (n *Node) markCorruptAndRestart(cause error) {
 	// The log's queue orders this after a pending write of the identity file.
 	n.config.Loop.Submit(platform.QueueLog, func() func() {
-		err := Condemn(n.config.FileSystem, n.config.Directory, cause)
+		err := MarkCorrupt(n.config.FileSystem, n.config.Directory, cause)
 		return func() {
 			if err == nil {
 				n.config.Loop.Restart(cause)
 				return
 			}
 			n.logger.Error("cannot condemn the replica; retrying", "error", err)
-			n.config.Loop.After(retryDelay, func() { n.condemnAndRestart(cause) })
+			n.config.Loop.After(retryDelay, func() { n.markCorruptAndRestart(cause) })
 		}
 	})
 }
@@ -364,7 +364,7 @@ func (n *Node) handleStorageError(err error) {
 	}
 }
 
-// haltActivity stops all activity for good, and reports whether this is the first call.
+// haltActivity stops all activity permanently, and reports whether this is the first call.
 func (n *Node) haltActivity(reason string) bool {
 	if n.haltReason != "" {
 		return false

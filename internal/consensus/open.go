@@ -67,13 +67,13 @@ func openOrResetDirectory(config *Config) (*durableState, error) {
 	switch {
 	case errors.Is(err, platform.ErrCorrupt):
 		config.Logger.Error("the replica is corrupt; setting its data aside", "error", err, "directory", path.Join(config.Directory, damagedDirectory))
-		if err := Condemn(config.FileSystem, config.Directory, err); err != nil {
+		if err := MarkCorrupt(config.FileSystem, config.Directory, err); err != nil {
 			return nil, err
 		}
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
-	if err := setReplicaAside(config.FileSystem, config.Directory); err != nil {
+	if err := quarantineReplica(config.FileSystem, config.Directory); err != nil {
 		return nil, err
 	}
 	identity = newIdentity(config.ClusterID, config.Self, raft.None)
@@ -169,7 +169,7 @@ func (s *durableState) reconcileLog() error {
 		return fmt.Errorf("%w: commit index %d exceeds last index %d", platform.ErrCorrupt, s.hardState.commit, last.index)
 	}
 	if s.hardState.term < last.term {
-		s.hardState.term, s.hardState.vote = last.term, spentVote
+		s.hardState.term, s.hardState.vote = last.term, sentinelVote
 	}
 	s.hardState.commit = max(s.hardState.commit, base.index)
 	return s.inferCommitIndex(last.index)
@@ -219,12 +219,12 @@ func resetLog(log *wal.Log, marker *marker, base position) error {
 	return log.Reset(base.index, base.term)
 }
 
-// Vouch records the operator's statement that the disk of a stopped node holds everything that the
+// MarkDiskCurrent records the operator's statement that the disk of a stopped node holds everything that the
 // node ever acknowledged. The next Open during the same boot joins the group at once. If the statement
 // is false, the group can lose commits.
 //
-// Vouch uses the fields ClusterID, Self, FileSystem, Directory, MarkerFileSystem, MarkerPath and BootID.
-func Vouch(config Config) (err error) {
+// MarkDiskCurrent uses the fields ClusterID, Self, FileSystem, Directory, MarkerFileSystem, MarkerPath and BootID.
+func MarkDiskCurrent(config Config) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("vouch for %s: %w", config.Directory, err)
@@ -245,5 +245,5 @@ func Vouch(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(state.writeMarker(markerVouched), state.close())
+	return errors.Join(state.writeMarker(markerSetByOperator), state.close())
 }

@@ -37,8 +37,8 @@ type randomSchedule struct {
 	// lossIndexes holds the committed index at the last loss.
 	lossIndexes [platform.GroupSize]uint64
 	// isFlipped means that a running process may not have noticed the damage yet.
-	isFlipped  [platform.GroupSize]bool
-	vouchCount int
+	isFlipped       [platform.GroupSize]bool
+	markedDiskCount int
 }
 
 func TestRandomSchedules(t *testing.T) {
@@ -47,7 +47,7 @@ func TestRandomSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := runRandomSchedule(t, seed)
-			t.Logf("entries %d, terms %d, vouches %d", s.getCommittedIndex(), len(s.leaders), s.vouchCount)
+			t.Logf("entries %d, terms %d, vouches %d", s.getCommittedIndex(), len(s.leaders), s.markedDiskCount)
 		})
 	}
 }
@@ -350,7 +350,7 @@ func (s *randomSchedule) healFaults() {
 			s.startIfStopped(slot)
 		}
 		if second%10 == 9 {
-			s.vouchIfNecessary()
+			s.markDisksCurrentIfNecessary()
 		}
 		s.world.RunFor(time.Second)
 	}
@@ -364,15 +364,15 @@ func (s *randomSchedule) healFaults() {
 	}
 }
 
-// vouchIfNecessary is the operator. A node cannot verify its intact disk while two others are known to
+// markDisksCurrentIfNecessary is the operator. A node cannot verify its intact disk while two others are known to
 // be lost, because a third loss would exceed what the group tolerates.
-func (s *randomSchedule) vouchIfNecessary() {
+func (s *randomSchedule) markDisksCurrentIfNecessary() {
 	var waitingSlots []int
 	for _, slot := range allSlots {
 		if strings.Contains(s.getStatus(slot).Reason, "are empty or old") && !s.isLost[slot] {
 			waitingSlots = append(waitingSlots, slot)
 		}
 	}
-	s.vouchCount += len(waitingSlots)
-	s.vouchForDisks(waitingSlots...)
+	s.markedDiskCount += len(waitingSlots)
+	s.markDisksCurrent(waitingSlots...)
 }

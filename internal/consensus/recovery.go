@@ -73,9 +73,9 @@ type recoveryState struct {
 	joinID uint64
 	// aliasID is read through getAliasID.
 	aliasID uint64
-	// isVouched means that the operator has vouched for this disk.
-	isVouched bool
-	reason    string
+	// isMarkedCurrent means that the operator has vouched for this disk.
+	isMarkedCurrent bool
+	reason          string
 }
 
 func (n *Node) getMarkerKind() markerKind {
@@ -84,8 +84,8 @@ func (n *Node) getMarkerKind() markerKind {
 		return markerStale
 	case n.diskState != diskCurrent:
 		return markerAbsent
-	case n.recovery.isVouched:
-		return markerVouched
+	case n.recovery.isMarkedCurrent:
+		return markerSetByOperator
 	default:
 		return markerCurrent
 	}
@@ -195,11 +195,11 @@ func (n *Node) setReason(activity string) {
 }
 
 // setBlockedReason is setReason for a state that only an operator can end.
-func (n *Node) setBlockedReason(obstacle string) {
+func (n *Node) setBlockedReason(reason string) {
 	if n.diskState == diskUnverified || n.diskState == diskBelowFloor {
-		obstacle += "; repair those nodes, or vouch for this disk if it is current, with --runtime-dir " + filepath.Dir(n.config.MarkerPath)
+		reason += "; repair those nodes, or vouch for this disk if it is current, with --runtime-dir " + filepath.Dir(n.config.MarkerPath)
 	}
-	n.setReason(obstacle)
+	n.setReason(reason)
 }
 
 func (n *Node) handleLeaderReply(reply *consensuspb.ProbeReply, leaderMembership *membership) {
@@ -234,7 +234,7 @@ func (n *Node) finishProbeRound() {
 		n.setReason("")
 	case n.diskState < diskUnverified:
 		n.setReason("waiting for the other nodes to elect a leader")
-	case platform.GroupSize-1-len(lostSlots) < requiredPeersWithData && !r.isVouched:
+	case platform.GroupSize-1-len(lostSlots) < requiredPeersWithData && !r.isMarkedCurrent:
 		r.leaderlessRounds = 0
 		n.setBlockedReason(fmt.Sprintf("there is no leader, and the disks of slots %v are empty or old", lostSlots))
 	default:
@@ -262,7 +262,7 @@ func (n *Node) adoptFloor() {
 	if n.diskState == diskUnverified {
 		r.adoptedTerm, r.joinID = max(r.highestTerm, n.hardState.term), raft.None
 		if r.adoptedTerm > 0 {
-			n.hardState.term, n.hardState.vote = r.adoptedTerm, spentVote
+			n.hardState.term, n.hardState.vote = r.adoptedTerm, sentinelVote
 		}
 		n.diskState = diskBelowFloor
 		n.logger.Info("all peers answered without a leader; keeping the Raft ID", "term", r.adoptedTerm, "floor_term", r.floor.term, "floor_index", r.floor.index)
@@ -283,7 +283,7 @@ func (n *Node) checkFloor() {
 // leaveRaft stops using the Raft ID until the disk is verified again or has a new ID.
 func (n *Node) leaveRaft(state consensuspb.DiskState) {
 	n.diskState = state
-	n.recovery.isVouched = n.recovery.isVouched && state != diskStale
+	n.recovery.isMarkedCurrent = n.recovery.isMarkedCurrent && state != diskStale
 	n.stopRaft()
 	n.restartProbes()
 	n.forceWrite()

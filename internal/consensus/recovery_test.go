@@ -213,7 +213,7 @@ func TestPowerCutWithMissingPeerNeedsOperator(t *testing.T) {
 		c.startNodes(0, 1, 2, 3)
 		c.requireNever("a leader serves", c.hasLeader)
 		c.requireReason(0, "slots [4] do not answer")
-		c.vouchForDisks(0, 1, 2)
+		c.markDisksCurrent(0, 1, 2)
 		c.commitEntries(2)
 		c.startNodes(4)
 		c.requireRecovery()
@@ -228,7 +228,7 @@ func TestPowerCutWithTwoEmptyDisksNeedsOperator(t *testing.T) {
 		c.startNodes(allSlots...)
 		c.requireNever("a leader serves", c.hasLeader)
 		c.requireReason(0, "slots [3 4] are empty or old")
-		c.vouchForDisks(0, 1, 2)
+		c.markDisksCurrent(0, 1, 2)
 		c.requireRecovery()
 	})
 }

@@ -44,7 +44,7 @@ func TestTwoLostDisksRejoin(t *testing.T) {
 		"corrupt identity": func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, identityPath, 20) },
 		"corrupt log":      func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, logDirectory+"/manifest", 20) },
 		"condemned": func(c *testCluster, slot int, _ *simulation.Image) {
-			c.requireNoError(Condemn(c.getMachine(slot).GetFileSystem(), testDirectory, errors.New("test")))
+			c.requireNoError(MarkCorrupt(c.getMachine(slot).GetFileSystem(), testDirectory, errors.New("test")))
 		},
 	}
 	for name, injectFault := range faults {
@@ -73,7 +73,7 @@ func TestTwoLostDisksRejoin(t *testing.T) {
 	}
 }
 
-func TestRebuildSetsDataAsideUntilPromotion(t *testing.T) {
+func TestRebuildQuarantinesDataUntilPromotion(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
 		leader, cause := c.waitForLeader(), errors.New("the state hash differs")
@@ -88,7 +88,9 @@ func TestRebuildSetsDataAsideUntilPromotion(t *testing.T) {
 		}
 		c.cannotVote[leader] = false
 		c.requireRecovery()
-		c.waitUntil("the old data is deleted", time.Second, func() bool { return !c.hasFile(leader, damagedDirectory) && !c.hasFile(leader, trashDirectory) })
+		c.waitUntil("the old data is deleted", time.Second, func() bool {
+			return !c.hasFile(leader, damagedDirectory) && !c.hasFile(leader, pendingDeletionDirectory)
+		})
 	})
 }
 
@@ -101,7 +103,7 @@ func TestDiskBehindLeaderRecordRejoins(t *testing.T) {
 		c.commitEntries(3)
 		c.waitForConvergence()
 		c.restoreImage(slot, image)
-		c.vouchForDisks(slot)
+		c.markDisksCurrent(slot)
 		c.requireRecovery()
 		c.requireOriginalIDs(listOtherSlots(slot)...)
 	})
@@ -123,7 +125,7 @@ func TestHeartbeatDoesNotCommitConflictingEntry(t *testing.T) {
 		c.world.Heal()
 		c.requireRecovery()
 		c.restoreImage(slot, image)
-		c.vouchForDisks(slot)
+		c.markDisksCurrent(slot)
 		c.requireRecovery()
 		c.requireOriginalIDs(listOtherSlots(slot)...)
 	})
@@ -156,7 +158,7 @@ func TestRemovedIDRejoins(t *testing.T) {
 		c.startNodes(slot)
 		c.requireRecovery()
 		c.restoreImage(slot, image)
-		c.vouchForDisks(slot)
+		c.markDisksCurrent(slot)
 		c.requireRecovery()
 	})
 }
@@ -207,7 +209,7 @@ func TestNodeAnswersForBothIDsOfJointConfiguration(t *testing.T) {
 		c.requireReason(slot, "vouch for this disk")
 		// Odd seeds make the node with two IDs the leader, unless its log is too short.
 		c.cannotLead[leader], c.cannotLead[followers[3]], c.cannotLead[slot] = seed%2 == 1, seed%2 == 1, seed%2 == 0
-		c.vouchForDisks(slot)
+		c.markDisksCurrent(slot)
 		c.requireRecovery()
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// incomingSnapshot is a leader's snapshot on its way into this replica. It is downloaded, verified,
+// incomingSnapshot is a leader's snapshot in flight into this replica. It is downloaded, verified,
 // published and loaded before raft sees the MsgSnap, so nothing can fail once raft has accepted it. The
 // application installs it when the log has been reset.
 type incomingSnapshot struct {

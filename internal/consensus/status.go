@@ -44,7 +44,7 @@ type Status struct {
 	CommitIndex   uint64
 	AppliedIndex  uint64
 	SnapshotIndex uint64
-	// IsReceivingSnapshot means that a leader's snapshot is on its way. It waits for a running WriteSnapshot.
+	// IsReceivingSnapshot means that a leader's snapshot is in flight. It waits for a running WriteSnapshot.
 	IsReceivingSnapshot bool
 	// VoterSlots has the bit 1<<slot for each slot whose current incarnation is a voter, as far as this
 	// node knows. A node's own bit also requires that its disk is established as current. A node that

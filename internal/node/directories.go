@@ -31,9 +31,9 @@ func Initialize(config Config) error {
 	return storeShardMap(config)
 }
 
-// Vouch records the operator's statement that a stopped node's disk has lost nothing. It returns the runtime
+// MarkDiskCurrent records the operator's statement that a stopped node's disk has lost nothing. It returns the runtime
 // directory that holds the record.
-func Vouch(config Config) (runtimeDirectory string, err error) {
+func MarkDiskCurrent(config Config) (runtimeDirectory string, err error) {
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
 		return "", err
@@ -43,7 +43,7 @@ func Vouch(config Config) (runtimeDirectory string, err error) {
 	if err != nil {
 		return "", err
 	}
-	err = consensus.Vouch(consensus.Config{
+	err = consensus.MarkDiskCurrent(consensus.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, FileSystem: disk.OS{}, Directory: config.DataDirectory,
 		MarkerFileSystem: disk.OS{}, MarkerPath: located.path, BootID: located.bootID,
 	})

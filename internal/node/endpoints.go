@@ -77,7 +77,7 @@ func (n *node) loadConfiguration() (*configuration, error) {
 			n.config.TopologyPath, loaded.ClusterID, len(loaded.Groups), running.ClusterID, len(running.Groups))
 	}
 	settings := running.Settings
-	settings.Retention, settings.AttestationWait = loaded.Settings.Retention, loaded.Settings.AttestationWait
+	settings.Retention, settings.AttestationTimeout = loaded.Settings.Retention, loaded.Settings.AttestationTimeout
 	next, err := newConfiguration(loaded.Endpoints, settings)
 	if err == nil && loaded.Settings != settings {
 		next.alarm = "the [settings] of " + n.config.TopologyPath + " have changed, which takes effect at a restart"

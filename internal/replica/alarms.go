@@ -14,7 +14,7 @@ type alarmKind int
 
 const (
 	alarmDiverged alarmKind = iota
-	alarmDissent
+	alarmMismatch
 	alarmExecutor
 	alarmLostState
 	alarmShardMap

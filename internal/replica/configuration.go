@@ -20,9 +20,9 @@ func newFileConfiguration(
 	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings,
 ) *enginepb.Configuration {
 	return &enginepb.Configuration{
-		Endpoints:       endpoints,
-		Retention:       cmp.Or(settings.Retention.GetMicroseconds(), history.DefaultRetention.Microseconds()),
-		AttestationWait: cmp.Or(settings.AttestationWait.GetMicroseconds(), DefaultAttestationWait.Microseconds()),
+		Endpoints:          endpoints,
+		Retention:          cmp.Or(settings.Retention.GetMicroseconds(), history.DefaultRetention.Microseconds()),
+		AttestationTimeout: cmp.Or(settings.AttestationTimeout.GetMicroseconds(), DefaultAttestationTimeout.Microseconds()),
 	}
 }
 
@@ -84,8 +84,8 @@ func (r *Replica) prepareConfigurationHandover() {
 	}
 }
 
-// findConfigurationObstacle returns why this node's file keeps it from leading, or "".
-func (r *Replica) findConfigurationObstacle() string {
+// findConfigurationReason returns why this node's file keeps it from leading, or "".
+func (r *Replica) findConfigurationReason() string {
 	switch {
 	case r.leader == nil:
 		return r.configurationVotes.findReasonNotToLead()
@@ -110,17 +110,17 @@ func (r *Replica) followConfiguration() {
 	r.history.LimitExpiryTime(r.state.GetDeduplicationTimeLimit())
 	r.history.SetRetention(retention, r.state.GetTime())
 	if r.leader != nil {
-		r.leader.SetAttestationWait(r.getAttestationWait())
+		r.leader.SetAttestationWait(r.getAttestationTimeout())
 	}
 }
 
-func (r *Replica) getAttestationWait() time.Duration {
+func (r *Replica) getAttestationTimeout() time.Duration {
 	votes := &r.configurationVotes
 	if effective := votes.getEffective().content; effective != nil {
-		return time.Duration(effective.AttestationWait) * time.Microsecond
+		return time.Duration(effective.AttestationTimeout) * time.Microsecond
 	}
 	// One file alone may prolong the wait, but not shorten it.
-	return max(time.Duration(votes.file.content.AttestationWait)*time.Microsecond, DefaultAttestationWait)
+	return max(time.Duration(votes.file.content.AttestationTimeout)*time.Microsecond, DefaultAttestationTimeout)
 }
 
 // GetConfiguration returns the configuration in effect, or that of the node's file if the group has none. The caller

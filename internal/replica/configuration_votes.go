@@ -125,7 +125,7 @@ func listDifferences(file, effective *enginepb.Configuration) (differences []str
 		}
 	}
 	compareSetting("retention", file.Retention, effective.Retention)
-	compareSetting("attestation_wait", file.AttestationWait, effective.AttestationWait)
+	compareSetting("attestation_wait", file.AttestationTimeout, effective.AttestationTimeout)
 	return differences
 }
 

@@ -17,9 +17,9 @@ import (
 
 const (
 	// Staging waits up to stagingTimeout for a majority to store the executable, and then up to
-	// stagingGrace for the other running replicas, so that they can attest from the first transaction on.
+	// stagingCopyTimeout for the other running replicas, so that they can attest from the first transaction on.
 	stagingTimeout      = time.Minute
-	stagingGrace        = 2 * time.Second
+	stagingCopyTimeout  = 2 * time.Second
 	stagingPollInterval = 20 * time.Millisecond
 )
 
@@ -109,7 +109,7 @@ func (r *Replica) ActivateDeployment(id string, done func(*reprisev1.Deployment,
 		done(nil, err)
 		return
 	}
-	r.waitForCopies(deployment.Number, r.config.Loop.Now()-stagingGrace, func(err *reprisev1.Error) {
+	r.waitForCopies(deployment.Number, r.config.Loop.Now()-stagingCopyTimeout, func(err *reprisev1.Error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -148,7 +148,7 @@ func (r *Replica) waitForCopies(number uint32, startTime time.Duration, done fun
 		copyCount++
 	}
 	switch elapsed := r.config.Loop.Now() - startTime; {
-	case copyCount >= platform.Majority && (peerCopyCount == peerCount || elapsed >= stagingGrace):
+	case copyCount >= platform.Majority && (peerCopyCount == peerCount || elapsed >= stagingCopyTimeout):
 		done(nil)
 	case r.leader == nil:
 		done(r.CheckServing())

@@ -19,7 +19,7 @@ type fetchReplayer struct {
 	tasks           *taskqueue.Queue
 	findTransaction func(number uint64) *engine.Transaction
 	sendToLeader    func(*peerpb.Frame)
-	reportDissent   func(id, description string)
+	reportMismatch  func(id, description string)
 	// running keeps the leader's repeated requests from multiplying a slow replay.
 	running map[fetchReplayKey]bool
 }
@@ -169,7 +169,7 @@ func (p *fetchReplayer) attestNextFetch(replay *fetchReplay, t *engine.Transacti
 	attestation.RequestHashes = append(attestation.RequestHashes, hash)
 	logged := t.FindPending(id)
 	if logged != nil && (logged.Endpoint != issued.GetEndpoint() || !bytes.Equal(logged.Body, issued.GetBody())) {
-		p.reportDissent(t.Id, fmt.Sprintf("the program does not issue the logged request as operation %d", id))
+		p.reportMismatch(t.Id, fmt.Sprintf("the program does not issue the logged request as operation %d", id))
 	}
 }
 

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// clockAgreementWait is how long a new leader waits for a majority of clocks that agree, before it
+	// clockAgreementTimeout is how long a new leader waits for a majority of clocks that agree, before it
 	// settles for a majority that does not.
-	clockAgreementWait = 2 * time.Second
-	// executorTolerance is how long workers may fail before the replica gives up leadership, and
-	// executorPenalty how long it then avoids it.
-	executorTolerance = 2 * time.Second
-	executorPenalty   = 10 * time.Second
+	clockAgreementTimeout = 2 * time.Second
+	// executorFailureTimeout is how long workers may fail before the replica gives up leadership, and
+	// executorBackoff how long it then avoids it.
+	executorFailureTimeout = 2 * time.Second
+	executorBackoff        = 10 * time.Second
 )
 
 type leadershipState struct {
@@ -55,7 +55,7 @@ func (r *Replica) updateLeadership() {
 		return
 	}
 	isSampled, agrees := r.clock.GetQuality()
-	isClockReady := agrees || (isSampled && now-r.leadership.electedTime >= clockAgreementWait)
+	isClockReady := agrees || (isSampled && now-r.leadership.electedTime >= clockAgreementTimeout)
 	if status.Serving {
 		r.history.VerifyNotAhead(math.MaxInt64)
 	}
@@ -105,8 +105,8 @@ func (r *Replica) checkExecutor() {
 		if tasks == nil {
 			continue
 		}
-		if err := tasks.GetFailure(executorTolerance); err != nil && r.getAlarm(alarmExecutor) == "" {
-			r.raiseAlarm(alarmExecutor, executorPenalty, fmt.Sprintf("programs cannot run: %v", err))
+		if err := tasks.GetFailure(executorFailureTimeout); err != nil && r.getAlarm(alarmExecutor) == "" {
+			r.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
 			r.executables.Recheck()
 		}
 	}
@@ -125,8 +125,8 @@ func (r *Replica) findReasonNotToLead() string {
 		return "it is excluded from attesting"
 	case !r.hasActiveExecutables():
 		return "it lacks an executable"
-	case r.findConfigurationObstacle() != "":
-		return r.findConfigurationObstacle()
+	case r.findConfigurationReason() != "":
+		return r.findConfigurationReason()
 	default:
 		return r.getAlarm(alarmExecutor)
 	}

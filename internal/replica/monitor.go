@@ -13,8 +13,8 @@ import (
 
 const (
 	statusInterval = 200 * time.Millisecond
-	// statusLifetime is the age at which a peer counts as gone.
-	statusLifetime = 2 * time.Second
+	// statusTimeout is the age at which a peer counts as gone.
+	statusTimeout = 2 * time.Second
 	// reportedHashCount state hashes travel in each status, and retainedHashCount are kept of each replica.
 	reportedHashCount = 4
 	retainedHashCount = 1024
@@ -142,7 +142,7 @@ func (g *groupMonitor) receiveStatus(slot int, status *peerpb.Status) {
 
 // getStatus returns the recent status of a peer, or nil.
 func (g *groupMonitor) getStatus(slot int) *peerpb.Status {
-	if m := &g.members[slot]; g.config.Loop.Now()-m.receiveTime <= statusLifetime {
+	if m := &g.members[slot]; g.config.Loop.Now()-m.receiveTime <= statusTimeout {
 		return m.status
 	}
 	return nil
@@ -216,8 +216,8 @@ func (g *groupMonitor) mayRebuild() bool {
 		if status == nil {
 			continue
 		}
-		// A peer that does not receive this replica's statuses delays the rebuild by at most statusLifetime.
-		isInformed := time.Duration(status.EchoedMonotonicTime) >= g.divergenceTime || g.config.Loop.Now()-g.divergenceTime > statusLifetime
+		// A peer that does not receive this replica's statuses delays the rebuild by at most statusTimeout.
+		isInformed := time.Duration(status.EchoedMonotonicTime) >= g.divergenceTime || g.config.Loop.Now()-g.divergenceTime > statusTimeout
 		if !isInformed || !status.Voter || (status.Diverged && slot < g.config.Self.Slot) {
 			return false
 		}

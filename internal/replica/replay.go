@@ -16,14 +16,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// A replica that is further behind than these limits skips replays: the verdicts will not wait for it, and
+// A replica that is further behind than these limits skips replays: the decisions will not wait for it, and
 // catching up must not wait for user code. If its attestation is needed after all, the leader asks again.
 const (
 	maxReplayEntryLag = 64
 	maxReplayTasks    = 32_768
 	maxReplayBytes    = 64 << 20
 
-	dissentAlarmDuration = 10 * time.Minute
+	mismatchAlarmDuration = 10 * time.Minute
 )
 
 // abstentionCodes are the failures that are no evidence of another path. A step that was near a resource limit on the
@@ -57,8 +57,8 @@ func (p *replayer) attachReplica(r *Replica) {
 			}
 			return r.state.FindTransaction(number)
 		},
-		sendToLeader:  func(frame *peerpb.Frame) { r.peers.SendToLeader(r.config.Self.Group, frame) },
-		reportDissent: p.reportDissent,
+		sendToLeader:   func(frame *peerpb.Frame) { r.peers.SendToLeader(r.config.Self.Group, frame) },
+		reportMismatch: p.reportMismatch,
 	}
 }
 
@@ -86,7 +86,7 @@ func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*e
 				hash := engine.HashTransaction(executionHash, step.Completion)
 				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
 				if xxh3.Hash(step.Completion) != loggedHash {
-					p.addDissent(replay, position, id, describeDissent(result, &step))
+					p.addMismatch(replay, position, id, describeMismatch(result, &step))
 				}
 			}
 			if replay.unfinishedCount--; replay.unfinishedCount == 0 {
@@ -96,17 +96,17 @@ func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*e
 	}
 }
 
-func (p *replayer) addDissent(replay *entryReplay, position int, id, description string) {
-	replay.attestation.Dissents = append(replay.attestation.Dissents, &peerpb.Dissent{Position: uint32(position), Description: description})
-	p.reportDissent(id, description)
+func (p *replayer) addMismatch(replay *entryReplay, position int, id, description string) {
+	replay.attestation.Mismatches = append(replay.attestation.Mismatches, &peerpb.Mismatch{Position: uint32(position), Description: description})
+	p.reportMismatch(id, description)
 }
 
-func (p *replayer) reportDissent(id, description string) {
-	p.recordDissent()
-	p.raiseAlarm(alarmDissent, dissentAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
+func (p *replayer) reportMismatch(id, description string) {
+	p.recordMismatch()
+	p.raiseAlarm(alarmMismatch, mismatchAlarmDuration, fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
 }
 
-func describeDissent(result *programpb.TaskResult, step *programpb.Step) string {
+func describeMismatch(result *programpb.TaskResult, step *programpb.Step) string {
 	var completion programpb.Completion
 	switch err := completion.UnmarshalVT(step.Completion); {
 	case result.FailureCode != "":

@@ -31,7 +31,7 @@ import (
 
 // The defaults of topology.Settings.
 const (
-	DefaultAttestationWait     = 50 * time.Millisecond
+	DefaultAttestationTimeout  = 50 * time.Millisecond
 	DefaultBatchInterval       = 6 * time.Millisecond
 	DefaultMaxOpenTransactions = 10_000_000
 	DefaultMaxBacklog          = 16_384
@@ -177,7 +177,7 @@ func Open(config Config) (*Replica, error) {
 	})
 	if err != nil {
 		if errors.Is(err, platform.ErrCorrupt) {
-			err = errors.Join(err, consensus.Condemn(config.FileSystem, config.Directory, err))
+			err = errors.Join(err, consensus.MarkCorrupt(config.FileSystem, config.Directory, err))
 		}
 		return nil, errors.Join(err, r.consensus.Close())
 	}
@@ -189,7 +189,7 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) getLeaderSettings() leader.Settings {
 	settings := r.config.Settings
 	return leader.Settings{
-		AttestationWait:     r.getAttestationWait(),
+		AttestationTimeout:  r.getAttestationTimeout(),
 		BatchInterval:       cmp.Or(time.Duration(settings.BatchInterval), DefaultBatchInterval),
 		MaxOpenTransactions: cmp.Or(settings.MaxOpenTransactions, DefaultMaxOpenTransactions),
 		MaxBacklog:          cmp.Or(settings.MaxBacklog, DefaultMaxBacklog),
@@ -232,7 +232,7 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 		return
 	}
 	if r.shardMapVotes.isForeign(frame) {
-		r.raiseAlarm(alarmShardMap, statusLifetime, fmt.Sprintf("node %v has the shard map %016x, expected that of %v",
+		r.raiseAlarm(alarmShardMap, statusTimeout, fmt.Sprintf("node %v has the shard map %016x, expected that of %v",
 			from, frame.GetShardMapDigest(), r.shardMap))
 		return
 	}

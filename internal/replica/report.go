@@ -61,7 +61,7 @@ func (r *Replica) findUnreadyCause() string {
 	case isLeader && r.leader == nil:
 		return "the node is elected but does not serve yet"
 	case !isLeader && r.monitor.getStatus(status.LeaderSlot) == nil:
-		return fmt.Sprintf("the leader has sent no status for %v", statusLifetime)
+		return fmt.Sprintf("the leader has sent no status for %v", statusTimeout)
 	}
 	// A follower's commit index is limited by its own log, so it does not show how far the leader is ahead.
 	leaderIndex := status.CommitIndex

@@ -125,8 +125,8 @@ func (r *Replica) GetStatus() *reprisev1.NodeStatus {
 	if status.LeaderSlot != platform.NoSlot {
 		result.LeaderSlot = new(uint32(status.LeaderSlot))
 	}
-	if obstacle := r.findReasonNotToLead(); obstacle != "" && result.Reason == "" {
-		result.Reason = "the node avoids leadership: " + obstacle
+	if reason := r.findReasonNotToLead(); reason != "" && result.Reason == "" {
+		result.Reason = "the node avoids leadership: " + reason
 	}
 	if r.state != nil {
 		result.StateHash = fmt.Sprintf("%016x", r.state.GetAttestedHash())

@@ -35,8 +35,8 @@ type Counts struct {
 	WriteErrorCounts map[reprisev1.ErrorCode]uint64
 	// TermChangeCount counts the new terms in which an entry was applied.
 	TermChangeCount uint64
-	// DissentCount counts this node's replays that differed from the log.
-	DissentCount uint64
+	// MismatchCount counts this node's replays that differed from the log.
+	MismatchCount uint64
 }
 
 // Statistics counts what the replicas of one process have done. It is safe for concurrent use. The loop takes
@@ -159,10 +159,10 @@ func (r *Replica) recordWriteErrors(response *reprisev1.SubmitResponse) {
 	s.counts.Activity.OverloadCount = s.counts.WriteErrorCounts[reprisev1.ErrorCode_ERROR_CODE_OVERLOADED]
 }
 
-func (r *Replica) recordDissent() {
+func (r *Replica) recordMismatch() {
 	if s := r.config.Statistics; s != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.counts.DissentCount++
+		s.counts.MismatchCount++
 	}
 }

@@ -67,7 +67,7 @@ func (r *Replica) checkFormatVersion(slot int, version uint32) *reprisev1.Error 
 	if status := r.monitor.getStatus(slot); status != nil {
 		maxVersion = getMaxFormatVersion(status)
 	} else if node != r.config.Self {
-		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %v has not reported its format versions to its leader within %v", node, statusLifetime)
+		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %v has not reported its format versions to its leader within %v", node, statusTimeout)
 	}
 	if version > maxVersion {
 		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "version is %d, but node %v supports at most %d", version, node, maxVersion)

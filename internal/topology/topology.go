@@ -59,19 +59,19 @@ type Endpoint struct {
 	KeyRetention Duration `toml:"key_retention,omitempty" json:",omitempty"`
 }
 
-// Settings tune every node. A zero value selects the default of the component that uses it. AttestationWait and
+// Settings tune every node. A zero value selects the default of the component that uses it. AttestationTimeout and
 // Retention affect results, so a group replicates the values that a majority of its nodes has.
 type Settings struct {
-	// AttestationWait is how long a leader that has a majority waits for a healthy replica, beyond two of its
+	// AttestationTimeout is how long a leader that has a majority waits for a healthy replica, beyond two of its
 	// round trips.
-	AttestationWait Duration `toml:"attestation_wait,omitempty"`
+	AttestationTimeout Duration `toml:"attestation_wait,omitempty"`
 	// BatchInterval is the time between log entries under sustained load.
 	BatchInterval Duration `toml:"batch_interval,omitempty"`
 	// SnapshotLogBytes is the least amount of log between two snapshots.
 	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`
 	// MaxOpenTransactions is the number of open transactions at which a group refuses starts.
 	MaxOpenTransactions int `toml:"max_open_transactions,omitempty"`
-	// MaxBacklog is the number of unanswered writes, or of transactions that wait for a step or a verdict, at
+	// MaxBacklog is the number of unanswered writes, or of transactions that wait for a step or a decision, at
 	// which a group refuses starts.
 	MaxBacklog int `toml:"max_backlog,omitempty"`
 	// MaxOutboxBytes is the size of the unacknowledged messages to one group at which starts that involve it

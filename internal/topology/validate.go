@@ -121,7 +121,7 @@ func (s Settings) validate() error {
 	if s.MaxOutboxBytes < 0 {
 		return newFieldError("settings.max_outbox_bytes", "is %d, expected 0 or more", s.MaxOutboxBytes)
 	}
-	if err := s.AttestationWait.validate("settings.attestation_wait"); err != nil {
+	if err := s.AttestationTimeout.validate("settings.attestation_wait"); err != nil {
 		return err
 	}
 	if err := s.BatchInterval.validate("settings.batch_interval"); err != nil {

@@ -28,7 +28,7 @@ func TestDivergingLeaderSendsNoRequest(t *testing.T) {
 	}))
 	defer service.Close()
 	h := startCluster(t, localcluster.Config{
-		GroupCount: 1, Settings: topology.Settings{AttestationWait: topology.Duration(time.Minute)},
+		GroupCount: 1, Settings: topology.Settings{AttestationTimeout: topology.Duration(time.Minute)},
 		Endpoints: map[string]topology.Endpoint{settlement.FuelPriceEndpoint: {URL: service.URL}},
 	})
 	faulty, err := h.cluster.FindLeader(h.ctx, 0)

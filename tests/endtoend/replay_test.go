@@ -16,7 +16,7 @@ var accounts = []string{"alice", "bob"}
 
 // startReplayCluster makes the leader wait for every replica, however busy the machine is.
 func startReplayCluster(t *testing.T, groupCount int) *harness {
-	h := startCluster(t, localcluster.Config{GroupCount: groupCount, Settings: topology.Settings{AttestationWait: topology.Duration(time.Minute)}})
+	h := startCluster(t, localcluster.Config{GroupCount: groupCount, Settings: topology.Settings{AttestationTimeout: topology.Duration(time.Minute)}})
 	h.depositFunds("alice", 1000)
 	return h
 }

@@ -194,7 +194,7 @@ func rebootWithTwoEmptyDisks(j *injector) {
 		j.applyToSlots(slots[:2], erase)
 		j.applyToSlots(slots, start)
 		time.Sleep(2 * time.Second)
-		j.applyToSlots(slots[2:], kill, (*cluster.Node).Vouch)
+		j.applyToSlots(slots[2:], kill, (*cluster.Node).MarkDiskCurrent)
 	})
 }
 

@@ -35,9 +35,9 @@ func buildTimeline(d *reprisev1.TransactionDescription) (events []*reprisev1.Tim
 		}
 	}
 	attestedCount := countAttestations(d, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED)
-	dissentCount := countAttestations(d, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED)
-	if attestedCount+dissentCount > 0 && !slices.Contains(summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_VERDICT) {
-		addEvent("verdict", 0, "replicas that attest: %d; that dissent: %d", attestedCount, dissentCount)
+	mismatchCount := countAttestations(d, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED)
+	if attestedCount+mismatchCount > 0 && !slices.Contains(summary.WaitsFor, reprisev1.WaitKind_WAIT_KIND_VERDICT) {
+		addEvent("verdict", 0, "replicas that attest: %d; that dissent: %d", attestedCount, mismatchCount)
 	}
 	switch summary.Status {
 	case reprisev1.TransactionState_TRANSACTION_STATE_COMMITTED:

@@ -15,7 +15,7 @@ func IsSuccess(status int) bool { return status/100 == 2 }
 // IsTemporaryRefusal reports whether the service has not processed this attempt, and may accept a later one.
 func IsTemporaryRefusal(status int) bool { return status == Unauthorized || status == TooManyRequests }
 
-// IsFinalRefusal reports whether the service has rejected this attempt for good. It says nothing about earlier
+// IsFinalRefusal reports whether the service has rejected this attempt permanently. It says nothing about earlier
 // attempts. A status for which all three functions return false leaves it open whether the attempt was processed.
 func IsFinalRefusal(status int) bool {
 	return status/100 == 4 && status != RequestTimeout && !IsTemporaryRefusal(status)

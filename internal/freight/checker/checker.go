@@ -47,8 +47,8 @@ type Options struct {
 	PlayerTolerance trace.Time
 }
 
-// Verdict is the result of a check.
-type Verdict struct {
+// Decision is the result of a check.
+type Decision struct {
 	Passed bool `json:"passed"`
 	// IsPartial means that only one shard was checked, which leaves out balances, funds and reads.
 	IsPartial       bool         `json:"partial,omitzero"`
@@ -58,7 +58,7 @@ type Verdict struct {
 }
 
 // AddViolation counts a violation, and keeps its description if it is among the first of its rule.
-func (v *Verdict) AddViolation(rule Rule, format string, arguments ...any) {
+func (v *Decision) AddViolation(rule Rule, format string, arguments ...any) {
 	v.Passed = false
 	if v.ViolationCounts[rule]++; v.ViolationCounts[rule] <= maxExamplesPerRule {
 		v.Examples = append(v.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
@@ -66,7 +66,7 @@ func (v *Verdict) AddViolation(rule Rule, format string, arguments ...any) {
 }
 
 // HasWrongAnswer reports whether any rule other than RuleUnfinished was violated.
-func (v *Verdict) HasWrongAnswer() bool {
+func (v *Decision) HasWrongAnswer() bool {
 	for rule := range v.ViolationCounts {
 		if rule != RuleUnfinished {
 			return true
@@ -75,9 +75,9 @@ func (v *Verdict) HasWrongAnswer() bool {
 	return false
 }
 
-// Result holds the verdict and the loaded observations.
+// Result holds the decision and the loaded observations.
 type Result struct {
-	Verdict Verdict
+	Decision Decision
 	// Contracts and Reads have the indexes of the trace's index.
 	Contracts []Contract
 	Reads     []Read
@@ -86,7 +86,7 @@ type Result struct {
 	FeedRequestCount int
 	// AccountGroups holds the owner of each account that has a final balance.
 	AccountGroups []uint16
-	// FinalBalances has the indexes of the accounts. It is complete if the verdict passed and is not partial.
+	// FinalBalances has the indexes of the accounts. It is complete if the decision passed and is not partial.
 	FinalBalances []int64
 }
 
@@ -97,15 +97,15 @@ type checker struct {
 	index *trace.Index
 	// balances has the indexes of the accounts.
 	balances []finalBalance
-	// verdictMutex guards Verdict.
-	verdictMutex sync.Mutex
+	// decisionMutex guards Decision.
+	decisionMutex sync.Mutex
 }
 
 // Check loads the observation files in directories, one per player, and checks them against index.
 // It returns an error if a file cannot be read or parsed. Its time is O(n log n) in the trace's lines.
 func Check(ctx context.Context, index *trace.Index, directories []string, options Options) (*Result, error) {
 	c := &checker{Options: options, ctx: ctx, index: index}
-	c.Verdict = Verdict{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
+	c.Decision = Decision{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
 	c.AccountGroups = make([]uint16, index.AccountNames.Len())
 	c.FinalBalances = make([]int64, index.AccountNames.Len())
 	if err := c.loadDirectories(directories); err != nil {
@@ -116,16 +116,16 @@ func Check(ctx context.Context, index *trace.Index, directories []string, option
 	}
 	c.checkKeysAreDistinct()
 	c.checkLinesExist()
-	if !c.Verdict.IsPartial {
+	if !c.Decision.IsPartial {
 		c.checkAccounts()
 	}
 	return &c.Result, context.Cause(ctx)
 }
 
 func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
-	c.verdictMutex.Lock()
-	defer c.verdictMutex.Unlock()
-	c.Verdict.AddViolation(rule, format, arguments...)
+	c.decisionMutex.Lock()
+	defer c.decisionMutex.Unlock()
+	c.Decision.AddViolation(rule, format, arguments...)
 }
 
 func (c *checker) reportContract(rule Rule, contractIndex int, format string, arguments ...any) {

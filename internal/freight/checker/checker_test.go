@@ -59,7 +59,7 @@ var validRun = map[string]string{
 }
 
 // checkEditedRun applies pairs of old and new text to validRun. Each old text must occur exactly once.
-func checkEditedRun(t *testing.T, options Options, hasTimestamps bool, edits ...string) Verdict {
+func checkEditedRun(t *testing.T, options Options, hasTimestamps bool, edits ...string) Decision {
 	t.Helper()
 	files := maps.Clone(validRun)
 	for index := 0; index < len(edits); index += 2 {
@@ -92,17 +92,17 @@ func checkEditedRun(t *testing.T, options Options, hasTimestamps bool, edits ...
 	if err != nil {
 		t.Fatal(err)
 	}
-	return result.Verdict
+	return result.Decision
 }
 
-func assertViolation(t *testing.T, verdict Verdict, rule Rule, text string) {
+func assertViolation(t *testing.T, decision Decision, rule Rule, text string) {
 	t.Helper()
-	for _, example := range verdict.Examples {
-		if !verdict.Passed && strings.HasPrefix(example, string(rule)+": ") && strings.Contains(example, text) {
+	for _, example := range decision.Examples {
+		if !decision.Passed && strings.HasPrefix(example, string(rule)+": ") && strings.Contains(example, text) {
 			return
 		}
 	}
-	t.Errorf("expected a violation of %q with %q; got %q", rule, text, verdict.Examples)
+	t.Errorf("expected a violation of %q with %q; got %q", rule, text, decision.Examples)
 }
 
 const (
@@ -132,8 +132,8 @@ func TestCheckAcceptsLegitimateRuns(t *testing.T) {
 		"forged quote": {`"aborted:escrow_exceeded"`, `"aborted:quote_failed"`, `"price":106`, `"price":106,"invalid_signature":true`},
 	} {
 		for _, hasTimestamps := range []bool{true, false} {
-			if verdict := checkEditedRun(t, Options{}, hasTimestamps, edits...); !verdict.Passed {
-				t.Errorf("%s: %q", name, verdict.Examples)
+			if decision := checkEditedRun(t, Options{}, hasTimestamps, edits...); !decision.Passed {
+				t.Errorf("%s: %q", name, decision.Examples)
 			}
 		}
 	}
@@ -202,17 +202,17 @@ func TestTimestampsExposeReadsWithinBounds(t *testing.T) {
 func TestNonIdempotentFeedAllowsOneRequest(t *testing.T) {
 	options := Options{IsFeedNonIdempotent: true}
 	assertViolation(t, checkEditedRun(t, options, true), RuleFetch, "more than once")
-	verdict := checkEditedRun(t, options, true,
+	decision := checkEditedRun(t, options, true,
 		`{"at_ms":103,"contract":"proved","idempotency_key":"k1"}`, "", `"aborted:escrow_exceeded"`, `"aborted:quote_failed"`)
-	if !verdict.Passed {
-		t.Errorf("%q", verdict.Examples)
+	if !decision.Passed {
+		t.Errorf("%q", decision.Examples)
 	}
 }
 
 func TestUnfinishedContractIsNoWrongAnswer(t *testing.T) {
-	verdict := checkEditedRun(t, Options{}, true, `"committed","started_ms":5,"finished_ms":420,"payout":340,"timestamp":22`, `"suspended","started_ms":5`)
-	if verdict.Passed || verdict.HasWrongAnswer() {
-		t.Errorf("the verdict is %+v", verdict)
+	decision := checkEditedRun(t, Options{}, true, `"committed","started_ms":5,"finished_ms":420,"payout":340,"timestamp":22`, `"suspended","started_ms":5`)
+	if decision.Passed || decision.HasWrongAnswer() {
+		t.Errorf("the verdict is %+v", decision)
 	}
 }
 

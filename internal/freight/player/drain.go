@@ -61,7 +61,7 @@ func (p *Player) newDueTest(now trace.Time) func() bool {
 }
 
 // areEscrowsCovered reports whether each shipper's balance covers its open contracts. If one does not,
-// an abort with insufficient_funds is still on its way, although no event has made it due.
+// an abort with insufficient_funds is still in flight, although no event has made it due.
 func (p *Player) areEscrowsCovered(ctx context.Context) bool {
 	escrows := map[int32]uint64{}
 	for contractIndex := range p.Index.Contracts.Len() {

@@ -124,8 +124,8 @@ func TestGeneratedRacesRaiseNoFalseAlarm(t *testing.T) {
 	for shardCount, maxDelay := range map[int]time.Duration{1: 10 * time.Millisecond, 2: 300 * time.Millisecond, 3: time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			result := playAndCheck(t, newFakeCluster(maxDelay), generator.NewSource(options), shardCount, nil)
-			if !result.Verdict.Passed {
-				t.Errorf("%d players: %q", shardCount, result.Verdict.Examples)
+			if !result.Decision.Passed {
+				t.Errorf("%d players: %q", shardCount, result.Decision.Examples)
 			}
 			outcomes := strings.Join(listOutcomes(result), " ")
 			for _, expected := range []string{"committed", "suspended", "deadline", "cancelled", "insufficient_funds", "escrow_exceeded"} {
@@ -147,8 +147,8 @@ func TestDependentWritesKeepTraceOrder(t *testing.T) {
 		cluster := newFakeCluster(time.Millisecond)
 		cluster.startDelay = time.Second
 		result := playAndCheck(t, cluster, newTextSource(text), 1, nil)
-		if outcomes := fmt.Sprint(listOutcomes(result)); !result.Verdict.Passed || outcomes != "[suspended aborted:cancelled committed]" {
-			t.Errorf("the outcomes are %s, and the violations %q", outcomes, result.Verdict.Examples)
+		if outcomes := fmt.Sprint(listOutcomes(result)); !result.Decision.Passed || outcomes != "[suspended aborted:cancelled committed]" {
+			t.Errorf("the outcomes are %s, and the violations %q", outcomes, result.Decision.Examples)
 		}
 	})
 }
@@ -170,8 +170,8 @@ func TestDifferingAnswersAreRecorded(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := newFakeCluster(time.Millisecond)
 			cluster.editLookup = func(transaction *client.Transaction) { transaction.Status = status }
-			if verdict := playAndCheck(t, cluster, newTextSource(text), 1, nil).Verdict; verdict.ViolationCounts[checker.RuleAgreement] != 1 {
-				t.Errorf("%s after committed: %q", status, verdict.Examples)
+			if decision := playAndCheck(t, cluster, newTextSource(text), 1, nil).Decision; decision.ViolationCounts[checker.RuleAgreement] != 1 {
+				t.Errorf("%s after committed: %q", status, decision.Examples)
 			}
 		})
 	}
@@ -183,8 +183,8 @@ func TestOutageEndsRunAndLeavesCompleteOutput(t *testing.T) {
 		cluster := newFakeCluster(time.Millisecond)
 		result := playAndCheck(t, cluster, newTextSource(text), 1, func() { cluster.runLocked(func() { cluster.isUnavailable = true }) })
 		// The contract, the read and both accounts are unanswered.
-		if verdict := result.Verdict; verdict.HasWrongAnswer() || verdict.ViolationCounts[checker.RuleUnfinished] != 4 {
-			t.Errorf("%q", verdict.Examples)
+		if decision := result.Decision; decision.HasWrongAnswer() || decision.ViolationCounts[checker.RuleUnfinished] != 4 {
+			t.Errorf("%q", decision.Examples)
 		}
 	})
 }
@@ -197,8 +197,8 @@ func TestReadIsRetriedAcrossOutage(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			cluster.runLocked(func() { cluster.isUnavailable = false })
 		})
-		if !result.Verdict.Passed || result.Reads[0].ReceivedAt < 5*trace.Second {
-			t.Errorf("the read was received at %v: %q", result.Reads[0].ReceivedAt, result.Verdict.Examples)
+		if !result.Decision.Passed || result.Reads[0].ReceivedAt < 5*trace.Second {
+			t.Errorf("the read was received at %v: %q", result.Reads[0].ReceivedAt, result.Decision.Examples)
 		}
 	})
 }
@@ -210,7 +210,7 @@ func TestCreateAccountsIsIdempotentAndRefusesUsedCluster(t *testing.T) {
 			return newTestPlayer(t, cluster, newTextSource(text), trace.Shard{}).CreateAccounts(t.Context())
 		}
 		testkit.RequireNoError(t, createAccounts(accountLine))
-		if !playAndCheck(t, cluster, newTextSource(accountLine+formatContract("c", 10)), 1, nil).Verdict.Passed {
+		if !playAndCheck(t, cluster, newTextSource(accountLine+formatContract("c", 10)), 1, nil).Decision.Passed {
 			t.Error("the second creation changed the balance")
 		}
 		for text, expected := range map[string]string{

@@ -234,7 +234,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 		return nil, errors.Join(failure, err)
 	}
 	if unansweredWriteCount > 0 {
-		result.Verdict.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
+		result.Decision.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
 	runSummary := summary.NewSummary(r.Index, result, r.samples)
 	runSummary.Restarts, runSummary.AttestedByAllPercent = r.restarts, r.attestations.getPercent()

@@ -27,13 +27,13 @@ type Summary struct {
 	// Passed means that the check passed and that there is no Error.
 	Passed bool `json:"passed"`
 	// Error is why the run itself failed.
-	Error            string          `json:"error,omitzero"`
-	Check            checker.Verdict `json:"check"`
-	ContractCount    int             `json:"contracts"`
-	OutcomeCounts    map[string]int  `json:"outcomes"`
-	FeedRequestCount int             `json:"feed_requests"`
-	Steady           SteadyPhase     `json:"steady"`
-	Latency          Latencies       `json:"latency_ms"`
+	Error            string           `json:"error,omitzero"`
+	Check            checker.Decision `json:"check"`
+	ContractCount    int              `json:"contracts"`
+	OutcomeCounts    map[string]int   `json:"outcomes"`
+	FeedRequestCount int              `json:"feed_requests"`
+	Steady           SteadyPhase      `json:"steady"`
+	Latency          Latencies        `json:"latency_ms"`
 	// LongestCommitGaps has the longest time without a commit in the steady phase, by home group.
 	LongestCommitGaps []trace.Time `json:"longest_commit_gap_ms"`
 	Bursts            []Burst      `json:"bursts,omitzero"`
@@ -93,7 +93,7 @@ type Second struct {
 // NewSummary summarizes a checked run. samples may be empty.
 func NewSummary(index *trace.Index, result *checker.Result, samples []Sample) *Summary {
 	s := &Summary{
-		Version: formatVersion, Passed: result.Verdict.Passed, Check: result.Verdict,
+		Version: formatVersion, Passed: result.Decision.Passed, Check: result.Decision,
 		ContractCount: len(result.Contracts), OutcomeCounts: map[string]int{}, FeedRequestCount: result.FeedRequestCount,
 	}
 	var firstReadyAt trace.Time

@@ -51,7 +51,7 @@ type Client struct {
 
 var _ platform.Fetcher = (*Client)(nil)
 
-// call is one request on its way through a worker and, if its reply is signed, a verification queue.
+// call is one request in flight through a worker and, if its reply is signed, a verification queue.
 type call struct {
 	request platform.FetchRequest
 	result  platform.FetchResult

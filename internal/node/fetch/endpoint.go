@@ -15,7 +15,7 @@ import (
 
 const (
 	// idleCheckInterval closes a connection after two to four idle seconds. That is below the keep-alive
-	// timeout of most servers, so a server rarely closes a connection while a request is on its way.
+	// timeout of most servers, so a server rarely closes a connection while a request is in flight.
 	idleCheckInterval = 2 * time.Second
 	// maxPipelineBytes keeps several requests within a socket's buffers, so that their write cannot wait
 	// for a server that itself waits until its replies are read.

@@ -97,7 +97,7 @@ func (w metricWriter) writeCounts(counts replica.Counts) {
 		}
 	}
 	w.writeCounter("reprise_term_changes_total", "New terms in which this node applied an entry.", counts.TermChangeCount)
-	w.writeCounter("reprise_replay_dissents_total", "Replays on this node that differed from the log.", counts.DissentCount)
+	w.writeCounter("reprise_replay_dissents_total", "Replays on this node that differed from the log.", counts.MismatchCount)
 	w.writeHistogram("reprise_log_commit_duration_seconds", "Time from the proposal of a log entry until the leader has applied it.",
 		counts.Activity.LogCommitLatency)
 	w.writeHistogram("reprise_outcome_latency_seconds", "Time from a transaction's start or last resumption to its outcome, from a weighted sample.",

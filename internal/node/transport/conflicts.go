@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// conflictLifetime exceeds the interval at which a leader probes a group that does not answer.
-	conflictLifetime = 3 * time.Second
+	// conflictTimeout exceeds the interval at which a leader probes a group that does not answer.
+	conflictTimeout  = 3 * time.Second
 	maxConflictCount = 256
 )
 
@@ -43,7 +43,7 @@ func (t *Transport) ListTopologyConflicts() (conflicts []topology.Conflict) {
 	t.conflicts.mutex.Lock()
 	defer t.conflicts.mutex.Unlock()
 	for _, entry := range t.conflicts.entries {
-		if time.Since(entry.time) < conflictLifetime {
+		if time.Since(entry.time) < conflictTimeout {
 			conflicts = append(conflicts, entry.Conflict)
 		}
 	}

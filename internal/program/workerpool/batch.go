@@ -41,8 +41,8 @@ type job struct {
 	queuedAt      time.Time
 }
 
-// isAlone reports whether a failure of the job proves its task to be the cause.
-func (j *job) isAlone() bool { return j.isolated && j.taskCount == 1 }
+// isSingleTask reports whether a failure of the job proves its task to be the cause.
+func (j *job) isSingleTask() bool { return j.isolated && j.taskCount == 1 }
 
 func (j *job) getBatchIndex(jobIndex int) int {
 	if j.batchIndexes == nil {

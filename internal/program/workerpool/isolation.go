@@ -23,8 +23,8 @@ type unansweredTask struct {
 
 // recoverJobLocked continues a job whose worker has ended.
 func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
-	if j.isAlone() {
-		p.judgeSuspectLocked(j, exit)
+	if j.isSingleTask() {
+		p.classifyIsolatedExitLocked(j, exit)
 		return
 	}
 	tasks := j.listUnansweredTasks()
@@ -52,8 +52,8 @@ func (p *Pool) recoverJobLocked(j *job, exit exitReport) {
 	p.deliverResultsLocked(j.batch)
 }
 
-// judgeSuspectLocked handles the end of a worker that executed one task alone.
-func (p *Pool) judgeSuspectLocked(j *job, exit exitReport) {
+// classifyIsolatedExitLocked handles the end of a worker that executed one task alone.
+func (p *Pool) classifyIsolatedExitLocked(j *job, exit exitReport) {
 	if exit.failure != nil {
 		task := j.listUnansweredTasks()[0].header
 		p.config.Logger.Warn("a task exhausted its worker", "executable", j.executable.path,
@@ -115,7 +115,7 @@ func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isol
 	switch {
 	case !isolated:
 		e.queue = slices.Insert(e.queue, 0, j)
-	case j.isAlone():
+	case j.isSingleTask():
 		p.isolationQueue = append(p.isolationQueue, j)
 	default:
 		// A group may consist of ordinary tasks, and occupies a worker only briefly.

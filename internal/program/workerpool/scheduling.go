@@ -106,7 +106,7 @@ func (p *Pool) maintainWorkers() {
 
 // getHeartbeatTimeout lets a task that runs alone exceed the CPU limit even if it starves the watchdog.
 func (p *Pool) getHeartbeatTimeout(j *job) time.Duration {
-	if j.isAlone() {
+	if j.isSingleTask() {
 		return p.config.HeartbeatTimeout + 2*p.config.CPULimit
 	}
 	return p.config.HeartbeatTimeout

@@ -51,7 +51,7 @@ func (w *worker) sendJob() {
 func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
 	ctx, kill := context.WithCancelCause(context.Background())
 	w := &worker{executable: e, isolated: isolatedJob != nil, job: isolatedJob, kill: kill}
-	w.settings = p.config.getSettings(w.isolated && isolatedJob.isAlone())
+	w.settings = p.config.getSettings(w.isolated && isolatedJob.isSingleTask())
 	workers, workerCount := p.getWorkerListLocked(w)
 	*workers = append(*workers, w)
 	*workerCount++

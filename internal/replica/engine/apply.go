@@ -92,7 +92,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Migrations, s.migrateTransaction)
 	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
-	applyPrefetched(s, entry.Verdicts, s.prefetchVerdicts, s.applyVerdict)
+	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
 	s.continueWakeUps(int(entry.WakeBudget))
 	s.fireTimers(int(entry.TimerBudget))

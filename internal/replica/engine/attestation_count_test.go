@@ -12,8 +12,8 @@ func TestResultCountsFullyAttestedCommits(t *testing.T) {
 		c.startTransaction("deposit", settlement.DepositProgram, settlement.Deposit{Account: "shipper", Amount: 1}, 0)
 		count := 0
 		for range 10 {
-			for _, verdict := range c.next[0].Verdicts {
-				verdict.Attesters = attesters
+			for _, decision := range c.next[0].Decisions {
+				decision.Attesters = attesters
 			}
 			c.runRound()
 			count += c.states[0].result.FullyAttestedCommitCount

@@ -12,8 +12,8 @@ import (
 const (
 	// A record that no entry has used for one to two sweepIntervals leaves the cache.
 	sweepInterval = 12
-	// maxSpareRecords bounds the memory that a burst leaves behind.
-	maxSpareRecords = 2048
+	// maxFreeRecords bounds the memory that a burst leaves behind.
+	maxFreeRecords = 2048
 )
 
 // recordHeader is embedded in each record of a numberedTable.
@@ -35,8 +35,8 @@ type numberedRecord[T any] interface {
 	decodeFields(encoded []byte)
 	appendEncoding(buffer []byte) []byte
 	getHeader() *recordHeader
-	// isDormant reports whether the record will probably not be used in the next few entries.
-	isDormant(*State) bool
+	// isCold reports whether the record will probably not be used in the next few entries.
+	isCold(*State) bool
 	// writeIndexes updates the containers that are derived from the record, when it is written or deleted.
 	writeIndexes(*State)
 }
@@ -49,8 +49,8 @@ type numberedRecord[T any] interface {
 type numberedTable[T any, P numberedRecord[T]] struct {
 	table  memory.Table
 	cached numbermap.Map[T]
-	// residents lists the cached records and those evicted since the last sweep. spare is for reuse.
-	residents, spare []P
+	// cachedRecords lists the cached records and those evicted since the last sweep. freeList is for reuse.
+	cachedRecords, freeList []P
 	// touched lists the records that were used since the end of the previous entry.
 	touched    []P
 	prefetched []P
@@ -66,9 +66,9 @@ func (t *numberedTable[T, P]) getCacheKey(number uint64) uint64 {
 
 // createRecord adds a record under a number that is not in use.
 func (t *numberedTable[T, P]) createRecord(number uint64) (record P) {
-	if count := len(t.spare); count > 0 {
-		record, t.spare = t.spare[count-1], t.spare[:count-1]
-		memory.Prefetch((*T)(t.spare[:count][max(0, count-3)]))
+	if count := len(t.freeList); count > 0 {
+		record, t.freeList = t.freeList[count-1], t.freeList[:count-1]
+		memory.Prefetch((*T)(t.freeList[:count][max(0, count-3)]))
 		var zero T
 		*record = zero
 	} else {
@@ -77,7 +77,7 @@ func (t *numberedTable[T, P]) createRecord(number uint64) (record P) {
 	*record.getHeader() = recordHeader{Number: number, modified: true, isTouched: true, isRecent: true}
 	record.initializeFields()
 	t.cached.Put(t.getCacheKey(number), record)
-	t.residents, t.touched = append(t.residents, record), append(t.touched, record)
+	t.cachedRecords, t.touched = append(t.cachedRecords, record), append(t.touched, record)
 	return record
 }
 
@@ -160,10 +160,10 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 	if t.entryCount++; t.entryCount%sweepInterval != 0 {
 		return
 	}
-	for _, record := range t.residents {
+	for _, record := range t.cachedRecords {
 		memory.Prefetch(record.getHeader())
 	}
-	t.residents = slices.DeleteFunc(t.residents, func(record P) bool {
+	t.cachedRecords = slices.DeleteFunc(t.cachedRecords, func(record P) bool {
 		header := record.getHeader()
 		if !header.isEvicted && (header.isRecent || header.isTouched) {
 			header.isRecent = false
@@ -172,32 +172,32 @@ func (t *numberedTable[T, P]) beginEntry(s *State) {
 		if !header.isEvicted {
 			t.evictRecord(s, record)
 		}
-		if len(t.spare) < maxSpareRecords {
-			t.spare = append(t.spare, record)
+		if len(t.freeList) < maxFreeRecords {
+			t.freeList = append(t.freeList, record)
 		}
 		return true
 	})
-	if len(t.residents) == 0 && cap(t.residents) > maxSpareRecords {
-		t.residents, t.touched, t.cached = nil, nil, numbermap.Map[T]{}
+	if len(t.cachedRecords) == 0 && cap(t.cachedRecords) > maxFreeRecords {
+		t.cachedRecords, t.touched, t.cached = nil, nil, numbermap.Map[T]{}
 	}
 }
 
-// endEntry evicts the deleted and the dormant records while they are still in the processor's cache.
+// endEntry evicts the deleted and the cold records while they are still in the processor's cache.
 func (t *numberedTable[T, P]) endEntry(s *State) {
 	var key numberKey
-	leaving := t.touched[:0]
+	evicted := t.touched[:0]
 	for _, record := range t.touched {
 		header := record.getHeader()
 		header.isTouched = false
-		if header.deleted || record.isDormant(s) {
-			leaving = append(leaving, record)
+		if header.deleted || record.isCold(s) {
+			evicted = append(evicted, record)
 			if header.stored || !header.deleted {
 				t.table.AddPrefetch(key.encodeKey(header.Number))
 			}
 		}
 	}
 	t.table.Prefetch()
-	for _, record := range leaving {
+	for _, record := range evicted {
 		t.evictRecord(s, record)
 	}
 	t.touched = truncateSlice(t.touched)
@@ -205,7 +205,7 @@ func (t *numberedTable[T, P]) endEntry(s *State) {
 
 // flushCache makes the table exact. It is called between entries.
 func (t *numberedTable[T, P]) flushCache(s *State) {
-	for _, record := range t.residents {
+	for _, record := range t.cachedRecords {
 		if !record.getHeader().isEvicted {
 			t.writeBack(s, record)
 		}

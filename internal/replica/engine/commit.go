@@ -67,25 +67,25 @@ func (t *Transaction) awaitParticipants() {
 }
 
 func (s *State) requestReplay(number uint64) {
-	if t := s.transactions.findRecord(number); t != nil && t.NeedsVerdict() {
+	if t := s.transactions.findRecord(number); t != nil && t.NeedsDecision() {
 		s.result.Replays = append(s.result.Replays, t)
 	}
 }
 
-func (s *State) applyVerdict(verdict *enginepb.Verdict) {
-	if verdict.FetchOperation != nil && s.GetFormatVersion() >= formatversion.FetchAttestations {
-		s.applyFetchMismatch(verdict)
+func (s *State) applyDecision(decision *enginepb.Decision) {
+	if decision.FetchOperation != nil && s.GetFormatVersion() >= formatversion.FetchAttestations {
+		s.applyFetchMismatch(decision)
 		return
 	}
-	t := s.modifyUndecided(verdict.Transaction)
+	t := s.modifyUndecided(decision.Transaction)
 	if t == nil || t.Phase != phaseFinished {
 		return
 	}
-	if verdict.Mismatch != "" {
-		s.abortTransaction(t, abortcode.ReplayMismatch, verdict.Mismatch)
+	if decision.Mismatch != "" {
+		s.abortTransaction(t, abortcode.ReplayMismatch, decision.Mismatch)
 		return
 	}
-	t.Ending.Attesters = verdict.Attesters
+	t.Ending.Attesters = decision.Attesters
 	if failure := t.Ending.Failure; failure != nil {
 		message := failure.Message
 		if t.Ending.Diagnostic != "" {

@@ -105,7 +105,7 @@ func (t *counterTable) loadSlot(address []byte) *counterSlot {
 	return slot
 }
 
-// writeBack hashes the slot as it is now, so damage in memory makes getHash differ for good.
+// writeBack hashes the slot as it is now, so damage in memory makes getHash differ permanently.
 func (t *counterTable) writeBack(slot *counterSlot) {
 	if slot.current == slot.stored {
 		return

@@ -87,7 +87,7 @@ func (s *State) buildRoutes() {
 	}
 }
 
-// GetExclusion returns the replica whose dissent is ignored, or nil. The caller must not modify it.
+// GetExclusion returns the replica whose mismatch is ignored, or nil. The caller must not modify it.
 func (s *State) GetExclusion() *enginepb.Exclusion { return s.root.Exclusion }
 
 func (s *State) setExclusion(exclusion *enginepb.Exclusion) {

@@ -78,17 +78,17 @@ func TestRetainedPublicationServesLaterWaiter(t *testing.T) {
 	})
 }
 
-func TestNoCommitWithoutVerdictAndDeadlineReleasesFunds(t *testing.T) {
+func TestNoCommitWithoutDecisionAndDeadlineReleasesFunds(t *testing.T) {
 	runWithGroupCounts(t, func(c *cluster) {
 		c.depositFunds("shipper", 100)
-		c.withholdVerdicts = true
+		c.withholdDecisions = true
 		c.startContract("unattested", "shipper", "", second)
 		c.sendProof("unattested", "carrier")
 		c.runUntilIdle()
 		c.requireOutcome("unattested", "")
 
 		// This reservation would fail, so it waits for the prepared transaction.
-		c.withholdVerdicts = false
+		c.withholdDecisions = false
 		c.startContract("next", "shipper", "", 0)
 		c.sendProof("next", "carrier")
 		c.runUntilIdle()

@@ -81,10 +81,10 @@ func (s *State) modifyFetch(number uint64, operationID uint32) (*Transaction, *e
 	return t, t.FindPending(operationID)
 }
 
-func (s *State) applyFetchMismatch(verdict *enginepb.Verdict) {
-	t, pending := s.modifyFetch(verdict.Transaction, verdict.GetFetchOperation())
+func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
+	t, pending := s.modifyFetch(decision.Transaction, decision.GetFetchOperation())
 	if pending != nil {
-		s.abortTransaction(t, abortcode.ReplayMismatch, verdict.Mismatch)
+		s.abortTransaction(t, abortcode.ReplayMismatch, decision.Mismatch)
 	}
 }
 

@@ -40,9 +40,9 @@ type cluster struct {
 	logs     [][][]byte
 	time     int64
 	outcomes map[string]string
-	// isCutOff holds groups whose chunks are not delivered. withholdVerdicts stops certification.
-	isCutOff         map[int]bool
-	withholdVerdicts bool
+	// isCutOff holds groups whose chunks are not delivered. withholdDecisions stops certification.
+	isCutOff          map[int]bool
+	withholdDecisions bool
 	// formatVersion is the least version of each entry. checksInvariants calls CheckInvariants after each.
 	formatVersion    uint32
 	checksInvariants bool
@@ -157,8 +157,8 @@ func (c *cluster) applyNext(group int) {
 		})
 	}
 	for _, t := range result.Replays {
-		if !c.withholdVerdicts {
-			next.Verdicts = append(next.Verdicts, &enginepb.Verdict{Transaction: t.Number, Attesters: 0b111})
+		if !c.withholdDecisions {
+			next.Decisions = append(next.Decisions, &enginepb.Decision{Transaction: t.Number, Attesters: 0b111})
 		}
 	}
 	var block historypb.Block

@@ -25,11 +25,11 @@ func newSleepingCluster(t testing.TB, transactionCount int) *cluster {
 func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	const transactionCount = 500
 	c := newSleepingCluster(t, transactionCount-1)
-	// This one waits for its verdict, and exists only in the cache.
-	c.withholdVerdicts = true
+	// This one waits for its decision, and exists only in the cache.
+	c.withholdDecisions = true
 	c.depositFunds("account", 1)
 	s := c.states[0]
-	residentCount := len(s.transactions.residents)
+	residentCount := len(s.transactions.cachedRecords)
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
 		var ids []string
 		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
@@ -47,7 +47,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids), transactionCount)
 		}
 	}
-	if count := len(s.transactions.residents); count != residentCount {
+	if count := len(s.transactions.cachedRecords); count != residentCount {
 		t.Errorf("the cache has %d records, expected %d", count, residentCount)
 	}
 }

@@ -20,14 +20,14 @@ func IsFetch(operation *enginepb.PendingOperation) bool { return operation.Kind 
 
 func (t *Transaction) writeIndexes(s *State) {
 	item := memory.Item{Key: workTransaction, Rank: t.Number}
-	if t.IsRunnable() || t.NeedsVerdict() || slices.ContainsFunc(t.Pending, IsFetch) {
+	if t.IsRunnable() || t.NeedsDecision() || slices.ContainsFunc(t.Pending, IsFetch) {
 		s.leaderWork.Insert(item)
 	} else if t.stored {
 		s.leaderWork.Delete(item)
 	}
 }
 
-// ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a verdict, and
+// ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a decision, and
 // the sequences of the scheduled starts.
 func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
 	s.transactions.flushCache(s)

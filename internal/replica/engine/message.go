@@ -29,7 +29,7 @@ type orderedIndex interface {
 
 func isTopic(address []byte) bool { return keyspace.GetKind(address) == keyspace.Topic }
 
-func (m *storedMessage) isDormant(*State) bool { return m.Listed && !m.Waking }
+func (m *storedMessage) isCold(*State) bool { return m.Listed && !m.Waking }
 
 func (*storedMessage) writeIndexes(*State) {}
 
@@ -121,9 +121,9 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	}
 }
 
-// settleMessage lists, unlists or deletes a message according to its expiry and its consumers. While a
+// updateMessageIndex lists, unlists or deletes a message according to its expiry and its consumers. While a
 // wake-up runs, the message stays as it is, so that it remains available to the waiters that preceded it.
-func (s *State) settleMessage(m *storedMessage) {
+func (s *State) updateMessageIndex(m *storedMessage) {
 	if m.Waking {
 		return
 	}
@@ -192,7 +192,7 @@ func (s *State) tryReceive(p *participation, h *hold) (isGranted, isDeferred boo
 			continue
 		}
 		s.grantMessage(p, h, &c, m)
-		s.settleMessage(m)
+		s.updateMessageIndex(m)
 		return true, false
 	}
 	return false, isDeferred
@@ -256,7 +256,7 @@ func (s *State) releaseMessage(sequence uint64, consumed bool) {
 			return
 		}
 	}
-	s.settleMessage(m)
+	s.updateMessageIndex(m)
 }
 
 // HasWaiter reports whether a transaction waits for a message on address, or a group subscribes to it.

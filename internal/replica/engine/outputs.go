@@ -23,7 +23,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	buffer := binary.LittleEndian.AppendUint64(s.encodeBuffer[:0], stateHash)
 	// These counts differ on a replica that voids a step that the others accept.
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(r.Runnable))), uint64(len(r.Replays)))
-	// A step has just verified the other replays. A damaged copy must not count as a dissent, which would abort.
+	// A step has just verified the other replays. A damaged copy must not count as a mismatch, which would abort.
 	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
 		hash := HashTransaction(s.HashExecutionOf(r.Replays[i]), r.Replays[i].Ending.Completion)
 		buffer = append(buffer, hash[:]...)

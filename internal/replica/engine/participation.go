@@ -50,8 +50,8 @@ func (p *participation) initializeFields() {
 	p.holds, p.effects = p.holdPointers[:0], p.effectStorage[:0]
 }
 
-// isDormant holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
-func (p *participation) isDormant(s *State) bool {
+// isCold holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
+func (p *participation) isCold(s *State) bool {
 	if p.prepareTimestamp != 0 || len(p.holds) == 0 {
 		return false
 	}

@@ -70,9 +70,9 @@ func (s *State) prefetchFetchReplies(replies []*enginepb.FetchReply) {
 	s.prefetchRecords()
 }
 
-func (s *State) prefetchVerdicts(verdicts []*enginepb.Verdict) {
-	for _, verdict := range verdicts {
-		s.addWaiterPrefetch(newReference(s.group, verdict.Transaction))
+func (s *State) prefetchDecisions(decisions []*enginepb.Decision) {
+	for _, decision := range decisions {
+		s.addWaiterPrefetch(newReference(s.group, decision.Transaction))
 	}
 	s.prefetchRecords()
 }

@@ -16,7 +16,7 @@ func (s *State) GetHistoryPosition() (sequence, hash uint64) {
 type Usage struct {
 	OpenTransactionCount int
 	// ParticipationCount counts the transactions of any group that hold or wait for keys of this one, and
-	// LeaderWorkCount those that wait for a step, a fetch or a verdict.
+	// LeaderWorkCount those that wait for a step, a fetch or a decision.
 	ParticipationCount, LeaderWorkCount int
 	// RecordBytes is the size of the records of all tables, including MessageBytes and OutboxBytes.
 	RecordBytes, MessageBytes, OutboxBytes int

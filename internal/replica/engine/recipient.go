@@ -24,7 +24,7 @@ func (s *State) queryRecipient(m *storedMessage, keyPartIndex uint32) {
 	}
 	if int(keyPartIndex) >= len(keyParts) {
 		m.HasDefaultTtl = false
-		s.settleMessage(m)
+		s.updateMessageIndex(m)
 		return
 	}
 	query := &enginepb.RecipientQuery{Message: m.Number, KeyPartIndex: keyPartIndex, KeyPart: keyParts[keyPartIndex]}

@@ -19,7 +19,7 @@ func TestChildInheritsOnlyForAsLongAsTheSourceCanHaveRun(t *testing.T) {
 			tx.Start(reprise.StartRequest{ID: id, Program: "deposit"})
 			return 0, nil
 		}))
-		c.withholdVerdicts, c.formatVersion = true, formatversion.StartReservations
+		c.withholdDecisions, c.formatVersion = true, formatversion.StartReservations
 		c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 		c.runUntilIdle()
 		for group, state := range c.states {

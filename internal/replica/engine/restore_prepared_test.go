@@ -25,7 +25,7 @@ func TestChildOfParentThatFinishedBeforeBackupMayHaveRunInSource(t *testing.T) {
 					}
 					c.isCutOff[childGroup] = !c.isCutOff[childGroup]
 				}
-				c.withholdVerdicts, c.formatVersion, c.isCutOff[childGroup] = true, version, true
+				c.withholdDecisions, c.formatVersion, c.isCutOff[childGroup] = true, version, true
 				c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 				completeStage(stages[0])
 				completeStage(stages[1])

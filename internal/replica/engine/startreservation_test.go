@@ -14,14 +14,14 @@ import (
 
 const parentGroup, childGroup = 0, 1
 
-// prepareParent returns a cluster in which a parent without a verdict has sent PREPARE to its child's home.
+// prepareParent returns a cluster in which a parent without a decision has sent PREPARE to its child's home.
 func prepareParent(t *testing.T, parentVersion, childVersion uint32) (c *cluster, parentID string) {
 	c, parentID = newCluster(t, 2), findIDWithHome("parent", parentGroup)
 	c.runtime = execution.NewRuntime(reprise.NewProgram("parent", func(tx *reprise.Tx, childID string) (int, error) {
 		tx.Start(reprise.StartRequest{ID: childID, Program: "deposit"})
 		return 0, nil
 	}))
-	c.checksInvariants, c.withholdVerdicts, c.formatVersion = true, true, 0
+	c.checksInvariants, c.withholdDecisions, c.formatVersion = true, true, 0
 	c.next[parentGroup].FormatVersion, c.next[childGroup].FormatVersion = parentVersion, childVersion
 	c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 	c.runUntilIdle()
@@ -30,7 +30,7 @@ func prepareParent(t *testing.T, parentVersion, childVersion uint32) (c *cluster
 
 func (c *cluster) certifyParent(id string) {
 	number, _ := c.states[parentGroup].FindTransactionNumber(id)
-	c.next[parentGroup].Verdicts = []*enginepb.Verdict{{Transaction: number, Attesters: 0b111}}
+	c.next[parentGroup].Decisions = []*enginepb.Decision{{Transaction: number, Attesters: 0b111}}
 	c.runUntilIdle()
 }
 

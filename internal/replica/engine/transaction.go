@@ -77,14 +77,14 @@ func (t *Transaction) IsRunnable() bool { return !t.deleted && t.Phase == phaseR
 // IsSuspended reports whether the transaction waits for the answer to an operation.
 func (t *Transaction) IsSuspended() bool { return !t.deleted && t.Phase == phaseRunning && !t.Runnable }
 
-func (t *Transaction) isDormant(*State) bool {
+func (t *Transaction) isCold(*State) bool {
 	return t.IsSuspended() && !slices.ContainsFunc(t.Pending, func(operation *enginepb.PendingOperation) bool {
 		return operation.Kind != operationSelect
 	})
 }
 
-// NeedsVerdict reports whether the program has ended and its replays have not been judged.
-func (t *Transaction) NeedsVerdict() bool {
+// NeedsDecision reports whether the program has ended and its replays have not been judged.
+func (t *Transaction) NeedsDecision() bool {
 	return !t.deleted && t.Phase == phaseFinished && t.Ending.Attesters == 0
 }
 
@@ -360,7 +360,7 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 const noGroup = -1
 
 // sendReleases follows the operation's request in each stream, so it also undoes a grant whose answer
-// is still on its way.
+// is still in flight.
 func (s *State) sendReleases(t *Transaction, id uint32, groups []uint32, exceptGroup int) {
 	for _, group := range groups {
 		if int(group) != exceptGroup {

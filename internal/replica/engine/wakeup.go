@@ -61,7 +61,7 @@ func (s *State) queueTurn(message, position uint64) {
 
 func (s *State) endWakeUp(m *storedMessage) {
 	m.Waking, m.FirstDeferredPosition, m.modified = false, 0, true
-	s.settleMessage(m)
+	s.updateMessageIndex(m)
 }
 
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {

@@ -24,8 +24,8 @@ const (
 	// maxSampleDelay bounds the time that a usable sample may have spent in queues.
 	maxSampleDelay = time.Second
 	// slowMargin exceeds the distance by which the sample of a correct clock can trail the log.
-	slowMargin     = maxSampleDelay + 2*tolerance
-	sampleLifetime = 5 * time.Second
+	slowMargin    = maxSampleDelay + 2*tolerance
+	sampleTimeout = 5 * time.Second
 	// The monotonic advance is slower than real time by 1/slewDivisor, so that drift cannot accumulate
 	// and a time that is ahead converges.
 	slewDivisor = 100
@@ -125,7 +125,7 @@ func (c *Clock) getFloor(now time.Duration) int64 {
 func (c *Clock) readClocks(now time.Duration, ownTime int64, assumedDelay time.Duration, readings []int64) []int64 {
 	readings = append(readings, ownTime)
 	for _, p := range c.peers {
-		if age := now - p.localTime; p.time != 0 && age <= sampleLifetime {
+		if age := now - p.localTime; p.time != 0 && age <= sampleTimeout {
 			readings = append(readings, p.time+(age+min(p.maxDelay, assumedDelay)).Microseconds())
 		}
 	}

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	maxRecentDissents = 1024
+	maxRecentMismatches = 1024
 
-	// The parts of the error message of a mismatch, which is the only durable record of a dissent.
-	mismatchPrefix     = "the replay differs on "
-	dissenterFormat    = "replica %v: "
-	dissentSeparator   = "; "
-	attestersSeparator = "; the logged execution is attested by ["
+	// The parts of the error message of a mismatch, which is the only durable record of a mismatch.
+	mismatchPrefix           = "the replay differs on "
+	mismatchingReplicaFormat = "replica %v: "
+	mismatchSeparator        = "; "
+	attestersSeparator       = "; the logged execution is attested by ["
 )
 
 // Attestations is the answer of each replica for one transaction, by slot.
@@ -31,43 +31,43 @@ func (a *Attestations) setAnswer(slot int, state reprisev1.AttestationState, det
 	a[slot].State, a[slot].Detail = state, strings.Clone(detail)
 }
 
-type recentDissent struct {
+type recentMismatch struct {
 	hash        engine.Digest
 	slot        int
 	description string
 }
 
-func (v *verdictCollector) rememberDissents(r *round, slot int) {
-	for _, dissent := range r.attestations[slot].Dissents {
-		if int(dissent.Position) < len(r.candidates) {
-			kept := v.dissents[max(0, len(v.dissents)+1-maxRecentDissents):]
-			v.dissents = append(kept, recentDissent{r.candidates[dissent.Position].hash, slot, strings.Clone(dissent.Description)})
+func (v *decisionCollector) rememberMismatches(r *round, slot int) {
+	for _, mismatch := range r.attestations[slot].Mismatches {
+		if int(mismatch.Position) < len(r.candidates) {
+			kept := v.mismatches[max(0, len(v.mismatches)+1-maxRecentMismatches):]
+			v.mismatches = append(kept, recentMismatch{r.candidates[mismatch.Position].hash, slot, strings.Clone(mismatch.Description)})
 		}
 	}
 }
 
-func (r *round) describeDissent(slot, position int) string {
-	for _, dissent := range r.attestations[slot].Dissents {
-		if int(dissent.Position) == position {
-			return dissent.Description
+func (r *round) describeMismatch(slot, position int) string {
+	for _, mismatch := range r.attestations[slot].Mismatches {
+		if int(mismatch.Position) == position {
+			return mismatch.Description
 		}
 	}
 	return "its input or record differs"
 }
 
-func (v *verdictCollector) describeMismatch(
-	matching, dissenting slotSet, describeDissent func(slot int) string,
+func (v *decisionCollector) describeMismatch(
+	matching, mismatching slotSet, describeMismatch func(slot int) string,
 ) string {
 	var agreeing, reasons []string
 	for slot := range platform.GroupSize {
 		node := platform.NodeID{Group: v.Self.Group, Slot: slot}
 		if matching.containsSlot(slot) {
 			agreeing = append(agreeing, node.String())
-		} else if dissenting.containsSlot(slot) {
-			reasons = append(reasons, fmt.Sprintf(dissenterFormat, node)+describeDissent(slot))
+		} else if mismatching.containsSlot(slot) {
+			reasons = append(reasons, fmt.Sprintf(mismatchingReplicaFormat, node)+describeMismatch(slot))
 		}
 	}
-	return mismatchPrefix + strings.Join(reasons, dissentSeparator) + attestersSeparator + strings.Join(agreeing, " ") + "]"
+	return mismatchPrefix + strings.Join(reasons, mismatchSeparator) + attestersSeparator + strings.Join(agreeing, " ") + "]"
 }
 
 // parseMismatch is the inverse of describeMismatch. It ignores any other message.
@@ -76,10 +76,10 @@ func (a *Attestations) parseMismatch(group int, message string) {
 	if !strings.HasPrefix(message, mismatchPrefix) || end < len(mismatchPrefix) {
 		return
 	}
-	reasons, agreeing := dissentSeparator+message[len(mismatchPrefix):end], strings.Fields(strings.TrimSuffix(message[end+len(attestersSeparator):], "]"))
+	reasons, agreeing := mismatchSeparator+message[len(mismatchPrefix):end], strings.Fields(strings.TrimSuffix(message[end+len(attestersSeparator):], "]"))
 	for slot := platform.GroupSize - 1; slot >= 0; slot-- {
 		node := platform.NodeID{Group: group, Slot: slot}
-		marker := dissentSeparator + fmt.Sprintf(dissenterFormat, node)
+		marker := mismatchSeparator + fmt.Sprintf(mismatchingReplicaFormat, node)
 		if slices.Contains(agreeing, node.String()) {
 			a.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
 		} else if start := strings.LastIndex(reasons, marker); start >= 0 {
@@ -89,21 +89,21 @@ func (a *Attestations) parseMismatch(group int, message string) {
 	}
 }
 
-// GetPendingAttestations returns the answers so far for a transaction that waits for its verdict.
+// GetPendingAttestations returns the answers so far for a transaction that waits for its decision.
 func (l *Leader) GetPendingAttestations(transaction uint64) (answers Attestations) {
-	for _, index := range slices.Sorted(maps.Keys(l.verdicts.rounds)) {
-		r := l.verdicts.rounds[index]
+	for _, index := range slices.Sorted(maps.Keys(l.decisions.rounds)) {
+		r := l.decisions.rounds[index]
 		position := slices.IndexFunc(r.candidates, func(c candidate) bool { return c.transaction == transaction })
 		if position < 0 {
 			continue
 		}
-		matching, dissenting := r.countAttestations(position)
+		matching, mismatching := r.countAttestations(position)
 		for slot := range platform.GroupSize {
 			switch {
 			case matching.containsSlot(slot):
 				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ATTESTED, "")
-			case dissenting.containsSlot(slot):
-				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, r.describeDissent(slot, position))
+			case mismatching.containsSlot(slot):
+				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, r.describeMismatch(slot, position))
 			case r.counted.containsSlot(slot):
 				answers.setAnswer(slot, reprisev1.AttestationState_ATTESTATION_STATE_ABSTAINED, "its replay could not run to the end")
 			case r.answered.containsSlot(slot):
@@ -115,14 +115,14 @@ func (l *Leader) GetPendingAttestations(transaction uint64) (answers Attestation
 }
 
 // GetDecidedAttestations returns the answers for the transaction with the given hash, from the attesters of its
-// verdict or else from its errorMessage, and from the dissents that this Leader remembers.
+// decision or else from its errorMessage, and from the mismatches that this Leader remembers.
 func (l *Leader) GetDecidedAttestations(hash engine.Digest, attesters uint32, errorMessage string) (answers Attestations) {
 	for slot := range answers {
 		answers[slot].State = reprisev1.AttestationState_ATTESTATION_STATE_ABSENT
 	}
-	for _, dissent := range l.verdicts.dissents {
-		if dissent.hash == hash {
-			answers.setAnswer(dissent.slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, dissent.description)
+	for _, mismatch := range l.decisions.mismatches {
+		if mismatch.hash == hash {
+			answers.setAnswer(mismatch.slot, reprisev1.AttestationState_ATTESTATION_STATE_DISSENTED, mismatch.description)
 		}
 	}
 	for slot := range answers {

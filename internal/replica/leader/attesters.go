@@ -12,8 +12,8 @@ import (
 const (
 	// lagSmoothing is the weight of the average against a new sample of a replica's lag.
 	lagSmoothing = 16
-	// lagLifetime is for how long measured lags count. On a quiet group they say nothing about the next commit.
-	lagLifetime = 2 * time.Second
+	// lagTimeout is for how long measured lags count. On a quiet group they say nothing about the next commit.
+	lagTimeout = 2 * time.Second
 	// allowedRoundTrips covers the attestation's own round trip, and as much again for jitter or a repeated append.
 	allowedRoundTrips = 2
 )
@@ -28,12 +28,12 @@ type Member struct {
 
 func (m Member) isHealthy() bool { return m.SkipReason == reprisev1.SkipReason_SKIP_REASON_UNSPECIFIED }
 
-// attesterSet decides whose attestations a verdict waits for, and for how long. A lag is the time by which an
+// attesterSet decides whose attestations a decision waits for, and for how long. A lag is the time by which an
 // attestation follows those of the majority. Each limit on it grows with the replica's round trip, so distance
 // alone never makes a replica slow.
 type attesterSet struct {
-	attestationWait time.Duration
-	attesters       [platform.GroupSize]attester
+	attestationTimeout time.Duration
+	attesters          [platform.GroupSize]attester
 }
 
 type attester struct {
@@ -43,19 +43,19 @@ type attester struct {
 	isOverdue bool
 }
 
-// getTimeout returns the lag at which a verdict stops waiting for a replica.
+// getTimeout returns the lag at which a decision stops waiting for a replica.
 func (s *attesterSet) getTimeout(slot int) time.Duration {
-	return s.attestationWait + allowedRoundTrips*s.attesters[slot].RoundTrip
+	return s.attestationTimeout + allowedRoundTrips*s.attesters[slot].RoundTrip
 }
 
 func (s *attesterSet) getMaxNormalLag(slot int) time.Duration {
-	return s.getTimeout(slot) - s.attestationWait/2
+	return s.getTimeout(slot) - s.attestationTimeout/2
 }
 
 // updateMember forgets the lags of a replica that is down or catching up, so that it is awaited as soon as it is back.
 func (s *attesterSet) updateMember(slot int, member Member, now time.Duration) {
 	a := &s.attesters[slot]
-	if !member.isHealthy() || now-a.sampleTime > lagLifetime {
+	if !member.isHealthy() || now-a.sampleTime > lagTimeout {
 		*a = attester{}
 	}
 	a.Member = member
@@ -103,7 +103,7 @@ func (s *attesterSet) listSkipped(exclusion *enginepb.Exclusion) (list []*repris
 	return list
 }
 
-// ListSkippedReplicas returns the replicas whose attestations a verdict does not wait for.
+// ListSkippedReplicas returns the replicas whose attestations a decision does not wait for.
 func (l *Leader) ListSkippedReplicas() []*reprisev1.SkippedReplica {
-	return l.verdicts.attesters.listSkipped(l.State.GetExclusion())
+	return l.decisions.attesters.listSkipped(l.State.GetExclusion())
 }

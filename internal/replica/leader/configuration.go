@@ -27,9 +27,9 @@ func (l *Leader) SetConfiguration(agreed *enginepb.Configuration) {
 	}
 }
 
-// SetAttestationWait replaces Settings.AttestationWait.
+// SetAttestationWait replaces Settings.AttestationTimeout.
 func (l *Leader) SetAttestationWait(wait time.Duration) {
-	l.Settings.AttestationWait, l.verdicts.attesters.attestationWait = wait, wait
+	l.Settings.AttestationTimeout, l.decisions.attesters.attestationTimeout = wait, wait
 }
 
 func (w *configurationWriter) hasChange(state *engine.State) bool {

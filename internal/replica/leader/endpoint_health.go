@@ -13,8 +13,8 @@ import (
 const (
 	// minOutageDuration is how long all attempts must have failed before an endpoint counts as failing.
 	minOutageDuration = 5 * time.Second
-	// faultLifetime is how long a fault is reported after its last occurrence. It spans several metric scrapes.
-	faultLifetime = time.Minute
+	// faultTimeout is how long a fault is reported after its last occurrence. It spans several metric scrapes.
+	faultTimeout = time.Minute
 	// faultLogInterval limits the warnings about one fault of one endpoint.
 	faultLogInterval = 10 * time.Second
 )
@@ -33,7 +33,7 @@ const (
 	EndpointFaultCount
 )
 
-// faultSeries holds the occurrences of one fault that were less than faultLifetime apart.
+// faultSeries holds the occurrences of one fault that were less than faultTimeout apart.
 type faultSeries struct {
 	count                            int
 	firstTime, lastTime, nextLogTime time.Duration
@@ -56,7 +56,7 @@ func (f *fetchScheduler) recordResult(queue *endpointQueue, result platform.Fetc
 
 func (f *fetchScheduler) recordFault(queue *endpointQueue, fault EndpointFault, cause string) {
 	series, now := &queue.faults[fault], f.Loop.Now()
-	if series.count == 0 || now-series.lastTime >= faultLifetime {
+	if series.count == 0 || now-series.lastTime >= faultTimeout {
 		series.count, series.firstTime = 0, now
 	}
 	series.count, series.lastTime, series.lastCause = series.count+1, now, cause
@@ -77,7 +77,7 @@ func (f *fetchScheduler) logFault(queue *endpointQueue, fault EndpointFault) {
 // describeFault returns "" unless the endpoint has the fault at present.
 func (f *fetchScheduler) describeFault(queue *endpointQueue, fault EndpointFault) string {
 	series := &queue.faults[fault]
-	isRecent := series.count > 0 && f.Loop.Now()-series.lastTime < faultLifetime
+	isRecent := series.count > 0 && f.Loop.Now()-series.lastTime < faultTimeout
 	isUsable := f.getEndpoint(queue.name).Problem == ""
 	switch duration := series.lastTime - series.firstTime; {
 	case fault == EndpointMissing && isRecent && !isUsable:

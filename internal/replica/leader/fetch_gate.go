@@ -18,7 +18,7 @@ const (
 	fetchAttesterTimeout = 40 * time.Millisecond
 	// fetchReplayInterval is the time between the replay requests for one fetch.
 	fetchReplayInterval = 200 * time.Millisecond
-	// attesterPenalty is for how long other followers are preferred to one that was late or dissented.
+	// attesterPenalty is for how long other followers are preferred to one that was late or mismatched.
 	attesterPenalty = 2 * time.Second
 	// maxFetchReplayRequests applies to each queue in each tick.
 	maxFetchReplayRequests = 1024
@@ -26,7 +26,7 @@ const (
 
 // fetchGate holds each fetch until two replicas have issued its request, so that one diverging execution reaches no
 // endpoint. The leader's own step counts as one, and each entry selects a follower for the other. If that follower is
-// late or dissents, every replica is asked until the fetch is released or has ended.
+// late or mismatches, every replica is asked until the fetch is released or has ended.
 type fetchGate struct {
 	config *Config
 	// reportMismatch gets a fetch that is never released.
@@ -46,12 +46,12 @@ type fetchGate struct {
 type heldFetch struct {
 	job fetchJob
 	// index is the entry that issued the fetch, or zero if it is inherited.
-	index                          uint64
-	selected, matching, dissenting slotSet
-	// dissentHash is the request hash of the last dissenter. hasMixedDissents is set if two dissenters differ.
-	hasMixedDissents bool
-	dissentHash      uint64
-	lastDissentTime  time.Duration
+	index                           uint64
+	selected, matching, mismatching slotSet
+	// mismatchHash is the request hash of the last mismatching replica. hasMixedMismatches is set if two mismatching replicas differ.
+	hasMixedMismatches bool
+	mismatchHash       uint64
+	lastMismatchTime   time.Duration
 }
 
 type fetchTimer struct {
@@ -130,15 +130,15 @@ func (g *fetchGate) receiveAttestation(slot int, attestation *peerpb.FetchAttest
 // recordReplay counts only a replica's first answer, so that a nondeterministic program gets no further tries.
 func (g *fetchGate) recordReplay(slot int, key fetchKey, hash uint64) {
 	held, exists := g.held[key]
-	if !exists || (held.matching | held.dissenting).containsSlot(slot) {
+	if !exists || (held.matching | held.mismatching).containsSlot(slot) {
 		return
 	}
 	if hash == held.job.requestHash {
 		held.matching |= 1 << slot
 	} else {
-		held.hasMixedDissents = held.hasMixedDissents || (held.dissenting != 0 && hash != held.dissentHash)
-		held.dissenting |= 1 << slot
-		held.dissentHash, held.lastDissentTime = hash, g.config.Loop.Now()
+		held.hasMixedMismatches = held.hasMixedMismatches || (held.mismatching != 0 && hash != held.mismatchHash)
+		held.mismatching |= 1 << slot
+		held.mismatchHash, held.lastMismatchTime = hash, g.config.Loop.Now()
 	}
 	if held.matching.getCount() < fetchQuorum {
 		g.held[key] = held
@@ -181,12 +181,12 @@ func (g *fetchGate) fireTimers(timers *fifo.Queue[fetchTimer], now time.Duration
 
 // isRefuted waits for the remaining healthy replicas, since one may yet match, and an exclusion needs a majority.
 func (g *fetchGate) isRefuted(held heldFetch) bool {
-	if held.dissenting.getCount() < fetchQuorum {
+	if held.mismatching.getCount() < fetchQuorum {
 		return false
 	}
 	for slot := range platform.GroupSize {
-		if !(held.matching | held.dissenting).containsSlot(slot) && g.config.DescribeMember(slot).isHealthy() {
-			return g.lastTickTime-held.lastDissentTime >= replayRequestDelay+g.config.Settings.AttestationWait
+		if !(held.matching | held.mismatching).containsSlot(slot) && g.config.DescribeMember(slot).isHealthy() {
+			return g.lastTickTime-held.lastMismatchTime >= replayRequestDelay+g.config.Settings.AttestationTimeout
 		}
 	}
 	return true
@@ -199,7 +199,7 @@ func (g *fetchGate) requestReplays(held heldFetch, now time.Duration) {
 		if held.selected.containsSlot(slot) {
 			g.penaltyEndTimes[slot] = now + attesterPenalty
 		}
-		if !(held.matching | held.dissenting).containsSlot(slot) {
+		if !(held.matching | held.mismatching).containsSlot(slot) {
 			g.config.Peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, frame)
 		}
 	}

@@ -21,16 +21,16 @@ func (l *Leader) abortMismatchedFetch(held heldFetch) {
 		if t == nil {
 			return
 		}
-		mismatch := l.verdicts.describeMismatch(held.matching, held.dissenting, func(int) string {
+		mismatch := l.decisions.describeMismatch(held.matching, held.mismatching, func(int) string {
 			return fmt.Sprintf("the program does not issue the logged request to endpoint %q as operation %d",
 				job.queue.name, job.operation)
 		})
 		entry := &l.proposer.reserveBytes(len(mismatch)).entry
-		verdict := &enginepb.Verdict{Transaction: job.transaction, Mismatch: mismatch, FetchOperation: &job.operation}
-		entry.Verdicts = append(entry.Verdicts, verdict)
-		if held.matching.getCount() == 1 && held.dissenting.getCount() >= platform.Majority && !held.hasMixedDissents {
+		decision := &enginepb.Decision{Transaction: job.transaction, Mismatch: mismatch, FetchOperation: &job.operation}
+		entry.Decisions = append(entry.Decisions, decision)
+		if held.matching.getCount() == 1 && held.mismatching.getCount() >= platform.Majority && !held.hasMixedMismatches {
 			slot, index := bits.TrailingZeros32(uint32(held.matching)), cmp.Or(held.index, l.fetchGate.appliedIndex)
-			l.verdicts.exclusion.recordSoleDissent(slot, t.Deployment, index, xxh3.HashString(t.Program))
+			l.decisions.exclusion.recordSoleMismatch(slot, t.Deployment, index, xxh3.HashString(t.Program))
 		}
 	})
 }

@@ -38,7 +38,7 @@ type Log interface {
 
 // Settings are the operator's choices. Every field must be positive.
 type Settings struct {
-	AttestationWait     time.Duration
+	AttestationTimeout  time.Duration
 	BatchInterval       time.Duration
 	MaxOpenTransactions int
 	MaxBacklog          int
@@ -82,7 +82,7 @@ type Leader struct {
 	steps      stepScheduler
 	fetches    fetchScheduler
 	fetchGate  fetchGate
-	verdicts   verdictCollector
+	decisions  decisionCollector
 	streams    streamManager
 	reads      readServer
 	congestion congestionControl
@@ -100,7 +100,7 @@ func New(config Config) *Leader {
 	l.admission.attachLeader(l)
 	l.steps.attachLeader(l)
 	l.fetches.attachLeader(l)
-	l.verdicts.attachLeader(l)
+	l.decisions.attachLeader(l)
 	l.fetchGate = fetchGate{config: &l.Config, held: map[fetchKey]heldFetch{}, reportMismatch: l.abortMismatchedFetch}
 	l.streams.attachLeader(l)
 	l.reads.attachLeader(l)
@@ -113,7 +113,7 @@ func New(config Config) *Leader {
 		t := l.State.FindTransaction(number)
 		l.steps.scheduleStep(t)
 		l.backups.resumeFetches(t)
-		l.verdicts.requestReplay(number)
+		l.decisions.requestReplay(number)
 	}
 	for _, sequence := range scheduledStarts {
 		l.admission.admitScheduledStart(sequence)
@@ -137,7 +137,7 @@ func (l *Leader) handleTick() {
 	if now-l.proposer.lastProposeTime >= tickInterval {
 		l.fetches.renewCredit()
 	}
-	l.verdicts.handleTick(now)
+	l.decisions.handleTick(now)
 	l.fetchGate.handleTick(now)
 	l.streams.handleTick(now)
 	l.reads.handleTick(now)
@@ -160,7 +160,7 @@ func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engi
 	l.fetchGate.appliedIndex = index
 	l.fetches.handleApplied(entry, result)
 	l.fetchGate.reviewEarlyAttestations()
-	l.verdicts.handleApplied(index, entry, result, stateHash)
+	l.decisions.handleApplied(index, entry, result, stateHash)
 	l.streams.handleApplied()
 	l.reads.handleApplied(result)
 }
@@ -176,7 +176,7 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 			l.fetchGate.receiveAttestation(from.Slot, attestation)
 		}
 		for _, attestation := range frame.Attestations {
-			l.verdicts.receiveAttestation(from.Slot, attestation)
+			l.decisions.receiveAttestation(from.Slot, attestation)
 		}
 	} else {
 		l.backups.observeEpoch(frame.BackupEpoch)

@@ -69,7 +69,7 @@ func (l *Leader) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *r
 }
 
 // GetBacklog returns the two counts that Settings.MaxBacklog limits: the unfinished writes, and the transactions
-// that wait for a step or a verdict.
+// that wait for a step or a decision.
 func (l *Leader) GetBacklog() (writeCount, transactionCount int) {
 	return l.admission.writeCount, l.getBusyTransactionCount()
 }

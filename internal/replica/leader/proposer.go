@@ -149,7 +149,7 @@ func (l *Leader) CanDeferCommitIndex() bool {
 
 // getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
 func (l *Leader) getBusyTransactionCount() int {
-	return l.steps.getBacklog() + l.verdicts.undecidedCount
+	return l.steps.getBacklog() + l.decisions.undecidedCount
 }
 
 // getCommitDelay returns for how long the oldest proposed entry has been unapplied.

@@ -29,7 +29,7 @@ type Request struct {
 	done            func(*reprisev1.SubmitResponse)
 }
 
-// write is a start, a message or a cancellation on its way into the log.
+// write is a start, a message or a cancellation in flight into the log.
 type write struct {
 	// request and result are nil for a start that a program requests, which has one of the two sequences.
 	request                          *Request

@@ -23,9 +23,9 @@ const (
 	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
 	overlapDelay = 10 * time.Millisecond
 	retryDelay   = 100 * time.Millisecond
-	// downloadTolerance is how long an executable may be absent before that counts as a failure. A deployment
+	// downloadTimeout is how long an executable may be absent before that counts as a failure. A deployment
 	// needs only a majority of copies, so the other nodes download theirs while its tasks wait.
-	downloadTolerance = 30 * time.Second
+	downloadTimeout = 30 * time.Second
 	// batchTasksField is the field number of TaskBatch.tasks.
 	batchTasksField = 1
 )
@@ -242,7 +242,7 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
 
 // GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance,
-// or for longer than downloadTolerance if its executable is absent. It returns a machine fault at once, and for the
+// or for longer than downloadTimeout if its executable is absent. It returns a machine fault at once, and for the
 // duration of tolerance, because the executor has already made several attempts.
 func (q *Queue) GetFailure(tolerance time.Duration) error {
 	if q.machineFault != nil && q.config.Loop.Now()-q.machineFaultTime < tolerance {
@@ -250,7 +250,7 @@ func (q *Queue) GetFailure(tolerance time.Duration) error {
 	}
 	for _, d := range q.queues {
 		duration := q.config.Loop.Now() - d.failingSince
-		if d.failure != nil && duration > tolerance && (duration > downloadTolerance || !errors.Is(d.failure, errNotStored)) {
+		if d.failure != nil && duration > tolerance && (duration > downloadTimeout || !errors.Is(d.failure, errNotStored)) {
 			return d.failure
 		}
 	}

@@ -14,8 +14,8 @@ const (
 	slowClockMargin = 2 * time.Second
 	// clockSamplingTime is the time in which a leader samples the clock of a node that has returned.
 	clockSamplingTime = 500 * time.Millisecond
-	// clockSampleLifetime is for how long a peer may still use a reading from before a jump.
-	clockSampleLifetime = 6 * time.Second
+	// clockSampleTimeout is for how long a peer may still use a reading from before a jump.
+	clockSampleTimeout = 6 * time.Second
 )
 
 // clockState is what the time check needs to know about a node.
@@ -63,7 +63,7 @@ func (n *Node) getTimeAllowance() (allowance checker.TimeAllowance) {
 	for _, node := range c.groups[n.ID.Group] {
 		allowOffset(node.getClockOffset())
 		for _, past := range node.clock.pastOffsets {
-			if c.World.Now()-past.endTime <= clockSampleLifetime {
+			if c.World.Now()-past.endTime <= clockSampleTimeout {
 				allowOffset(past.offset)
 			}
 		}

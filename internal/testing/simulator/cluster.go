@@ -187,18 +187,18 @@ func (c *Cluster) WaitUntil(description string, condition func() bool) {
 	}, pollInterval)
 }
 
-// waitWhileBlocked runs until describeObstacle returns "".
-func (c *Cluster) waitWhileBlocked(describeObstacle func() string, interval time.Duration) {
+// waitWhileBlocked runs until describeReason returns "".
+func (c *Cluster) waitWhileBlocked(describeReason func() string, interval time.Duration) {
 	for deadline := c.World.Now() + livenessTimeout; ; c.World.RunFor(interval) {
-		obstacle := describeObstacle()
-		if obstacle == "" {
+		reason := describeReason()
+		if reason == "" {
 			return
 		}
 		if c.World.Now() >= deadline {
 			for _, node := range c.ListNodes() {
 				c.logEvent("final status", "status", node.GetStatus())
 			}
-			checker.Fail(checker.CheckLiveness, "after %v: %s", livenessTimeout, obstacle)
+			checker.Fail(checker.CheckLiveness, "after %v: %s", livenessTimeout, reason)
 		}
 	}
 }

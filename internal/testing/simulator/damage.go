@@ -9,8 +9,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-// latentDamageLifetime is when a process is restarted whose damage nothing has used, or has healed by an eviction.
-const latentDamageLifetime = 6 * time.Second
+// latentDamageTimeout is when a process is restarted whose damage nothing has used, or has healed by an eviction.
+const latentDamageTimeout = 6 * time.Second
 
 // Damage names a part of a replica's memory that DamageState changes.
 type Damage string
@@ -81,7 +81,7 @@ func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
 				n.state.GetStream(group).LastReceived += 1 + n.cluster.random.Uint64N(1000)
 			}
 		}
-		n.Post(latentDamageLifetime, n.Crash)
+		n.Post(latentDamageTimeout, n.Crash)
 	})
 }
 
@@ -113,7 +113,7 @@ func (n *Node) damageAccounts(damage Damage, damagedAccounts []string) {
 }
 
 func (n *Node) damageParticipations() {
-	for _, participation := range getField(reflect.ValueOf(n.state), "participations", "residents").Seq2() {
+	for _, participation := range getField(reflect.ValueOf(n.state), "participations", "cachedRecords").Seq2() {
 		for _, names := range [][2]string{{"holds", "amount"}, {"effects", "delta"}} {
 			for _, element := range getField(participation, names[0]).Seq2() {
 				amount := getField(element, names[1])
@@ -125,7 +125,7 @@ func (n *Node) damageParticipations() {
 
 // damageTransactions changes copies of the fields, which share memory with log entries.
 func (n *Node) damageTransactions(damage Damage) {
-	for _, t := range getField(reflect.ValueOf(n.state), "transactions", "residents").Interface().([]*engine.Transaction) {
+	for _, t := range getField(reflect.ValueOf(n.state), "transactions", "cachedRecords").Interface().([]*engine.Transaction) {
 		switch {
 		case damage == DamagedInputs:
 			t.Input = n.flipBit(slices.Clone(t.Input))

@@ -181,11 +181,11 @@ func (n *Node) checkStopCause(cause error) {
 	}
 }
 
-// Vouch stops the process and states, as an operator would, that its disk is current.
-func (n *Node) Vouch() error {
+// MarkDiskCurrent stops the process and states, as an operator would, that its disk is current.
+func (n *Node) MarkDiskCurrent() error {
 	n.cluster.logEvent("operator vouches", "node", n.ID)
 	n.Crash()
-	return consensus.Vouch(consensus.Config{
+	return consensus.MarkDiskCurrent(consensus.Config{
 		ClusterID: clusterID, Self: n.ID, FileSystem: n.GetFileSystem(), Directory: dataDirectory,
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 	})

@@ -113,7 +113,7 @@ func (f *faultInjector) scheduleFault() {
 // entry reach some of the followers.
 func (f *faultInjector) injectAtEntry(hook *func(*Node, *enginepb.Entry), inject func(*faultInjector, *Node)) {
 	*hook = func(node *Node, entry *enginepb.Entry) {
-		if len(entry.Starts)+len(entry.Messages)+len(entry.Chunks)+len(entry.Steps)+len(entry.FetchClaims)+len(entry.Verdicts) == 0 || f.drawChance(0.5) {
+		if len(entry.Starts)+len(entry.Messages)+len(entry.Chunks)+len(entry.Steps)+len(entry.FetchClaims)+len(entry.Decisions) == 0 || f.drawChance(0.5) {
 			return
 		}
 		if *hook = nil; f.drawChance(0.4) {

@@ -102,12 +102,12 @@ func isHealthy(status *reprisev1.NodeStatus) bool {
 // waitUntilIdle runs until no client waits, the groups have no work, and all replicas are current voters.
 func (c *Cluster) waitUntilIdle() {
 	blockedTimes := make([]time.Duration, len(c.groups))
-	c.waitWhileBlocked(func() (obstacle string) {
+	c.waitWhileBlocked(func() (reason string) {
 		for group := range c.groups {
 			if blockedTimes[group] += pollInterval; !c.needsOperator(group) {
 				blockedTimes[group] = 0
 			} else if blockedTimes[group] >= operatorDelay {
-				c.vouchForIntactDisks(group)
+				c.markIntactDisksCurrent(group)
 				blockedTimes[group] = 0
 			}
 		}
@@ -139,12 +139,12 @@ func (c *Cluster) needsOperator(group int) bool {
 		slices.ContainsFunc(c.groups[group], func(node *Node) bool { return strings.Contains(node.GetStatus().Reason, "vouch") })
 }
 
-func (c *Cluster) vouchForIntactDisks(group int) {
+func (c *Cluster) markIntactDisksCurrent(group int) {
 	for _, node := range c.groups[group] {
 		if node.loss.isUnrecovered {
 			continue
 		}
-		if err := node.Vouch(); err != nil {
+		if err := node.MarkDiskCurrent(); err != nil {
 			checker.Fail(checker.CheckLiveness, "the operator cannot vouch for node %v: %v", node.ID, err)
 		}
 	}

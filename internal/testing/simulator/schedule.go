@@ -28,9 +28,9 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		GroupCount:   drawElement(random, 1, 1, 2, 2, 2, 3),
 		SegmentBytes: drawElement[int64](random, 8<<10, 16<<10, 32<<10),
 		Settings: topology.Settings{
-			AttestationWait:  topology.Duration(drawElement(random, 0, time.Millisecond, 10*time.Millisecond, 200*time.Millisecond)),
-			BatchInterval:    topology.Duration(drawElement(random, 0, 500*time.Microsecond, 10*time.Millisecond, 30*time.Millisecond)),
-			SnapshotLogBytes: drawElement[int64](random, 0, 512, 512, 2<<10, 8<<10),
+			AttestationTimeout: topology.Duration(drawElement(random, 0, time.Millisecond, 10*time.Millisecond, 200*time.Millisecond)),
+			BatchInterval:      topology.Duration(drawElement(random, 0, 500*time.Microsecond, 10*time.Millisecond, 30*time.Millisecond)),
+			SnapshotLogBytes:   drawElement[int64](random, 0, 512, 512, 2<<10, 8<<10),
 		},
 	}
 	// Format version 2 overlooks some collisions of address hashes, so no seed has both.

@@ -248,7 +248,7 @@ func (w *workload) readOnce(keys []*reprisev1.ReadKey) {
 	w.ReadAt(node, keys, func(*reprisev1.ReadResponse, *reprisev1.Error) {})
 }
 
-// readChanges reads each counter that a transaction has just changed. Its group may not have the verdict yet.
+// readChanges reads each counter that a transaction has just changed. Its group may not have the decision yet.
 func (w *workload) readChanges(outcome *reprisev1.Transaction) {
 	for _, change := range outcome.Audit.GetCounterChanges() {
 		w.readOnce([]*reprisev1.ReadKey{{Counter: change.Counter, Key: change.Key}})

@@ -8,8 +8,8 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
-// alarmLifetime is the documented time for which the alarm signature outlasts the last invalid reply.
-const alarmLifetime = time.Minute
+// alarmTimeout is the documented time for which the alarm signature outlasts the last invalid reply.
+const alarmTimeout = time.Minute
 
 // hasSignatureAlarm recognizes the alarm by its text, because a node status has no kinds. The second text is that of
 // the previous release.
@@ -23,7 +23,7 @@ func (x *index) sortStatuses() []*record.Status {
 	return sortByTime(x.Statuses, func(status *record.Status) record.Time { return status.Received })
 }
 
-// checkSignatureAlarmRaised requires that a serving leader has the alarm if it has rejected a reply within alarmLifetime.
+// checkSignatureAlarmRaised requires that a serving leader has the alarm if it has rejected a reply within alarmTimeout.
 // A reply counts as that leader's if it was requested after the leader served, and no later term has been reported.
 func checkSignatureAlarmRaised(x *index, v *Verdict) {
 	rejections := sortByTime(slices.DeleteFunc(slices.Clone(x.transactions), func(t *transaction) bool {
@@ -46,7 +46,7 @@ func checkSignatureAlarmRaised(x *index, v *Verdict) {
 		}
 		t := latestRejections[group]
 		if t != nil && servingSince[term] < t.fetches[0].Received && t.outcome.Received.Add(reportAge) < status.Sent &&
-			status.Received < t.fetches[0].Received.Add(alarmLifetime-reportAge) {
+			status.Received < t.fetches[0].Received.Add(alarmTimeout-reportAge) {
 			v.require(hasSignatureAlarm(status), "leader %v has the alarms %q at %v, but %s aborted with invalid_signature at %v",
 				status.Node, status.Alarms, status.Sent, t.id, t.outcome.Received)
 		}
@@ -81,7 +81,7 @@ func checkAlarmsEnd(x *index, v *Verdict) {
 		}
 		times := invalidReplies[status.Node.Group]
 		count, _ := slices.BinarySearch(times, status.Received)
-		if count == 0 || times[count-1].Add(alarmLifetime+SettlingTime) < status.Sent {
+		if count == 0 || times[count-1].Add(alarmTimeout+SettlingTime) < status.Sent {
 			v.addViolation("node %v has the alarms %q at %v without a recent invalid reply", status.Node, status.Alarms, status.Sent)
 		}
 		if demotion, found := demotions[*status.Node]; found && demotion.Add(reportAge) < status.Sent {

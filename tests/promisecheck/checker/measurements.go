@@ -32,7 +32,7 @@ type sample struct {
 	description string
 }
 
-func judgeSamples(v *Verdict, samples []sample, limit time.Duration) {
+func evaluateSamples(v *Verdict, samples []sample, limit time.Duration) {
 	var durations []time.Duration
 	for _, sample := range samples {
 		v.require(sample.duration <= limit, "%s: %v exceeds the limit of %v", sample.description, sample.duration, limit)
@@ -75,7 +75,7 @@ func measureFailover(x *index, v *Verdict, kind record.FaultKind, limit time.Dur
 		}
 		samples = append(samples, sample{firstCommit.Sub(fault.Began), fmt.Sprintf("%s at %v", fault.Name, fault.Began)})
 	}
-	judgeSamples(v, samples, limit)
+	evaluateSamples(v, samples, limit)
 }
 
 // isPlainContract reports whether t is a contract without hazards that was suspended when the Go client
@@ -114,7 +114,7 @@ func measureFollowerLatency(x *index, v *Verdict) {
 			samples = append(samples, sample{getPercentile(latencies, 99), fmt.Sprintf("p99 of %d contracts, %s at %v", len(latencies), fault.Name, fault.Began)})
 		}
 	}
-	judgeSamples(v, samples, 100*time.Millisecond)
+	evaluateSamples(v, samples, 100*time.Millisecond)
 }
 
 // measureDeadlineLateness measures from a deadline until its abort is reported, while no fault other
@@ -128,5 +128,5 @@ func measureDeadlineLateness(x *index, v *Verdict) {
 			samples = append(samples, sample{t.outcome.Received.Sub(deadline), fmt.Sprintf("%s at %v", t.id, deadline)})
 		}
 	}
-	judgeSamples(v, samples, clockTolerance)
+	evaluateSamples(v, samples, clockTolerance)
 }

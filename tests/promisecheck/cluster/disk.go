@@ -32,8 +32,8 @@ func (n *Node) formatDisk(clusterBackupDirectory string) error {
 	return err
 }
 
-// Vouch declares that the disk has lost no data.
-func (n *Node) Vouch() error { return n.runCommand("node", "vouch") }
+// MarkDiskCurrent declares that the disk has lost no data.
+func (n *Node) MarkDiskCurrent() error { return n.runCommand("node", "vouch") }
 
 // SimulateReboot removes the runtime directory, as a reboot does.
 func (n *Node) SimulateReboot() error { return os.RemoveAll(n.getPath(runtimeDirectory)) }

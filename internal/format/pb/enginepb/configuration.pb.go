@@ -94,9 +94,9 @@ type Configuration struct {
 	// How long results and records are kept. It is positive.
 	Retention int64 `protobuf:"varint,2,opt,name=retention,proto3" json:"retention,omitempty"`
 	// How long a leader that has a majority of attestations waits for a healthy replica. It is positive.
-	AttestationWait int64 `protobuf:"varint,3,opt,name=attestation_wait,json=attestationWait,proto3" json:"attestation_wait,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AttestationTimeout int64 `protobuf:"varint,3,opt,name=attestation_timeout,json=attestationTimeout,proto3" json:"attestation_timeout,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -143,9 +143,9 @@ func (x *Configuration) GetRetention() int64 {
 	return 0
 }
 
-func (x *Configuration) GetAttestationWait() int64 {
+func (x *Configuration) GetAttestationTimeout() int64 {
 	if x != nil {
-		return x.AttestationWait
+		return x.AttestationTimeout
 	}
 	return 0
 }
@@ -272,11 +272,11 @@ const file_reprise_engine_v1_configuration_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vgroup_count\x18\x02 \x01(\rR\n" +
 	"groupCount\x12\x16\n" +
-	"\x06groups\x18\x03 \x01(\fR\x06groups\"\x9e\x01\n" +
+	"\x06groups\x18\x03 \x01(\fR\x06groups\"\xa4\x01\n" +
 	"\rConfiguration\x12D\n" +
 	"\tendpoints\x18\x01 \x03(\v2&.reprise.engine.v1.EndpointDeclarationR\tendpoints\x12\x1c\n" +
-	"\tretention\x18\x02 \x01(\x03R\tretention\x12)\n" +
-	"\x10attestation_wait\x18\x03 \x01(\x03R\x0fattestationWait\"\xae\x02\n" +
+	"\tretention\x18\x02 \x01(\x03R\tretention\x12/\n" +
+	"\x13attestation_timeout\x18\x03 \x01(\x03R\x12attestationTimeout\"\xae\x02\n" +
 	"\x13EndpointDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1e\n" +

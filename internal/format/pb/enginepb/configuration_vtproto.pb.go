@@ -99,8 +99,8 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AttestationWait != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttestationWait))
+	if m.AttestationTimeout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttestationTimeout))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -254,8 +254,8 @@ func (m *Configuration) SizeVT() (n int) {
 	if m.Retention != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Retention))
 	}
-	if m.AttestationWait != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttestationWait))
+	if m.AttestationTimeout != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttestationTimeout))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -513,9 +513,9 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttestationWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestationTimeout", wireType)
 			}
-			m.AttestationWait = 0
+			m.AttestationTimeout = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -525,7 +525,7 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AttestationWait |= int64(b&0x7F) << shift
+				m.AttestationTimeout |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1031,9 +1031,9 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttestationWait", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttestationTimeout", wireType)
 			}
-			m.AttestationWait = 0
+			m.AttestationTimeout = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1043,7 +1043,7 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AttestationWait |= int64(b&0x7F) << shift
+				m.AttestationTimeout |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

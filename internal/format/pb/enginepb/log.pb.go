@@ -213,7 +213,7 @@ type Entry struct {
 	Steps                   []*Step       `protobuf:"bytes,13,rep,name=steps,proto3" json:"steps,omitempty"`
 	Migrations              []*Migration  `protobuf:"bytes,30,rep,name=migrations,proto3" json:"migrations,omitempty"`
 	FetchClaims             []*FetchClaim `protobuf:"bytes,14,rep,name=fetch_claims,json=fetchClaims,proto3" json:"fetch_claims,omitempty"`
-	Verdicts                []*Verdict    `protobuf:"bytes,15,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Decisions               []*Decision   `protobuf:"bytes,15,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Finished transactions that every replica replays again.
 	ReplayRequests []uint64 `protobuf:"varint,16,rep,packed,name=replay_requests,json=replayRequests,proto3" json:"replay_requests,omitempty"`
 	// How many due timers fire, and how many waiters of mass wake-ups are visited.
@@ -388,9 +388,9 @@ func (x *Entry) GetFetchClaims() []*FetchClaim {
 	return nil
 }
 
-func (x *Entry) GetVerdicts() []*Verdict {
+func (x *Entry) GetDecisions() []*Decision {
 	if x != nil {
-		return x.Verdicts
+		return x.Decisions
 	}
 	return nil
 }
@@ -753,7 +753,7 @@ func (x *Migration) GetCancellationDisabled() bool {
 	return false
 }
 
-// Exclusion names the one replica whose dissent is ignored for some deployments.
+// Exclusion names the one replica whose mismatch is ignored for some deployments.
 // It is cleared by an empty list.
 type Exclusion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1906,8 +1906,8 @@ func (x *Step) GetInputHash() uint32 {
 	return 0
 }
 
-// Verdict reports the attestations of a finished transaction.
-type Verdict struct {
+// Decision reports the attestations of a finished transaction.
+type Decision struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// Bit i is set if the replica in slot i attested the transaction hash.
@@ -1921,20 +1921,20 @@ type Verdict struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Verdict) Reset() {
-	*x = Verdict{}
+func (x *Decision) Reset() {
+	*x = Decision{}
 	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Verdict) String() string {
+func (x *Decision) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Verdict) ProtoMessage() {}
+func (*Decision) ProtoMessage() {}
 
-func (x *Verdict) ProtoReflect() protoreflect.Message {
+func (x *Decision) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_engine_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1946,33 +1946,33 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
-func (*Verdict) Descriptor() ([]byte, []int) {
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Verdict) GetTransaction() uint64 {
+func (x *Decision) GetTransaction() uint64 {
 	if x != nil {
 		return x.Transaction
 	}
 	return 0
 }
 
-func (x *Verdict) GetAttesters() uint32 {
+func (x *Decision) GetAttesters() uint32 {
 	if x != nil {
 		return x.Attesters
 	}
 	return 0
 }
 
-func (x *Verdict) GetMismatch() string {
+func (x *Decision) GetMismatch() string {
 	if x != nil {
 		return x.Mismatch
 	}
 	return ""
 }
 
-func (x *Verdict) GetFetchOperation() uint32 {
+func (x *Decision) GetFetchOperation() uint32 {
 	if x != nil && x.FetchOperation != nil {
 		return *x.FetchOperation
 	}
@@ -1983,7 +1983,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa2\f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa5\f\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2005,8 +2005,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"migrations\x18\x1e \x03(\v2\x1c.reprise.engine.v1.MigrationR\n" +
 	"migrations\x12@\n" +
-	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x126\n" +
-	"\bverdicts\x18\x0f \x03(\v2\x1a.reprise.engine.v1.VerdictR\bverdicts\x12'\n" +
+	"\ffetch_claims\x18\x0e \x03(\v2\x1d.reprise.engine.v1.FetchClaimR\vfetchClaims\x129\n" +
+	"\tdecisions\x18\x0f \x03(\v2\x1b.reprise.engine.v1.DecisionR\tdecisions\x12'\n" +
 	"\x0freplay_requests\x18\x10 \x03(\x04R\x0ereplayRequests\x12!\n" +
 	"\ftimer_budget\x18\x11 \x01(\rR\vtimerBudget\x12\x1f\n" +
 	"\vwake_budget\x18\x12 \x01(\rR\n" +
@@ -2144,8 +2144,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\fR\bprogress\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
 	"\n" +
-	"input_hash\x18\x06 \x01(\aR\tinputHash\"\xa7\x01\n" +
-	"\aVerdict\x12 \n" +
+	"input_hash\x18\x06 \x01(\aR\tinputHash\"\xa8\x01\n" +
+	"\bDecision\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +
 	"\bmismatch\x18\x03 \x01(\tR\bmismatch\x12,\n" +
@@ -2217,7 +2217,7 @@ var file_reprise_engine_v1_log_proto_goTypes = []any{
 	(*FetchReply)(nil),          // 20: reprise.engine.v1.FetchReply
 	(*FetchClaim)(nil),          // 21: reprise.engine.v1.FetchClaim
 	(*Step)(nil),                // 22: reprise.engine.v1.Step
-	(*Verdict)(nil),             // 23: reprise.engine.v1.Verdict
+	(*Decision)(nil),            // 23: reprise.engine.v1.Decision
 	(*ShardMap)(nil),            // 24: reprise.engine.v1.ShardMap
 	(*Configuration)(nil),       // 25: reprise.engine.v1.Configuration
 	(*StartCheck)(nil),          // 26: reprise.engine.v1.StartCheck
@@ -2239,7 +2239,7 @@ var file_reprise_engine_v1_log_proto_depIdxs = []int32{
 	22, // 7: reprise.engine.v1.Entry.steps:type_name -> reprise.engine.v1.Step
 	6,  // 8: reprise.engine.v1.Entry.migrations:type_name -> reprise.engine.v1.Migration
 	21, // 9: reprise.engine.v1.Entry.fetch_claims:type_name -> reprise.engine.v1.FetchClaim
-	23, // 10: reprise.engine.v1.Entry.verdicts:type_name -> reprise.engine.v1.Verdict
+	23, // 10: reprise.engine.v1.Entry.decisions:type_name -> reprise.engine.v1.Decision
 	3,  // 11: reprise.engine.v1.Entry.backup_cut:type_name -> reprise.engine.v1.BackupCut
 	4,  // 12: reprise.engine.v1.Entry.resumption:type_name -> reprise.engine.v1.Resumption
 	24, // 13: reprise.engine.v1.Entry.shard_map:type_name -> reprise.engine.v1.ShardMap

@@ -233,9 +233,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if len(m.Verdicts) > 0 {
-		for iNdEx := len(m.Verdicts) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Verdicts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Decisions) > 0 {
+		for iNdEx := len(m.Decisions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Decisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1712,7 +1712,7 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Verdict) MarshalVT() (dAtA []byte, err error) {
+func (m *Decision) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1725,12 +1725,12 @@ func (m *Verdict) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Verdict) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Decision) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1809,10 +1809,10 @@ func (m *Entry) ResetVT() {
 			mm.Reset()
 		}
 		f9 := m.FetchClaims[:0]
-		for _, mm := range m.Verdicts {
+		for _, mm := range m.Decisions {
 			mm.Reset()
 		}
-		f10 := m.Verdicts[:0]
+		f10 := m.Decisions[:0]
 		f11 := m.ReplayRequests[:0]
 		f12 := m.RandomSeed[:0]
 		for _, mm := range m.StartChecks {
@@ -1838,7 +1838,7 @@ func (m *Entry) ResetVT() {
 		m.FetchReplies = f7
 		m.Steps = f8
 		m.FetchClaims = f9
-		m.Verdicts = f10
+		m.Decisions = f10
 		m.ReplayRequests = f11
 		m.RandomSeed = f12
 		m.StartChecks = f13
@@ -1935,8 +1935,8 @@ func (m *Entry) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Verdicts) > 0 {
-		for _, e := range m.Verdicts {
+	if len(m.Decisions) > 0 {
+		for _, e := range m.Decisions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2532,7 +2532,7 @@ func (m *Step) SizeVT() (n int) {
 	return n
 }
 
-func (m *Verdict) SizeVT() (n int) {
+func (m *Decision) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3115,7 +3115,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdicts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Decisions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3142,15 +3142,15 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Verdicts) == cap(m.Verdicts) {
-				m.Verdicts = append(m.Verdicts, &Verdict{})
+			if len(m.Decisions) == cap(m.Decisions) {
+				m.Decisions = append(m.Decisions, &Decision{})
 			} else {
-				m.Verdicts = m.Verdicts[:len(m.Verdicts)+1]
-				if m.Verdicts[len(m.Verdicts)-1] == nil {
-					m.Verdicts[len(m.Verdicts)-1] = &Verdict{}
+				m.Decisions = m.Decisions[:len(m.Decisions)+1]
+				if m.Decisions[len(m.Decisions)-1] == nil {
+					m.Decisions[len(m.Decisions)-1] = &Decision{}
 				}
 			}
-			if err := m.Verdicts[len(m.Verdicts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Decisions[len(m.Decisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6784,7 +6784,7 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Verdict) UnmarshalVT(dAtA []byte) error {
+func (m *Decision) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6807,10 +6807,10 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Verdict: wiretype end group for non-group")
+			return fmt.Errorf("proto: Decision: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Verdict: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Decision: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7489,7 +7489,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdicts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Decisions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7516,15 +7516,15 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if len(m.Verdicts) == cap(m.Verdicts) {
-				m.Verdicts = append(m.Verdicts, &Verdict{})
+			if len(m.Decisions) == cap(m.Decisions) {
+				m.Decisions = append(m.Decisions, &Decision{})
 			} else {
-				m.Verdicts = m.Verdicts[:len(m.Verdicts)+1]
-				if m.Verdicts[len(m.Verdicts)-1] == nil {
-					m.Verdicts[len(m.Verdicts)-1] = &Verdict{}
+				m.Decisions = m.Decisions[:len(m.Decisions)+1]
+				if m.Decisions[len(m.Decisions)-1] == nil {
+					m.Decisions[len(m.Decisions)-1] = &Decision{}
 				}
 			}
-			if err := m.Verdicts[len(m.Verdicts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Decisions[len(m.Decisions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -11162,7 +11162,7 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -11185,10 +11185,10 @@ func (m *Verdict) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Verdict: wiretype end group for non-group")
+			return fmt.Errorf("proto: Decision: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Verdict: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Decision: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

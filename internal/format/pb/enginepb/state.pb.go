@@ -30,7 +30,7 @@ type Phase int32
 const (
 	// The program is running or suspended.
 	Phase_PHASE_RUNNING Phase = 0
-	// The program has ended. The transaction waits for its verdict and its participants.
+	// The program has ended. The transaction waits for its decision and its participants.
 	Phase_PHASE_FINISHED Phase = 1
 	// The transaction is aborted. Its outcome waits for the participants' releases.
 	Phase_PHASE_ABORTING Phase = 2
@@ -926,7 +926,7 @@ type Ending struct {
 	Diagnostic string `protobuf:"bytes,2,opt,name=diagnostic,proto3" json:"diagnostic,omitempty"`
 	// The result in the completion.
 	Result []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	// Not zero once a verdict has certified the completion.
+	// Not zero once a decision has certified the completion.
 	Attesters uint32 `protobuf:"varint,4,opt,name=attesters,proto3" json:"attesters,omitempty"`
 	// The participants that have not yet answered PREPARE or ABORT.
 	Awaited []uint32 `protobuf:"varint,5,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`

@@ -219,7 +219,7 @@ type Audit struct {
 	Record []byte `protobuf:"bytes,4,opt,name=record,proto3" json:"record,omitempty"`
 	// An encoded reprise.program.v1.Completion. Empty if the engine aborted a running program.
 	Completion []byte `protobuf:"bytes,5,opt,name=completion,proto3" json:"completion,omitempty"`
-	// Bit i is set if the replica in slot i attested the transaction hash before the verdict.
+	// Bit i is set if the replica in slot i attested the transaction hash before the decision.
 	Attesters     uint32 `protobuf:"varint,6,opt,name=attesters,proto3" json:"attesters,omitempty"`
 	StartTime     int64  `protobuf:"varint,7,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields

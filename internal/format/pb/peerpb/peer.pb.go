@@ -463,8 +463,8 @@ type Attestation struct {
 	Index     uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	StateHash uint64                 `protobuf:"fixed64,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// One 32-byte transaction hash per transaction, in order. All zeros if it could not be replayed.
-	Hashes        []byte     `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
-	Dissents      []*Dissent `protobuf:"bytes,4,rep,name=dissents,proto3" json:"dissents,omitempty"`
+	Hashes        []byte      `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	Mismatches    []*Mismatch `protobuf:"bytes,4,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,9 +520,9 @@ func (x *Attestation) GetHashes() []byte {
 	return nil
 }
 
-func (x *Attestation) GetDissents() []*Dissent {
+func (x *Attestation) GetMismatches() []*Mismatch {
 	if x != nil {
-		return x.Dissents
+		return x.Mismatches
 	}
 	return nil
 }
@@ -650,8 +650,8 @@ func (x *FetchAttestation) GetRequestHashes() []uint64 {
 	return nil
 }
 
-// Dissent explains a replay that differs from the logged completion.
-type Dissent struct {
+// Mismatch explains a replay that differs from the logged completion.
+type Mismatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint32                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
@@ -659,20 +659,20 @@ type Dissent struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Dissent) Reset() {
-	*x = Dissent{}
+func (x *Mismatch) Reset() {
+	*x = Mismatch{}
 	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Dissent) String() string {
+func (x *Mismatch) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Dissent) ProtoMessage() {}
+func (*Mismatch) ProtoMessage() {}
 
-func (x *Dissent) ProtoReflect() protoreflect.Message {
+func (x *Mismatch) ProtoReflect() protoreflect.Message {
 	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -684,19 +684,19 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
-func (*Dissent) Descriptor() ([]byte, []int) {
+// Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
+func (*Mismatch) Descriptor() ([]byte, []int) {
 	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Dissent) GetPosition() uint32 {
+func (x *Mismatch) GetPosition() uint32 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Dissent) GetDescription() string {
+func (x *Mismatch) GetDescription() string {
 	if x != nil {
 		return x.Description
 	}
@@ -894,13 +894,15 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x0e_applied_index\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x95\x01\n" +
 	"\vAttestation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x02 \x01(\x06R\tstateHash\x12\x16\n" +
-	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x124\n" +
-	"\bdissents\x18\x04 \x03(\v2\x18.reprise.peer.v1.DissentR\bdissents\"P\n" +
+	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x129\n" +
+	"\n" +
+	"mismatches\x18\x04 \x03(\v2\x19.reprise.peer.v1.MismatchR\n" +
+	"mismatches\"P\n" +
 	"\x0eFetchReference\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\toperation\x18\x02 \x01(\rR\toperation\"\x93\x01\n" +
@@ -910,8 +912,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\rR\n" +
 	"operations\x12%\n" +
-	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"G\n" +
-	"\aDissent\x12\x1a\n" +
+	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"H\n" +
+	"\bMismatch\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"Y\n" +
 	"\vReadRequest\x12\x0e\n" +
@@ -945,7 +947,7 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Attestation)(nil),            // 3: reprise.peer.v1.Attestation
 	(*FetchReference)(nil),         // 4: reprise.peer.v1.FetchReference
 	(*FetchAttestation)(nil),       // 5: reprise.peer.v1.FetchAttestation
-	(*Dissent)(nil),                // 6: reprise.peer.v1.Dissent
+	(*Mismatch)(nil),               // 6: reprise.peer.v1.Mismatch
 	(*ReadRequest)(nil),            // 7: reprise.peer.v1.ReadRequest
 	(*ReadReply)(nil),              // 8: reprise.peer.v1.ReadReply
 	(*enginepb.Chunk)(nil),         // 9: reprise.engine.v1.Chunk
@@ -962,7 +964,7 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	8,  // 7: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
 	2,  // 8: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
 	10, // 9: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	6,  // 10: reprise.peer.v1.Attestation.dissents:type_name -> reprise.peer.v1.Dissent
+	6,  // 10: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name

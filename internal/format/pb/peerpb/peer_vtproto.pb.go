@@ -490,9 +490,9 @@ func (m *Attestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Dissents) > 0 {
-		for iNdEx := len(m.Dissents) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Dissents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Mismatches) > 0 {
+		for iNdEx := len(m.Mismatches) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Mismatches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -653,7 +653,7 @@ func (m *FetchAttestation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Dissent) MarshalVT() (dAtA []byte, err error) {
+func (m *Mismatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -666,12 +666,12 @@ func (m *Dissent) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Dissent) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Mismatch) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Dissent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Mismatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1018,8 +1018,8 @@ func (m *Attestation) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Dissents) > 0 {
-		for _, e := range m.Dissents {
+	if len(m.Mismatches) > 0 {
+		for _, e := range m.Mismatches {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1074,7 +1074,7 @@ func (m *FetchAttestation) SizeVT() (n int) {
 	return n
 }
 
-func (m *Dissent) SizeVT() (n int) {
+func (m *Mismatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2294,7 +2294,7 @@ func (m *Attestation) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dissents", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mismatches", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2321,8 +2321,8 @@ func (m *Attestation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Dissents = append(m.Dissents, &Dissent{})
-			if err := m.Dissents[len(m.Dissents)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Mismatches = append(m.Mismatches, &Mismatch{})
+			if err := m.Mismatches[len(m.Mismatches)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2711,7 +2711,7 @@ func (m *FetchAttestation) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Dissent) UnmarshalVT(dAtA []byte) error {
+func (m *Mismatch) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2734,10 +2734,10 @@ func (m *Dissent) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Dissent: wiretype end group for non-group")
+			return fmt.Errorf("proto: Mismatch: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Dissent: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Mismatch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4238,7 +4238,7 @@ func (m *Attestation) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dissents", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Mismatches", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4265,8 +4265,8 @@ func (m *Attestation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Dissents = append(m.Dissents, &Dissent{})
-			if err := m.Dissents[len(m.Dissents)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Mismatches = append(m.Mismatches, &Mismatch{})
+			if err := m.Mismatches[len(m.Mismatches)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4655,7 +4655,7 @@ func (m *FetchAttestation) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Dissent) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Mismatch) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4678,10 +4678,10 @@ func (m *Dissent) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Dissent: wiretype end group for non-group")
+			return fmt.Errorf("proto: Mismatch: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Dissent: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Mismatch: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

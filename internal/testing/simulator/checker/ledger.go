@@ -13,7 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-// ledger is the model of counters and maps: every committed change, from the moment of its verdict.
+// ledger is the model of counters and maps: every committed change, from the moment of its decision.
 type ledger struct {
 	keys map[string]*keyHistory
 	// readKeys lists every key that has a version.
@@ -24,7 +24,7 @@ type ledger struct {
 }
 
 type keyHistory struct {
-	// versions is in order of verdict, and balance is the sum of their deltas.
+	// versions is in order of decision, and balance is the sum of their deltas.
 	versions []version
 	balance  int64
 	// readTimestamp is the highest timestamp at which the key was read.
@@ -129,7 +129,7 @@ func (l *ledger) checkProgramReads(t *transaction, report script.Report) {
 func (c *Checker) ListKeys() []*reprisev1.ReadKey { return slices.Clone(c.ledger.readKeys) }
 
 // BeginRead returns the function that checks the response to a read that starts now. The read must see
-// exactly the commits up to its timestamp, and those must include every verdict that precedes its start,
+// exactly the commits up to its timestamp, and those must include every decision that precedes its start,
 // whether or not a client has been told.
 func (c *Checker) BeginRead(keys []*reprisev1.ReadKey) func(*reprisev1.ReadResponse) {
 	commitCount := c.ledger.commitCount

@@ -64,7 +64,7 @@ func (c *Checker) hasConflictingHolder(wait *issuedOperation) bool {
 	})
 }
 
-// mayBeGranted includes an unanswered request, whose grant may be on its way to the home group.
+// mayBeGranted includes an unanswered request, whose grant may be in flight to the home group.
 func (o *issuedOperation) mayBeGranted() bool {
 	return o.choice == nil || o.choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
 }

@@ -95,13 +95,13 @@ func TestLeaderDiesAfterFollowersReplayedMatch(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		id := s.startSuspended(0, newReceive("key"))
 
-		// A verdict shows that followers have replayed the choice. It dies with the leader and its disk.
+		// A decision shows that followers have replayed the choice. It dies with the leader and its disk.
 		s.Send(newMessage(script.JobsChannel, "key", "original"))
-		s.injectAtEntry(&s.Hooks.OnProposal, 0, hasVerdict, func(leader *simulator.Node) {
+		s.injectAtEntry(&s.Hooks.OnProposal, 0, hasDecision, func(leader *simulator.Node) {
 			leader.WipeDisk()
 			stopNodes(leader)
 		})
-		s.require(s.findOpen(0, id).NeedsVerdict(), "the verdict is committed")
+		s.require(s.findOpen(0, id).NeedsDecision(), "the verdict is committed")
 		s.Send(newMessage(script.JobsChannel, "key", "competitor"))
 		s.requireReceipt(id, "original")
 	})
@@ -223,7 +223,7 @@ func TestLeaderDiesAmongCompetingReceivers(t *testing.T) {
 			for i := range messageCount {
 				s.Schedule(time.Duration(i)*time.Millisecond, func() { s.Send(newMessage(script.JobsChannel, key, fmt.Sprint("job-", i))) })
 			}
-			s.injectAtEntry(&s.Hooks.OnProposal, 0, hasVerdict, func(leader *simulator.Node) { stopNodes(leader) })
+			s.injectAtEntry(&s.Hooks.OnProposal, 0, hasDecision, func(leader *simulator.Node) { stopNodes(leader) })
 			listFinished := func() []string {
 				return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return s.GetOutcome(id) == nil })
 			}

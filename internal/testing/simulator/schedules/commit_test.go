@@ -57,7 +57,7 @@ func TestGroupFailsInEachPhaseOfCommit(t *testing.T) {
 		{"last step", homeGroup, func(entry *enginepb.Entry) bool { return len(entry.Steps) > 0 }},
 		{"prepare", payerGroup, hasPrepare},
 		{"prepared", homeGroup, hasPrepared},
-		{"verdict", homeGroup, hasVerdict},
+		{"verdict", homeGroup, hasDecision},
 		{"commit", payerGroup, hasCommit},
 	} {
 		for _, failingGroup := range []int{homeGroup, payerGroup} {

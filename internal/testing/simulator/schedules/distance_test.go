@@ -35,8 +35,8 @@ func (s *scenario) requireSkipped(expected skipReasons) {
 	s.require(maps.Equal(actual, expected), "the skipped replicas are %v, expected %v", actual, expected)
 }
 
-// payWithDissent runs a payment on which the given nodes take another path.
-func (s *scenario) payWithDissent(from, expectedCode string, nodes ...*simulator.Node) *reprisev1.Transaction {
+// payWithMismatch runs a payment on which the given nodes take another path.
+func (s *scenario) payWithMismatch(from, expectedCode string, nodes ...*simulator.Node) *reprisev1.Transaction {
 	s.t.Helper()
 	for _, node := range nodes {
 		node.ExecutionAlteration = simulator.AlteredEffects
@@ -47,7 +47,7 @@ func (s *scenario) payWithDissent(from, expectedCode string, nodes ...*simulator
 
 func (s *scenario) requireAllAttest(from string) {
 	s.t.Helper()
-	attesters := s.payWithDissent(from, committed).Audit.Attesters
+	attesters := s.payWithMismatch(from, committed).Audit.Attesters
 	s.require(len(attesters) == platform.GroupSize, "the attesters are %v, expected all five", attesters)
 }
 
@@ -58,8 +58,8 @@ func TestDistantReplicasAreAwaited(t *testing.T) {
 			distant, near := s.listPeers(leader)[:2], append(s.listPeers(leader)[2:], leader)
 			s.moveToSite(roundTrip, distant...)
 			for range 20 {
-				s.payWithDissent(account, abortcode.ReplayMismatch, distant...)
-				s.payWithDissent(account, abortcode.ReplayMismatch, near...)
+				s.payWithMismatch(account, abortcode.ReplayMismatch, distant...)
+				s.payWithMismatch(account, abortcode.ReplayMismatch, near...)
 				s.requireAllAttest(account)
 				s.requireSkipped(nil)
 			}
@@ -99,21 +99,21 @@ func TestSkippedReplicaIsReportedAndAwaitedAgainOnceHealthy(t *testing.T) {
 	})
 }
 
-func TestOnlyConsecutiveSoleDissentsExclude(t *testing.T) {
+func TestOnlyConsecutiveSoleMismatchesExclude(t *testing.T) {
 	runSchedule(t, "", longAttestationWait, func(s *scenario) {
 		account, follower := s.createAccount(0, 1000), s.listPeers(s.WaitForLeader(0))[0]
 		for range 4 {
-			s.payWithDissent(account, abortcode.ReplayMismatch, follower)
-			s.payWithDissent(account, abortcode.ReplayMismatch, follower)
+			s.payWithMismatch(account, abortcode.ReplayMismatch, follower)
+			s.payWithMismatch(account, abortcode.ReplayMismatch, follower)
 			s.requireAllAttest(account)
 		}
 
 		// The commits of another program say nothing about this one.
 		for range 3 {
-			s.payWithDissent(account, abortcode.ReplayMismatch, follower)
+			s.payWithMismatch(account, abortcode.ReplayMismatch, follower)
 			s.createAccount(0, 1)
 		}
 		s.requireSkipped(skipReasons{follower.ID.Slot: reprisev1.SkipReason_SKIP_REASON_EXCLUDED})
-		s.payWithDissent(account, committed, follower)
+		s.payWithMismatch(account, committed, follower)
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // longAttestationWait outlasts the random delays of the simulated disks, so that every replica answers in time.
-var longAttestationWait = simulator.Options{Settings: topology.Settings{AttestationWait: topology.Duration(200 * time.Millisecond)}}
+var longAttestationWait = simulator.Options{Settings: topology.Settings{AttestationTimeout: topology.Duration(200 * time.Millisecond)}}
 
 func (s *scenario) countStarts() (startCount int) {
 	for _, node := range s.ListNodes() {
@@ -52,7 +52,7 @@ func TestDivergingReplicaIsRefusedAndThenExcluded(t *testing.T) {
 	}
 }
 
-func TestLateDissenterAppliesCertifiedEffects(t *testing.T) {
+func TestLateMismatchingReplicaAppliesCertifiedEffects(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		accounts := []string{s.createAccount(0, 100), s.newName("payee", 0)}
 		late := s.listPeers(s.WaitForLeader(0))[0]
@@ -76,13 +76,13 @@ func TestNondeterministicProgramTakesNoReplicaDown(t *testing.T) {
 		nodes, startCount, term := s.GetGroup(0), s.countStarts(), s.WaitForLeader(0).GetStatus().Term
 
 		// In each transaction one or two replicas take another path. The worst case comes first: each replica in
-		// turn is the only dissenter often enough to be excluded.
+		// turn is the only mismatching replica often enough to be excluded.
 		for i := range 45 {
-			dissenters := []int{i / 3}
+			mismatchingReplicas := []int{i / 3}
 			if i >= 3*len(nodes) {
-				dissenters = s.World.Random().Perm(len(nodes))[:1+i%2]
+				mismatchingReplicas = s.World.Random().Perm(len(nodes))[:1+i%2]
 			}
-			for _, slot := range dissenters {
+			for _, slot := range mismatchingReplicas {
 				nodes[slot].ExecutionAlteration = simulator.AlteredEffects
 			}
 			s.WaitForOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 1)))
@@ -90,7 +90,7 @@ func TestNondeterministicProgramTakesNoReplicaDown(t *testing.T) {
 				node.ExecutionAlteration = simulator.NoAlteration
 			}
 			s.World.RunFor(settleTime)
-			// A matching replay ends a series of dissents.
+			// A matching replay ends a series of mismatches.
 			if i%3 == 2 || i >= 3*len(nodes) {
 				s.commitTransactions(0, 1)
 			}

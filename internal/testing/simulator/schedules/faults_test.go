@@ -90,7 +90,7 @@ func hasGroupMessage(kind enginepb.GroupMessageKind) func(*enginepb.Entry) bool 
 	}
 }
 
-func hasVerdict(entry *enginepb.Entry) bool { return len(entry.Verdicts) > 0 }
+func hasDecision(entry *enginepb.Entry) bool { return len(entry.Decisions) > 0 }
 
 // decodeFrame returns an empty frame for the messages of other channels.
 func decodeFrame(message simulation.Message) *peerpb.Frame {

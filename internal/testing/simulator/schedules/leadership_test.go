@@ -174,7 +174,7 @@ func TestCommitsResumeInTime(t *testing.T) {
 }
 
 func TestFaultyFollowerDoesNotAddAttestationWait(t *testing.T) {
-	const wait = 10 * replica.DefaultAttestationWait
+	const wait = 10 * replica.DefaultAttestationTimeout
 	for name, inject := range map[string]func(*scenario, *simulator.Node){
 		"dead":         func(_ *scenario, follower *simulator.Node) { stopNodes(follower) },
 		"paused":       func(_ *scenario, follower *simulator.Node) { follower.Pause() },
@@ -182,7 +182,7 @@ func TestFaultyFollowerDoesNotAddAttestationWait(t *testing.T) {
 		"slow":         func(s *scenario, follower *simulator.Node) { s.delayAttestations(2*wait, follower) },
 	} {
 		// The long wait stands out from the random delays of the simulated disks.
-		runSchedule(t, name, simulator.Options{Settings: topology.Settings{AttestationWait: topology.Duration(wait)}}, func(s *scenario) {
+		runSchedule(t, name, simulator.Options{Settings: topology.Settings{AttestationTimeout: topology.Duration(wait)}}, func(s *scenario) {
 			s.commitTransactions(0, 3)
 			inject(s, s.listPeers(s.WaitForLeader(0))[0])
 

@@ -19,8 +19,8 @@ import (
 const (
 	// replayRequestDelay is when undecided transactions are replayed again, in case attestations were lost.
 	replayRequestDelay = time.Second
-	// roundLifetime is for how long late attestations can still decide a round.
-	roundLifetime = 10 * time.Second
+	// roundTimeout is for how long late attestations can still decide a round.
+	roundTimeout = 10 * time.Second
 	// maxEarlyAttestations bounds the attestations of entries that this node has not yet applied.
 	maxEarlyAttestations = 1024
 )
@@ -31,10 +31,10 @@ type slotSet uint32
 func (s slotSet) containsSlot(slot int) bool { return s&(1<<slot) != 0 }
 func (s slotSet) getCount() int              { return bits.OnesCount32(uint32(s)) }
 
-// verdictCollector turns attestations into verdicts. A transaction is certified if a majority attests its
-// hash, on the same group state, and no replica has dissented by then. After the majority it waits for every
+// decisionCollector turns attestations into decisions. A transaction is certified if a majority attests its
+// hash, on the same group state, and no replica has mismatched by then. After the majority it waits for every
 // replica that attesters awaits.
-type verdictCollector struct {
+type decisionCollector struct {
 	*Leader
 	rounds map[uint64]*round
 	// young and old hold the rounds before and after their replayRequestDelay, in order of index.
@@ -48,9 +48,9 @@ type verdictCollector struct {
 	timed        []*round
 	lastTickTime time.Duration
 	exclusion    exclusionPolicy
-	newVerdicts  allocator.Values[enginepb.Verdict]
-	// dissents holds the latest dissents, including the late and the ignored ones, which are in no verdict.
-	dissents []recentDissent
+	newDecisions allocator.Values[enginepb.Decision]
+	// mismatches holds the latest mismatches, including the late and the ignored ones, which are in no decision.
+	mismatches []recentMismatch
 }
 
 type earlyAttestation struct {
@@ -68,7 +68,7 @@ type round struct {
 	// those that had not answered at their timeout.
 	answered, counted, timedOut slotSet
 	startTime                   time.Duration
-	// waitStartTime is when a majority had answered. Until then it is when one replica had dissented.
+	// waitStartTime is when a majority had answered. Until then it is when one replica had mismatched.
 	waitStartTime  time.Duration
 	isTimed, isOld bool
 }
@@ -86,15 +86,15 @@ func (r *round) getHash(slot, position int) engine.Digest {
 	return engine.Digest(r.attestations[slot].Hashes[position*sha256.Size:])
 }
 
-func (v *verdictCollector) attachLeader(l *Leader) {
+func (v *decisionCollector) attachLeader(l *Leader) {
 	v.Leader, v.rounds = l, map[uint64]*round{}
-	v.attesters.attestationWait = l.Settings.AttestationWait
+	v.attesters.attestationTimeout = l.Settings.AttestationTimeout
 	v.exclusion.attachLeader(l)
 }
 
-// requestReplay makes every replica attest a transaction again, if it still needs a verdict.
-func (v *verdictCollector) requestReplay(number uint64) {
-	if t := v.State.FindTransaction(number); t != nil && t.NeedsVerdict() {
+// requestReplay makes every replica attest a transaction again, if it still needs a decision.
+func (v *decisionCollector) requestReplay(number uint64) {
+	if t := v.State.FindTransaction(number); t != nil && t.NeedsDecision() {
 		entry := &v.proposer.reserveBytes(len(t.Record)).entry
 		entry.ReplayRequests = append(entry.ReplayRequests, number)
 	}
@@ -104,7 +104,7 @@ func (v *verdictCollector) requestReplay(number uint64) {
 // replay. Those executions are then its attestation; otherwise it replays like a follower.
 func HasExecuted(entry *enginepb.Entry) bool { return len(entry.ReplayRequests) == 0 }
 
-func (v *verdictCollector) handleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+func (v *decisionCollector) handleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
 	v.appliedIndex = index
 	if len(result.Replays) > 0 {
 		r := &round{index: index, stateHash: stateHash, startTime: v.Loop.Now(), undecidedCount: len(result.Replays)}
@@ -131,7 +131,7 @@ func (v *verdictCollector) handleApplied(index uint64, entry *enginepb.Entry, re
 	}
 }
 
-func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Attestation) {
+func (v *decisionCollector) receiveAttestation(slot int, attestation *peerpb.Attestation) {
 	if attestation.Index > v.appliedIndex && len(v.early) < maxEarlyAttestations {
 		v.early = append(v.early, earlyAttestation{slot, attestation})
 	}
@@ -149,13 +149,13 @@ func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Atte
 	if attestation.StateHash == r.stateHash && len(attestation.Hashes) == len(r.candidates)*sha256.Size {
 		r.counted |= 1 << slot
 		r.attestations[slot] = attestation
-		v.rememberDissents(r, slot)
+		v.rememberMismatches(r, slot)
 	}
 	if r.undecidedCount == 0 {
 		v.reviewLateAttestation(r, attestation)
 		return
 	}
-	if !hadMajority && (r.hasMajority() || (!r.isTimed && len(attestation.Dissents) > 0)) {
+	if !hadMajority && (r.hasMajority() || (!r.isTimed && len(attestation.Mismatches) > 0)) {
 		v.beginWait(r, now)
 	}
 	if r.hasMajority() && v.getAwaited(r) == 0 {
@@ -165,16 +165,16 @@ func (v *verdictCollector) receiveAttestation(slot int, attestation *peerpb.Atte
 
 func (r *round) hasMajority() bool { return r.counted.getCount() >= platform.Majority }
 
-// beginWait also restarts a wait that a dissent began, since the round's other candidates may still commit.
-func (v *verdictCollector) beginWait(r *round, now time.Duration) {
+// beginWait also restarts a wait that a mismatch began, since the round's other candidates may still commit.
+func (v *decisionCollector) beginWait(r *round, now time.Duration) {
 	if !r.isTimed {
 		v.timed = append(v.timed, r)
 	}
 	r.isTimed, r.waitStartTime, r.timedOut = true, now, 0
 }
 
-// getAwaited returns the replicas for which the round's verdicts still wait.
-func (v *verdictCollector) getAwaited(r *round) slotSet {
+// getAwaited returns the replicas for which the round's decisions still wait.
+func (v *decisionCollector) getAwaited(r *round) slotSet {
 	awaited := v.attesters.getAwaited() &^ r.answered &^ r.timedOut
 	excluded := awaited
 	for position := 0; position < len(r.candidates) && excluded != 0; position++ {
@@ -184,7 +184,7 @@ func (v *verdictCollector) getAwaited(r *round) slotSet {
 }
 
 // checkTimeouts ends the waits that had timed out at expiryTime, and reports whether none is left.
-func (v *verdictCollector) checkTimeouts(r *round, expiryTime time.Duration) bool {
+func (v *decisionCollector) checkTimeouts(r *round, expiryTime time.Duration) bool {
 	lag := expiryTime - r.waitStartTime
 	for slot := range platform.GroupSize {
 		if (r.answered | r.timedOut).containsSlot(slot) || lag < v.attesters.getTimeout(slot) {
@@ -203,7 +203,7 @@ func (v *verdictCollector) checkTimeouts(r *round, expiryTime time.Duration) boo
 }
 
 // countAttestations returns the replicas that attested the logged hash of a candidate, and those that attested another.
-func (r *round) countAttestations(position int) (matching, dissenting slotSet) {
+func (r *round) countAttestations(position int) (matching, mismatching slotSet) {
 	for slot := range platform.GroupSize {
 		if !r.counted.containsSlot(slot) {
 			continue
@@ -211,14 +211,14 @@ func (r *round) countAttestations(position int) (matching, dissenting slotSet) {
 		if hash := r.getHash(slot, position); hash == r.candidates[position].hash {
 			matching |= 1 << slot
 		} else if hash != (engine.Digest{}) {
-			dissenting |= 1 << slot
+			mismatching |= 1 << slot
 		}
 	}
-	return matching, dissenting
+	return matching, mismatching
 }
 
-func (v *verdictCollector) decideRound(r *round) {
-	// Until a peer has had the same state, this replica's own dissent may come from damage to its copy of a record.
+func (v *decisionCollector) decideRound(r *round) {
+	// Until a peer has had the same state, this replica's own mismatch may come from damage to its copy of a record.
 	if r.counted&^(1<<v.Self.Slot) == 0 {
 		return
 	}
@@ -227,16 +227,16 @@ func (v *verdictCollector) decideRound(r *round) {
 		if c.isDecided {
 			continue
 		}
-		matching, dissenting := r.countAttestations(position)
-		if dissenting != 0 {
-			v.exclusion.recordDissent(r, position, matching, dissenting)
-			dissenting &^= v.exclusion.getExcluded(c.deployment)
+		matching, mismatching := r.countAttestations(position)
+		if mismatching != 0 {
+			v.exclusion.recordMismatch(r, position, matching, mismatching)
+			mismatching &^= v.exclusion.getExcluded(c.deployment)
 		}
-		verdict := v.newVerdicts.New()
-		verdict.Transaction, verdict.Attesters = c.transaction, uint32(matching)
-		if dissenting != 0 {
-			verdict.Mismatch = v.describeMismatch(matching, dissenting, func(slot int) string {
-				return r.describeDissent(slot, position)
+		decision := v.newDecisions.New()
+		decision.Transaction, decision.Attesters = c.transaction, uint32(matching)
+		if mismatching != 0 {
+			decision.Mismatch = v.describeMismatch(matching, mismatching, func(slot int) string {
+				return r.describeMismatch(slot, position)
 			})
 		} else if matching.getCount() < platform.Majority {
 			continue
@@ -246,24 +246,24 @@ func (v *verdictCollector) decideRound(r *round) {
 		if !r.isOld {
 			v.undecidedCount--
 		}
-		entry := &v.proposer.reserveBytes(len(verdict.Mismatch)).entry
-		entry.Verdicts = append(entry.Verdicts, verdict)
+		entry := &v.proposer.reserveBytes(len(decision.Mismatch)).entry
+		entry.Decisions = append(entry.Decisions, decision)
 	}
 	v.exclusion.recordAgreements(r)
 }
 
-// reviewLateAttestation lets a replica that always answers after the verdict be excluded and reported too.
-func (v *verdictCollector) reviewLateAttestation(r *round, attestation *peerpb.Attestation) {
-	for _, dissent := range attestation.Dissents {
-		if position := int(dissent.Position); position < len(r.candidates) {
-			matching, dissenting := r.countAttestations(position)
-			v.exclusion.recordDissent(r, position, matching, dissenting)
+// reviewLateAttestation lets a replica that always answers after the decision be excluded and reported too.
+func (v *decisionCollector) reviewLateAttestation(r *round, attestation *peerpb.Attestation) {
+	for _, mismatch := range attestation.Mismatches {
+		if position := int(mismatch.Position); position < len(r.candidates) {
+			matching, mismatching := r.countAttestations(position)
+			v.exclusion.recordMismatch(r, position, matching, mismatching)
 		}
 	}
 	v.exclusion.recordAgreements(r)
 }
 
-func (v *verdictCollector) handleTick(now time.Duration) {
+func (v *decisionCollector) handleTick(now time.Duration) {
 	for slot := range platform.GroupSize {
 		v.attesters.updateMember(slot, v.DescribeMember(slot), now)
 	}
@@ -271,7 +271,7 @@ func (v *verdictCollector) handleTick(now time.Duration) {
 	// meanwhile have then been read.
 	v.timed = slices.DeleteFunc(v.timed, func(r *round) bool { return v.checkTimeouts(r, v.lastTickTime) })
 	v.lastTickTime = now
-	for v.young.Len() > 0 && now-v.young.Peek().startTime >= replayRequestDelay+v.Settings.AttestationWait {
+	for v.young.Len() > 0 && now-v.young.Peek().startTime >= replayRequestDelay+v.Settings.AttestationTimeout {
 		r := v.young.Pop()
 		if r.undecidedCount == 0 {
 			delete(v.rounds, r.index)
@@ -286,7 +286,7 @@ func (v *verdictCollector) handleTick(now time.Duration) {
 			}
 		}
 	}
-	for v.old.Len() > 0 && now-v.old.Peek().startTime >= roundLifetime+v.Settings.AttestationWait {
+	for v.old.Len() > 0 && now-v.old.Peek().startTime >= roundTimeout+v.Settings.AttestationTimeout {
 		delete(v.rounds, v.old.Pop().index)
 	}
 	v.exclusion.handleTick(now)
