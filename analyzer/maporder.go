@@ -223,7 +223,8 @@ func (m *mapLoop) checkAssignment(assignment *ast.AssignStmt, target, value ast.
 	case (calleeID == "min" || calleeID == "max") && slices.ContainsFunc(value.(*ast.CallExpr).Args, isTarget):
 		m.addAccumulator(target, assignment)
 	case calleeID == "append":
-		if m.addAccumulator(target, assignment); !m.isSortedAfter(target, m.loop) {
+		m.addAccumulator(target, assignment)
+		if !m.isSortedAfter(target, m.loop) {
 			m.addOrderViolation(assignment, "appends to "+text+", which is not sorted next")
 		}
 	case element != nil && m.isSortedAfter(element.X, m.loop):

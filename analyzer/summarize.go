@@ -181,7 +181,8 @@ type walker struct {
 }
 
 func (w *walker) addEdge(syntax ast.Node, e edge) {
-	if e.Position = w.getPosition(syntax); !w.isIgnored(syntax) {
+	e.Position = w.getPosition(syntax)
+	if !w.isIgnored(syntax) {
 		w.node.Edges = append(w.node.Edges, e)
 	}
 }

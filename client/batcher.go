@@ -272,8 +272,11 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 			if !rpc.IsRetryable(err) {
 				queue.finishWrite(write, WriteResult{}, newError(write.GetFinalError(b.group), nil))
 				finished = append(finished, write)
-			} else if finished = b.expireLocked(finished, write); write.state == writeQueued {
-				retries, retryErr = append(retries, write), err
+			} else {
+				finished = b.expireLocked(finished, write)
+				if write.state == writeQueued {
+					retries, retryErr = append(retries, write), err
+				}
 			}
 		}
 		if len(retries) > 0 {

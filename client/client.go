@@ -80,7 +80,8 @@ func New(ctx context.Context, addresses []string, options ...Option) (*Client, e
 		addresses = credentials.GetEnvironmentAddresses()
 	}
 	client := &Client{transport: rpc.NewTransport(loaded)}
-	if client.topology, err = discoverTopology(ctx, client.transport, addresses); err != nil {
+	client.topology, err = discoverTopology(ctx, client.transport, addresses)
+	if err != nil {
 		client.transport.CloseIdleConnections()
 		return nil, convertError(ctx, err)
 	}

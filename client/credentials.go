@@ -45,9 +45,11 @@ func (o credentialOptions) loadCredentials() (loaded rpc.Credentials, err error)
 	} else {
 		loaded.TLS, err = o.source.LoadTLSConfig()
 	}
-	if loaded.GetToken = o.getToken; err == nil && o.getToken == nil {
+	loaded.GetToken = o.getToken
+	if err == nil && o.getToken == nil {
 		var token string
-		if token, err = o.source.LoadToken(); token != "" {
+		token, err = o.source.LoadToken()
+		if token != "" {
 			loaded.GetToken = func() string { return token }
 		}
 	}

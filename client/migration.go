@@ -81,7 +81,8 @@ func (c *Client) Migrate(ctx context.Context, id string, options MigrateOptions)
 					return convertError(ctx, err)
 				}
 				addChunk(chunk)
-				if cursor = chunk.Cursor; cursor == "" {
+				cursor = chunk.Cursor
+				if cursor == "" {
 					return nil
 				}
 			}

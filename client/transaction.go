@@ -135,7 +135,8 @@ func (c *Client) Wait(ctx context.Context, id string) (Transaction, error) {
 		if err != nil {
 			return last, convertError(ctx, err)
 		}
-		if last = convertTransaction(transaction); last.Status != StatusOpen {
+		last = convertTransaction(transaction)
+		if last.Status != StatusOpen {
 			return last, nil
 		}
 	}

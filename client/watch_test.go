@@ -47,7 +47,8 @@ func TestWatchNeitherSkipsNorRepeatsAcrossLeaders(t *testing.T) {
 		for index := range 20 {
 			expected = append(expected, fmt.Sprint("c-", round, "-", index))
 			for _, group := range cluster.Groups {
-				if group.Commit(expected[len(expected)-1]); index == 10 {
+				group.Commit(expected[len(expected)-1])
+				if index == 10 {
 					group.SetLeader((round + 1) % platform.GroupSize)
 				}
 			}

@@ -244,7 +244,8 @@ func TestResultsMatchEffectsUnderFaults(t *testing.T) {
 		if result != nil {
 			code = result.(*client.Error).Code
 		}
-		if countsByCode[code]++; code != client.ErrOutcomeUnknown && isApplied != (result == nil) {
+		countsByCode[code]++
+		if code != client.ErrOutcomeUnknown && isApplied != (result == nil) {
 			t.Errorf("%s: got %v, but applied is %t", id, result, isApplied)
 		}
 	}

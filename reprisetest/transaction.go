@@ -118,7 +118,8 @@ func (x *Transaction) DescribeWait() string {
 func (x *Transaction) Wait() Outcome {
 	x.cluster.t.Helper()
 	wasOpen := x.IsOpen()
-	if x.skipToEnd(); wasOpen && x.hasDefaultDeadline && x.outcome.ErrorCode == abortcode.Deadline {
+	x.skipToEnd()
+	if wasOpen && x.hasDefaultDeadline && x.outcome.ErrorCode == abortcode.Deadline {
 		x.cluster.t.Fatalf("transaction %q cannot end: until its default deadline it waits for %s", x.id, x.lastWait)
 	}
 	return *x.outcome
@@ -161,7 +162,8 @@ func (x *Transaction) RequireCommit(expectedResult any) Outcome {
 // RequireAbort skips time until the transaction ends, and fails the test unless it aborts with expectedCode.
 func (x *Transaction) RequireAbort(expectedCode string) Outcome {
 	x.cluster.t.Helper()
-	if x.skipToEnd(); x.outcome.ErrorCode != expectedCode || expectedCode == "" {
+	x.skipToEnd()
+	if x.outcome.ErrorCode != expectedCode || expectedCode == "" {
 		x.cluster.t.Fatalf("transaction %q %s, expected an abort with %s", x.id, x.describeOutcome(), expectedCode)
 	}
 	return *x.outcome

@@ -45,7 +45,8 @@ func newBenchCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Workload.Rate, config.IsSearch = cmp.Or(fixedRate, startRate), fixedRate == 0
 		config.Precision, config.DrainTimeout = precisionPercent/100, environment.drainTimeout
-		if config.Environment, err = environment.getOptions(); err != nil {
+		config.Environment, err = environment.getOptions()
+		if err != nil {
 			return err
 		}
 		if err := config.Validate(); err != nil {

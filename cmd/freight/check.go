@@ -24,7 +24,8 @@ func newCheckCommand() *cobra.Command {
 			if tolerance < 0 {
 				return fmt.Errorf("--clock-tolerance is %v; the minimum is 0s", tolerance)
 			}
-			if options.FeedTolerance = trace.NewTime(tolerance); len(directories) > 1 {
+			options.FeedTolerance = trace.NewTime(tolerance)
+			if len(directories) > 1 {
 				options.PlayerTolerance = options.FeedTolerance
 			}
 			file, err := trace.OpenFile(ctx, arguments[0])

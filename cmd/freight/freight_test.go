@@ -28,7 +28,8 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "freight-test-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "freight-test-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
@@ -170,7 +171,8 @@ func TestPlayStopsAtSignalOrNodeExit(t *testing.T) {
 		_, rest := startAndWait(t, command, "playing")
 		interrupt(command.Process.Pid)
 		output, _ := io.ReadAll(rest)
-		if assertContains(t, string(output), expected); command.Wait() == nil {
+		assertContains(t, string(output), expected)
+		if command.Wait() == nil {
 			t.Errorf("%s: play exited with status 0", expected)
 		}
 	}

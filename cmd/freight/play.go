@@ -49,7 +49,8 @@ func newPlayCommand() *cobra.Command {
 func playTrace(command *cobra.Command, options runner.Options, config runner.RunConfig) (err error) {
 	ctx := command.Context()
 	config.ProgressInterval = time.Second
-	if config.Index, err = options.BuildIndex(ctx, config.Source); err != nil {
+	config.Index, err = options.BuildIndex(ctx, config.Source)
+	if err != nil {
 		return err
 	}
 	if config.OutputDirectory != "" {

@@ -39,7 +39,8 @@ func newSoakCommand() *cobra.Command {
 	addWorkloadFlags(flags, &config.Workload)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.DrainTimeout = environment.drainTimeout
-		if config.Environment, err = environment.getOptions(); err != nil {
+		config.Environment, err = environment.getOptions()
+		if err != nil {
 			return err
 		}
 		if err := config.Validate(); err != nil {

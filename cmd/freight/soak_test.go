@@ -59,7 +59,8 @@ func TestSoakKeepsEvidenceWhenInterrupted(t *testing.T) {
 	_, rest := startAndWait(t, command, "i0000: check passed")
 	testkit.RequireNoError(t, command.Process.Signal(syscall.SIGTERM))
 	output, _ := io.ReadAll(rest)
-	if assertContains(t, string(output), "terminated", "FAILED"); command.Wait() == nil {
+	assertContains(t, string(output), "terminated", "FAILED")
+	if command.Wait() == nil {
 		t.Error("soak exited with status 0")
 	}
 	assertContains(t, readFile(t, directory, "intervals.jsonl"), `"index":0`, `"passed":true`)

@@ -45,7 +45,8 @@ directory. The cluster keeps serving. The backup has every write that was acknow
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				startTime, progress := time.Now(), newByteProgress(command, "Downloading", 0)
 				_, err := cluster.CreateBackup(ctx, arguments[0], client.BackupOptions{OnProgress: progress.setBytes, OnNotice: progress.printNotice})
-				if progress.clearBar(); err != nil {
+				progress.clearBar()
+				if err != nil {
 					return fmt.Errorf("create a backup: %w", err)
 				}
 				source, err := restore.Open(arguments[0])
@@ -79,7 +80,8 @@ memory and the temporary disk space of one group's state.`,
 			progress := newByteProgress(command, "Verifying", source.GetStoredBytes())
 			source.OnProgress = progress.addBytes
 			err = source.Verify(command.Context(), temporaryDirectory)
-			if progress.clearBar(); err != nil {
+			progress.clearBar()
+			if err != nil {
 				return err
 			}
 			return printBackup(command, "Verified", source, arguments[0], startTime, printsJSON)

@@ -145,7 +145,8 @@ func (o *clusterInitOptions) createTopology(hosts []string) (cluster *topology.T
 			len(hosts), nodeCount, len(hosts)-nodeCount, platform.GroupSize)
 	}
 	cluster = &topology.Topology{ClusterID: o.clusterID}
-	if cluster.Groups, err = topology.AssignNodes(hosts, groupCount, o.clientPort, o.peerPort); err != nil {
+	cluster.Groups, err = topology.AssignNodes(hosts, groupCount, o.clientPort, o.peerPort)
+	if err != nil {
 		return nil, err
 	}
 	return cluster, cluster.Validate()

@@ -87,7 +87,8 @@ func (o *clusterStatusOptions) waitUntilHealthy(command *cobra.Command) (lastSta
 			return status, err
 		}
 		progress := "no node answers"
-		if lastStatus, lastErr = status, err; err == nil {
+		lastStatus, lastErr = status, err
+		if err == nil {
 			progress = summarizeCluster(status)
 		}
 		if progress != lastProgress {

@@ -74,7 +74,8 @@ func printGroupRow(table io.Writer, group *reprisev1.GroupReport) {
 	var maxLag uint64
 	var hashes []string
 	for _, replica := range group.Replicas {
-		if maxLag = max(maxLag, replica.Lag); replica.StateHash != "" {
+		maxLag = max(maxLag, replica.Lag)
+		if replica.StateHash != "" {
 			hashes = append(hashes, replica.StateHash)
 		}
 	}

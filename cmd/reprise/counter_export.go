@@ -72,7 +72,8 @@ func (e *counterExport) completeFlags(printsJSON bool) error {
 	if e.format == "" && !printsJSON && strings.EqualFold(filepath.Ext(e.outputPath), ".csv") {
 		e.format = formatCSV
 	}
-	switch e.format = strings.ToLower(cmp.Or(e.format, formatJSONLines)); {
+	e.format = strings.ToLower(cmp.Or(e.format, formatJSONLines))
+	switch {
 	case e.format != formatJSONLines && e.format != formatCSV:
 		return fmt.Errorf("--format is %q, expected %s or %s", e.format, formatJSONLines, formatCSV)
 	case e.format == formatCSV && printsJSON:

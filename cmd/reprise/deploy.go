@@ -66,7 +66,8 @@ Set GOARCH to build for nodes of another architecture.`,
 // deployExecutable deploys executable and prints the result.
 func deployExecutable(command *cobra.Command, flags clusterFlags, executable []byte) (deployment client.Deployment, err error) {
 	err = flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) (err error) {
-		if deployment, err = uploadExecutable(ctx, command, cluster, executable, false); err == nil {
+		deployment, err = uploadExecutable(ctx, command, cluster, executable, false)
+		if err == nil {
 			printDeployment(command, deployment)
 		}
 		return err

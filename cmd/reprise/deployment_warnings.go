@@ -31,7 +31,8 @@ func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *
 		for _, group := range status.Groups {
 			names = append(names, group.MissingEndpoints...)
 		}
-		if slices.Sort(names); len(names) > 0 {
+		slices.Sort(names)
+		if len(names) > 0 {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s declares the endpoints %q, which the topology lacks. "+
 				"Its fetches from them wait until you add them to the topology file and reload the nodes.\n", status.Id, slices.Compact(names))
 		}

@@ -51,21 +51,25 @@ func (o *devOptions) runCluster(command *cobra.Command, arguments []string) (err
 	if config.PreferredClientPort < 0 || config.PreferredClientPort > math.MaxUint16 {
 		return fmt.Errorf("--port is %d, expected 0 to %d", config.PreferredClientPort, math.MaxUint16)
 	}
-	if config.Endpoints, err = o.endpoints.parseEndpoints(); err != nil {
+	config.Endpoints, err = o.endpoints.parseEndpoints()
+	if err != nil {
 		return err
 	}
-	if config.Binary, err = os.Executable(); err != nil {
+	config.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	// Building first reports a compile error before any node starts.
 	var executable []byte
 	if len(arguments) > 0 {
-		if executable, err = loadProgram(command, arguments[0]); err != nil {
+		executable, err = loadProgram(command, arguments[0])
+		if err != nil {
 			return err
 		}
 	}
 	if config.Directory == "" {
-		if config.Directory, err = os.MkdirTemp("", "reprise-dev-"); err != nil {
+		config.Directory, err = os.MkdirTemp("", "reprise-dev-")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(config.Directory)

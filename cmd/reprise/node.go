@@ -68,7 +68,8 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 // loadConfig reads the topology and checks the flags against it.
 func (o *nodeOptions) loadConfig(command *cobra.Command) (config node.Config, err error) {
 	config = o.config
-	if config.Logger, err = o.logFlags.newLogger(command.ErrOrStderr(), config.Self); err != nil {
+	config.Logger, err = o.logFlags.newLogger(command.ErrOrStderr(), config.Self)
+	if err != nil {
 		return config, err
 	}
 	if config.DataDirectory == "" {
@@ -77,7 +78,8 @@ func (o *nodeOptions) loadConfig(command *cobra.Command) (config node.Config, er
 	if config.CredentialsDirectory == "" && command.Flags().Changed("credentials") {
 		return config, errors.New("--credentials is empty, expected a directory")
 	}
-	if config.Topology, err = topology.Load(o.topologyPath); err != nil {
+	config.Topology, err = topology.Load(o.topologyPath)
+	if err != nil {
 		return config, err
 	}
 	if groupCount := len(config.Topology.Groups); config.Self.Group < 0 || config.Self.Group >= groupCount {

@@ -28,7 +28,8 @@ func startProgressWatchdog(command *cobra.Command, timeout time.Duration) (conte
 
 // reportProgress restarts the timeout, and prints a line at most once per progressInterval.
 func (w *progressWatchdog) reportProgress(format string, arguments ...any) {
-	if w.timer.Reset(w.timeout); time.Since(w.lastPrintTime) >= progressInterval {
+	w.timer.Reset(w.timeout)
+	if time.Since(w.lastPrintTime) >= progressInterval {
 		w.lastPrintTime = time.Now()
 		fmt.Fprintf(w.output, format+"\n", arguments...)
 	}

@@ -45,7 +45,8 @@ and its own group's directory. The cluster starts paused; see 'reprise restore s
 			progress := newByteProgress(command, "Restoring", source.GetNodeBytes(config.Self.Group))
 			source.OnProgress = progress.addBytes
 			err = node.Restore(command.Context(), config, source)
-			if progress.clearBar(); err != nil {
+			progress.clearBar()
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Restored %s for node %v of cluster %s.\n", config.DataDirectory, config.Self, config.Topology.ClusterID)
@@ -88,7 +89,8 @@ func newRestoreDevCommand() *cobra.Command {
 				func(ctx context.Context, target *topology.Topology, id platform.NodeID, dataDirectory string) error {
 					return node.Restore(ctx, node.Config{Topology: target, Self: id, DataDirectory: dataDirectory}, source)
 				})
-			if progress.clearBar(); err != nil {
+			progress.clearBar()
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Restored %d nodes. 'reprise dev --data-dir %s' starts them, paused.\n", platform.GroupSize*len(source.Groups), directory)

@@ -183,7 +183,8 @@ let the clients repeat the writes that followed the backup. Their messages then 
 overdue transactions can still commit.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.nonIdempotentRequests = strings.ToLower(options.nonIdempotentRequests); !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
+			options.nonIdempotentRequests = strings.ToLower(options.nonIdempotentRequests)
+			if !slices.Contains([]string{"", requestsUnknown, requestsSend}, options.nonIdempotentRequests) {
 				return fmt.Errorf("--non-idempotent-requests is %q, expected %s or %s", options.nonIdempotentRequests, requestsUnknown, requestsSend)
 			}
 			return options.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {

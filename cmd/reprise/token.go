@@ -62,8 +62,11 @@ A scope is an action, optionally with limits. A pattern is a value, or a prefix 
 			}
 			if outputPath == "" {
 				_, err = fmt.Fprintln(command.OutOrStdout(), text)
-			} else if err = checkTokenOutput(outputPath, overwrites); err == nil {
-				err = disk.WriteFileAtomically(disk.OS{}, outputPath, []byte(text+"\n"))
+			} else {
+				err = checkTokenOutput(outputPath, overwrites)
+				if err == nil {
+					err = disk.WriteFileAtomically(disk.OS{}, outputPath, []byte(text+"\n"))
+				}
 			}
 			if err == nil {
 				fmt.Fprintf(command.ErrOrStderr(), "Token %s of %q expires at %s.\n", claims.ID, claims.Subject, claims.ExpiresAt.UTC().Format(time.RFC3339))

@@ -92,10 +92,12 @@ func newTransactionListCommand(flags *clusterFlags) *cobra.Command {
 }
 
 func (f *transactionListFlags) completeFilter() (err error) {
-	if f.filter.Statuses, err = parseEnumFlag[reprisev1.TransactionState]("status", f.statuses, stateNames); err != nil {
+	f.filter.Statuses, err = parseEnumFlag[reprisev1.TransactionState]("status", f.statuses, stateNames)
+	if err != nil {
 		return err
 	}
-	if f.filter.WaitsFor, err = parseEnumFlag[reprisev1.WaitKind]("waits-for", f.waitKinds, waitKindNames); err != nil {
+	f.filter.WaitsFor, err = parseEnumFlag[reprisev1.WaitKind]("waits-for", f.waitKinds, waitKindNames)
+	if err != nil {
 		return err
 	}
 	if f.olderThan < 0 || f.newerThan < 0 || (f.newerThan > 0 && f.newerThan < f.olderThan) {

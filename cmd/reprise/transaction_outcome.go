@@ -182,7 +182,8 @@ func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, c
 		if count == uint(len(selected)) {
 			cursors[batch.Group] = strconv.FormatUint(batch.Cursor, 10)
 		}
-		if printedCount += count; f.limit > 0 && printedCount == f.limit {
+		printedCount += count
+		if f.limit > 0 && printedCount == f.limit {
 			return errWatchLimit
 		}
 		return nil

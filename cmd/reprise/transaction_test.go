@@ -14,7 +14,8 @@ import (
 func TestValueFilesAsUsersSaveThem(t *testing.T) {
 	for _, content := range []string{"\"é\"", "\ufeff\"é\"", "\xff\xfe\"\x00\xe9\x00\"\x00", "\xfe\xff\x00\"\x00\xe9\x00\""} {
 		text, err := readValueFile(strings.NewReader(content), "-")
-		if testkit.RequireNoError(t, err); string(text) != `"é"` {
+		testkit.RequireNoError(t, err)
+		if string(text) != `"é"` {
 			t.Errorf("%q is read as %q", content, text)
 		}
 	}

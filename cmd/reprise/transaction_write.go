@@ -104,7 +104,8 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 		ValidArgsFunction: completeFirstArgument(flags, listProgramNames),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			request.Program, request.ID = arguments[0], arguments[1]
-			if request.Input, err = input.readValue(command); err != nil {
+			request.Input, err = input.readValue(command)
+			if err != nil {
 				return err
 			}
 			return runWithExitStatus(flags, command, func(ctx context.Context, cluster *client.Client) error {
@@ -147,10 +148,12 @@ func newMessageCommand(flags *clusterFlags, isPublication bool) *cobra.Command {
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		message.Name, message.Key = arguments[0], arguments[1:]
-		if message.Attributes, err = parseAttributeFlags(attributes); err != nil {
+		message.Attributes, err = parseAttributeFlags(attributes)
+		if err != nil {
 			return err
 		}
-		if message.Payload, err = content.readValue(command); err != nil {
+		message.Payload, err = content.readValue(command)
+		if err != nil {
 			return err
 		}
 		hasRandomID := !command.Flags().Changed("id")

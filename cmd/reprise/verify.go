@@ -49,7 +49,8 @@ func parseVerifiers(texts []string) (map[string]*signing.Verifier, error) {
 		}
 		keys[name] = append(keys[name], key)
 		var err error
-		if verifiers[name], err = signing.NewVerifier(keys[name]); err != nil {
+		verifiers[name], err = signing.NewVerifier(keys[name])
+		if err != nil {
 			return nil, fmt.Errorf("--public-key of endpoint %q: %w", name, err)
 		}
 	}
@@ -57,7 +58,8 @@ func parseVerifiers(texts []string) (map[string]*signing.Verifier, error) {
 }
 
 func (o *verifyOptions) verifyFile(command *cobra.Command, arguments []string) (err error) {
-	if o.trust.Verifiers, err = parseVerifiers(o.publicKeys); err != nil {
+	o.trust.Verifiers, err = parseVerifiers(o.publicKeys)
+	if err != nil {
 		return err
 	}
 	source, err := os.Open(arguments[0])

@@ -198,7 +198,8 @@ func (c *testCluster) tryStart(slot int) error {
 		process.transfer = transfer.New(transfer.Config{Loop: loop, Network: network, FileSystem: config.FileSystem, Directory: testDirectory})
 		config.Loop, config.Network, config.Transfer, config.Application = loop, network, process.transfer, process
 		var err error
-		if process.node, err = Open(config); err != nil {
+		process.node, err = Open(config)
+		if err != nil {
 			return nil, err
 		}
 		process.reportedStatus = process.node.GetStatus()

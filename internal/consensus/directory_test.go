@@ -98,7 +98,8 @@ func TestMarkerOfAnotherBootIsIgnored(t *testing.T) {
 	for bootID, expected := range map[string]markerKind{config.BootID: markerCurrent, "another boot": markerAbsent} {
 		config.BootID = bootID
 		marker, err := readMarker(&config)
-		if c.requireNoError(err); marker.stored.Kind != expected {
+		c.requireNoError(err)
+		if marker.stored.Kind != expected {
 			t.Errorf("boot %q reads marker kind %d, expected %d", bootID, marker.stored.Kind, expected)
 		}
 	}

@@ -118,7 +118,8 @@ func (n *Node) tickElection() {
 	if n.softState.RaftState != raft.StateFollower && !n.writer.isIdle() {
 		return // The vote requests wait for the disk.
 	}
-	if e.elapsedTicks++; e.elapsedTicks < e.timeoutTicks {
+	e.elapsedTicks++
+	if e.elapsedTicks < e.timeoutTicks {
 		return
 	}
 	isFallbackCandidate := e.leaderlessTicks >= (1+fallbackElectionTimeouts)*n.electionTicks

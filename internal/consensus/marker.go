@@ -99,7 +99,8 @@ func (m *marker) writeRecord(record markerRecord) error {
 	} else {
 		_, err = m.file.WriteAt(data, 0)
 	}
-	if m.isUncertain = err != nil; m.isUncertain {
+	m.isUncertain = err != nil
+	if m.isUncertain {
 		return fmt.Errorf("write marker: %w", err)
 	}
 	m.stored = record

@@ -133,7 +133,8 @@ func TestFlushBoundsAppliedEntries(t *testing.T) {
 	var appliedIndex uint64
 	c.waitUntil("the log is replayed", time.Second, func() bool {
 		previousIndex := appliedIndex
-		if appliedIndex = c.getStatus(follower).AppliedIndex; appliedIndex-previousIndex >= 2*maxApplyEntries {
+		appliedIndex = c.getStatus(follower).AppliedIndex
+		if appliedIndex-previousIndex >= 2*maxApplyEntries {
 			c.failTest("one event applied %d entries", appliedIndex-previousIndex)
 		}
 		return appliedIndex == c.getCommittedIndex()
@@ -245,11 +246,13 @@ func TestInvalidMessagesAreIgnored(t *testing.T) {
 		encode(0, func(e *consensuspb.Envelope) { e.RaftMessage, e.ProbeReply = nil, &consensuspb.ProbeReply{} }),
 		encode(0, func(e *consensuspb.Envelope) { e.RaftMessage, e.SnapshotReport = nil, &consensuspb.SnapshotReport{} }),
 	} {
-		if deliver(payload); !c.isConverged() || c.getStatus(leader).Term != term {
+		deliver(payload)
+		if !c.isConverged() || c.getStatus(leader).Term != term {
 			c.failTest("payload %x had an effect", payload)
 		}
 	}
-	if deliver(encode(raftpb.MsgHeartbeat, func(*consensuspb.Envelope) {})); c.getStatus(leader).Term != term+1 {
+	deliver(encode(raftpb.MsgHeartbeat, func(*consensuspb.Envelope) {}))
+	if c.getStatus(leader).Term != term+1 {
 		c.failTest("the valid message had no effect")
 	}
 }

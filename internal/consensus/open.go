@@ -60,7 +60,8 @@ func openOrResetDirectory(config *Config) (*durableState, error) {
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
 	if err == nil {
 		var state *durableState
-		if state, err = openDirectory(config, identity); !errors.Is(err, platform.ErrCorrupt) {
+		state, err = openDirectory(config, identity)
+		if !errors.Is(err, platform.ErrCorrupt) {
 			return state, err
 		}
 	}
@@ -94,14 +95,17 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 	if err != nil {
 		return nil, err
 	}
-	if s.marker, err = readMarker(config); err != nil {
+	s.marker, err = readMarker(config)
+	if err != nil {
 		return nil, err
 	}
-	if s.latestSnapshot, s.obsoleteSnapshots, err = s.store.Open(); err != nil {
+	s.latestSnapshot, s.obsoleteSnapshots, err = s.store.Open()
+	if err != nil {
 		return nil, err
 	}
 	if s.latestSnapshot != nil {
-		if s.membership, err = decodeMembership(s.latestSnapshot.Membership); err != nil {
+		s.membership, err = decodeMembership(s.latestSnapshot.Membership)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +114,8 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 		return nil, err
 	}
 	s.hardState = decodeHardState(s.log.GetHardState())
-	if s.diskState = s.compareWithMarker(); s.diskState == diskStale {
+	s.diskState = s.compareWithMarker()
+	if s.diskState == diskStale {
 		// The evidence must not depend on the log, which reconcileLog may change.
 		err = s.writeMarker(markerStale)
 	}

@@ -146,7 +146,8 @@ func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {
 	case raftpb.MsgVoteResp:
 		encoded.CandidateNonce, encoded.ExpiredGrantSlots = message.GetVote(), n.getExpiredGrantSlots()
 	case raftpb.MsgSnap:
-		if encoded.Snapshot = n.pinSnapshot(message); encoded.Snapshot == nil {
+		encoded.Snapshot = n.pinSnapshot(message)
+		if encoded.Snapshot == nil {
 			return
 		}
 	}

@@ -238,7 +238,8 @@ func (n *Node) finishProbeRound() {
 		r.leaderlessRounds = 0
 		n.setBlockedReason(fmt.Sprintf("there is no leader, and the disks of slots %v are empty or old", lostSlots))
 	default:
-		if r.leaderlessRounds++; r.leaderlessRounds >= requiredRounds {
+		r.leaderlessRounds++
+		if r.leaderlessRounds >= requiredRounds {
 			n.adoptFloor()
 		}
 	}

@@ -57,7 +57,8 @@ func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
 		Loop: n.config.Loop, Transfer: n.config.Transfer, Store: n.snapshots.store,
 		From: n.getNodeID(getSlot(offer.From)), Remote: offer.Snapshot, Name: incoming.localName,
 		Done: func(manifest *snapshot.Manifest, err error) {
-			if incoming.manifest = manifest; err != nil {
+			incoming.manifest = manifest
+			if err != nil {
 				n.dropIncomingSnapshot(err)
 			} else {
 				n.loadIncomingSnapshot()

@@ -65,7 +65,8 @@ func TestCrashAtEachStageOfTransfer(t *testing.T) {
 				machine, process := c.getMachine(slot), c.getProcess(slot)
 				scheduleFault(machine, operationCount)
 				c.waitUntil("the follower crashes or catches up", 5*time.Second, func() bool { return !machine.IsRunning() || c.isConverged() })
-				if hasCrashed = !machine.IsRunning(); !hasCrashed && (process.installCount != 2 || operationCount < 20) {
+				hasCrashed = !machine.IsRunning()
+				if !hasCrashed && (process.installCount != 2 || operationCount < 20) {
 					c.failTest("the follower caught up with %d installs and %d operations", process.installCount, operationCount)
 				}
 				c.crashNodes(slot)
@@ -90,7 +91,8 @@ func TestPowerLossAtEachStageOfWritingSnapshot(t *testing.T) {
 		c.commitEntries(1)
 		c.getMachine(slot).LosePowerAfter(operationCount)
 		c.world.RunFor(time.Second)
-		if hasCrashed = !c.getMachine(slot).IsRunning(); !hasCrashed && operationCount < 20 {
+		hasCrashed = !c.getMachine(slot).IsRunning()
+		if !hasCrashed && operationCount < 20 {
 			c.failTest("the snapshot took only %d operations", operationCount)
 		}
 		c.crashNodes(slot)

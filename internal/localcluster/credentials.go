@@ -29,14 +29,16 @@ func (c *Cluster) prepareCredentials() (err error) {
 	}
 	directory := c.GetCredentialsDirectory()
 	c.credentials.CAFile = filepath.Join(directory, credentials.CAFileName)
-	if _, err = os.Stat(c.credentials.CAFile); errors.Is(err, fs.ErrNotExist) {
+	_, err = os.Stat(c.credentials.CAFile)
+	if errors.Is(err, fs.ErrNotExist) {
 		err = credentials.Create(directory, c.topology, credentials.NodeOptions{})
 	}
 	if err != nil {
 		return err
 	}
 	request := token.Request{Subject: "local-cluster", Scopes: token.Scopes{{Action: token.Administer}}, Lifetime: token.DefaultLifetime}
-	if c.credentials.Token, _, err = credentials.IssueToken(directory, request); err != nil {
+	c.credentials.Token, _, err = credentials.IssueToken(directory, request)
+	if err != nil {
 		return err
 	}
 	tlsConfig, err := c.credentials.LoadTLSConfig()

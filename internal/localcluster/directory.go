@@ -61,7 +61,8 @@ func (c *Cluster) lockDirectory() (err error) {
 	if err := os.MkdirAll(c.config.Directory, 0o700); err != nil {
 		return err
 	}
-	if c.directoryLock, err = os.Open(c.config.Directory); err != nil {
+	c.directoryLock, err = os.Open(c.config.Directory)
+	if err != nil {
 		return err
 	}
 	err = syscall.Flock(int(c.directoryLock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
@@ -93,11 +94,13 @@ func (c *Cluster) createTopology(clusterID string, groupCount int) (err error) {
 	for group := range groupCount {
 		for slot := range platform.GroupSize {
 			var addresses topology.Node
-			if addresses.Client, err = c.ports.Reserve(preferredPort); err != nil {
+			addresses.Client, err = c.ports.Reserve(preferredPort)
+			if err != nil {
 				return err
 			}
 			preferredPort = 0
-			if addresses.Peer, err = c.ports.Reserve(0); err != nil {
+			addresses.Peer, err = c.ports.Reserve(0)
+			if err != nil {
 				return err
 			}
 			c.topology.Groups[group].Nodes = append(c.topology.Groups[group].Nodes, addresses)

@@ -45,7 +45,8 @@ func TestMain(m *testing.M) {
 	case len(os.Args) > 1 && os.Args[1] == "worker":
 		runFakeWorker()
 	case os.Getenv(ownerVariable) != "":
-		if _, err = Start(context.Background(), Config{Binary: os.Args[0], Directory: os.Getenv(ownerVariable)}); err == nil {
+		_, err = Start(context.Background(), Config{Binary: os.Args[0], Directory: os.Getenv(ownerVariable)})
+		if err == nil {
 			fmt.Println("started")
 			time.Sleep(time.Hour)
 		}

@@ -107,7 +107,8 @@ func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 	})
 	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
 	for err == nil {
-		if err = send(batch); err == nil {
+		err = send(batch)
+		if err == nil {
 			batch, err = b.readOutcomeBatch(ctx, batch.Cursor, request.IncludeAudit)
 		}
 	}

@@ -72,7 +72,8 @@ func (s backupService) sendFile(ctx context.Context, request *reprisev1.Download
 		} else if readErr != nil {
 			return s.newReadError(readErr)
 		}
-		if err = stream.Send(&reprisev1.BackupData{Data: buffer[:byteCount]}); err == nil {
+		err = stream.Send(&reprisev1.BackupData{Data: buffer[:byteCount]})
+		if err == nil {
 			_, err = locateFile()
 		}
 	}

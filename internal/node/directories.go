@@ -59,7 +59,8 @@ func MarkDiskCurrent(config Config) (runtimeDirectory string, err error) {
 
 // lockDataDirectory makes config.DataDirectory absolute, creates it, and keeps other processes out of it.
 func lockDataDirectory(config *Config) (unlock func(), err error) {
-	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+	config.DataDirectory, err = filepath.Abs(config.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	if err := disk.MakeDirectoriesDurably(disk.OS{}, config.DataDirectory); err != nil {

@@ -82,7 +82,8 @@ func (n *node) runInstance(ctx context.Context) error {
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)
 	err = loop.Run(ctx, func() {
-		if opened.Flush(); !loop.IsStopped() {
+		opened.Flush()
+		if !loop.IsStopped() {
 			n.transport.Flush()
 		}
 	})

@@ -80,10 +80,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.metrics = monitoring.New(monitoring.Config{Self: config.Self, DataDirectory: config.DataDirectory, ReadReport: n.readReport})
-	if n.marker, err = locateMarker(config); err != nil {
+	n.marker, err = locateMarker(config)
+	if err != nil {
 		return err
 	}
-	if n.credentials, err = loadCredentials(config); err != nil {
+	n.credentials, err = loadCredentials(config)
+	if err != nil {
 		return err
 	}
 	initialConfiguration, err := newConfiguration(config.Topology.Endpoints, config.Topology.Settings)
@@ -91,10 +93,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n.configuration.Store(initialConfiguration)
-	if n.registryStore, err = openRegistryStore(config, n.marker); err != nil {
+	n.registryStore, err = openRegistryStore(config, n.marker)
+	if err != nil {
 		return err
 	}
-	if n.addresses, err = n.selectOwnAddresses(); err != nil {
+	n.addresses, err = n.selectOwnAddresses()
+	if err != nil {
 		return err
 	}
 	addresses := n.addresses

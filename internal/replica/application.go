@@ -73,7 +73,8 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if result.EncodedBlock != nil {
 		a.history.Append(result.Block.Sequence, result.EncodedBlock)
 	}
-	if a.history.VerifyNotAhead(a.state.GetTime()); a.stopped {
+	a.history.VerifyNotAhead(a.state.GetTime())
+	if a.stopped {
 		return
 	}
 	if result.DeploymentsChanged {

@@ -117,7 +117,8 @@ func (c *checkpointer) writeFiles(target *checkpoint) {
 	remainingCount := 2
 	finishPart := func(err error) {
 		failure = errors.Join(failure, err)
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			c.listFiles(target, failure)
 		}
 	}
@@ -182,7 +183,8 @@ func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory st
 			return nil, err
 		}
 		size, err := file.Size()
-		if err = errors.Join(err, file.Close()); err != nil {
+		err = errors.Join(err, file.Close())
+		if err != nil {
 			return nil, err
 		}
 		files = append(files, &reprisev1.CheckpointFile{Path: path, Size: size})

@@ -17,7 +17,8 @@ func TestStoppedReplicaDoesNotFlushLeader(t *testing.T) {
 			leader, hasProposed := c.WaitForLeader(0), false
 			leader.Call(func() {
 				replica := leader.GetReplica()
-				if replica.RequestEntry(); isStopped {
+				replica.RequestEntry()
+				if isStopped {
 					replica.StopWithError(errors.New("injected read error"))
 				}
 				c.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) { hasProposed = true }

@@ -74,7 +74,8 @@ func (s *latencySampler) takeResumptionTime(id string) (resumptionTime time.Dura
 	if hash&s.mask != 0 {
 		return 0, false
 	}
-	if resumptionTime, isSampled = s.current[hash]; isSampled {
+	resumptionTime, isSampled = s.current[hash]
+	if isSampled {
 		delete(s.current, hash)
 	} else {
 		resumptionTime, isSampled = s.previous[hash]

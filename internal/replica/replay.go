@@ -89,7 +89,8 @@ func (p *replayer) replayTransactions(index, stateHash uint64, transactions []*e
 					p.addMismatch(replay, position, id, describeMismatch(result, &step))
 				}
 			}
-			if replay.unfinishedCount--; replay.unfinishedCount == 0 {
+			replay.unfinishedCount--
+			if replay.unfinishedCount == 0 {
 				p.peers.SendToLeader(p.config.Self.Group, &peerpb.Frame{Attestations: []*peerpb.Attestation{&replay.attestation}})
 			}
 		})

@@ -21,7 +21,8 @@ type LoadedCheckpoint struct {
 // GroupCount, FileSystem and Engine of config, and keeps a working copy under config.Directory until Close.
 func LoadCheckpoint(config Config, directory string) (_ *LoadedCheckpoint, err error) {
 	r := &Replica{config: config, openData: &dataRegistry{}}
-	if r.state, r.data, err = r.loadState(directory); err != nil {
+	r.state, r.data, err = r.loadState(directory)
+	if err != nil {
 		return nil, err
 	}
 	return &LoadedCheckpoint{r, directory}, nil

@@ -31,7 +31,8 @@ func (a application) WriteSnapshot(directory string, done func(error)) {
 	remainingCount := 4
 	finishPart := func(err error) {
 		failure = errors.Join(failure, err)
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		if remainingCount == 0 {
 			done(failure)
 		}
 	}
@@ -61,7 +62,8 @@ func (r *Replica) dumpMemory(frozen *engine.Snapshot, path string) error {
 	if r.config.PaceSnapshot != nil {
 		destination = r.config.PaceSnapshot(writer)
 	}
-	if err = frozen.Dump(destination); err == nil {
+	err = frozen.Dump(destination)
+	if err == nil {
 		err = writer.Sync()
 	}
 	return errors.Join(err, file.Close())

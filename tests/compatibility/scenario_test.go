@@ -43,7 +43,8 @@ func (s scenario) listChecks() []step {
 // listRepetitions returns the writes among steps as duplicates, and their transaction states unchanged.
 func listRepetitions(steps []step) (repetitions []step) {
 	for _, step := range steps {
-		if step.IsDuplicate = step.Start != nil || step.Message != nil; step.IsDuplicate || step.Transaction != nil {
+		step.IsDuplicate = step.Start != nil || step.Message != nil
+		if step.IsDuplicate || step.Transaction != nil {
 			repetitions = append(repetitions, step)
 		}
 	}

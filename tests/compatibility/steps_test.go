@@ -141,7 +141,8 @@ func (c *runningCluster) verifyTransaction(expected *transaction) error {
 	if finished.Status == client.StatusCommitted {
 		actual.Result = finished.Result.String()
 	}
-	if expected.Timestamp = cmp.Or(expected.Timestamp, actual.Timestamp); actual != *expected {
+	expected.Timestamp = cmp.Or(expected.Timestamp, actual.Timestamp)
+	if actual != *expected {
 		return fmt.Errorf("the transaction is %+v (%s), expected %+v", actual, finished.ErrorMessage, *expected)
 	}
 	return nil
@@ -150,7 +151,8 @@ func (c *runningCluster) verifyTransaction(expected *transaction) error {
 func (c *runningCluster) waitUntilSuspended(id, waitKind string) (err error) {
 	c.pollUntilNoError(func() error {
 		var description *reprisev1.TransactionDescription
-		if description, err = c.client.DescribeTransaction(c.ctx, id); err != nil {
+		description, err = c.client.DescribeTransaction(c.ctx, id)
+		if err != nil {
 			return nil
 		}
 		summary := description.Summary

@@ -56,7 +56,8 @@ func TestWriteFixture(t *testing.T) {
 	archive := archiveFixture(w, populateCluster(w))
 	candidatePath := filepath.Join(t.TempDir(), "candidate.zip")
 	w.requireNoError(os.WriteFile(candidatePath, archive, 0o600))
-	if verifyFixture(t, candidatePath); t.Failed() || *newFixtureName == "" {
+	verifyFixture(t, candidatePath)
+	if t.Failed() || *newFixtureName == "" {
 		return
 	}
 	testkit.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o777))

@@ -103,7 +103,8 @@ func TestBackupUnderLoadRestoresEveryContract(t *testing.T) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	cancelledDirectory := t.TempDir()
 	_, err := h.client.CreateBackup(ctx, cancelledDirectory, client.BackupOptions{OnProgress: func(int64, int64) { cancel() }})
-	if cancel(); !errors.Is(err, context.Canceled) {
+	cancel()
+	if !errors.Is(err, context.Canceled) {
 		t.Fatalf("the cancelled backup has the error %v", err)
 	}
 	h.requireNoError(backup.CheckEmptyDirectory(cancelledDirectory))

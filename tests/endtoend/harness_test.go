@@ -24,7 +24,8 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "reprise-binaries-"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "reprise-binaries-")
+	if err != nil {
 		panic(err)
 	}
 	status := 1

@@ -99,7 +99,8 @@ func (h inspectionHarness) requireTimeline(id, expected string) {
 	h.requireNoError(err)
 	var events []string
 	for _, event := range description.Timeline {
-		if events = append(events, event.Kind); event.TimeMicros != 0 {
+		events = append(events, event.Kind)
+		if event.TimeMicros != 0 {
 			events[len(events)-1] += "@"
 		}
 	}
@@ -152,7 +153,8 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 	h.requireOutput(0, []string{"tx", "send", "proofs", contract, "--id=proof", "--sender=carrier"})
 	h.waitUntil("two attempts have failed", func() bool { return h.waitForDescription(contract, "failed").Waits[0].Fetch.FailedAttemptCount >= 2 })
 	output := h.requireDescription(contract, "the reply of endpoint fuel-price to", "failed: HTTP status 503", `group 0: message "proof" on channel`)
-	if output += h.requireOutput(0, []string{"tx", "describe", contract, "--json"}, `"last_error"`); strings.Contains(output, "secret") || strings.Contains(output, "127.0.0.1") {
+	output += h.requireOutput(0, []string{"tx", "describe", contract, "--json"}, `"last_error"`)
+	if strings.Contains(output, "secret") || strings.Contains(output, "127.0.0.1") {
 		t.Fatalf("the description reveals the endpoint:\n%s", output)
 	}
 	isHealthy.Store(true)

@@ -67,7 +67,8 @@ func (c *programCluster) exportPoints(name string, afterBatch func(number int)) 
 	var timestamp int64
 	batchCount := 0
 	err = c.client.ExportCounters(c.ctx, name, func(batch *reprisev1.CounterBatch) error {
-		if batchCount++; batchCount > 1 && batch.Timestamp != timestamp {
+		batchCount++
+		if batchCount > 1 && batch.Timestamp != timestamp {
 			return fmt.Errorf("batch %d has the timestamp %d, expected %d", batchCount, batch.Timestamp, timestamp)
 		}
 		timestamp = batch.Timestamp

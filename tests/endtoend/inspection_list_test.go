@@ -28,7 +28,8 @@ func (c *programCluster) listAllPages(request *reprisev1.ListTransactionsRequest
 		if len(page.UnreachableGroups) > 0 || len(page.Transactions) > int(request.PageSize) {
 			c.Fatalf("page %d has %d transactions and omits the groups %v", number, len(page.Transactions), page.UnreachableGroups)
 		}
-		if listed, request.Cursor = append(listed, page.Transactions...), page.Cursor; afterPage != nil {
+		listed, request.Cursor = append(listed, page.Transactions...), page.Cursor
+		if afterPage != nil {
 			afterPage(number)
 		}
 	}

@@ -85,7 +85,8 @@ func BenchmarkContendedLock(b *testing.B) {
 		snapshot, err := c.client.Read(c.ctx, client.ReadKey{Map: "totals", Key: "shared"})
 		testkit.RequireNoError(c, err)
 		var total int
-		if expectedTotal += size; snapshot.Values[0].Value.Decode(&total) != nil || total != expectedTotal {
+		expectedTotal += size
+		if snapshot.Values[0].Value.Decode(&total) != nil || total != expectedTotal {
 			c.Fatalf("the total is %d, expected %d", total, expectedTotal)
 		}
 		return duration

@@ -65,7 +65,8 @@ func checkRestoreRefusals(t *testing.T, directory, sourceTopologyPath string) {
 		path := filepath.Join(damagedDirectory, damage.path)
 		content, err := os.ReadFile(path)
 		testkit.RequireNoError(t, err)
-		if testkit.RequireNoError(t, os.Remove(path)); damage.change != nil {
+		testkit.RequireNoError(t, os.Remove(path))
+		if damage.change != nil {
 			testkit.RequireNoError(t, os.WriteFile(path, damage.change(content), 0o600))
 		}
 		requireCommand(t, false, damage.expectedText, "backup", "verify", damagedDirectory)

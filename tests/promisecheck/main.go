@@ -65,7 +65,8 @@ func newRunCommand() *cobra.Command {
 				return fmt.Errorf("--scenarios: %w", err)
 			}
 			options.scenarios = slices.DeleteFunc(listScenarios(), func(s scenario) bool { return !selection.MatchString(s.name) })
-			if options.directory, err = os.MkdirTemp("", "promise-check-"); err != nil {
+			options.directory, err = os.MkdirTemp("", "promise-check-")
+			if err != nil {
 				return err
 			}
 			fmt.Printf("seed %d, directory %s\n", options.seed, options.directory)

@@ -137,7 +137,8 @@ func upgradeCluster(j *injector) {
 // replaceMachine moves the stopped node in slot of the current group to a new address with an empty disk.
 func (j *injector) replaceMachine(slot int) {
 	node, arguments, err := j.cluster.ReplaceMachine(j.cluster.Groups[j.group][slot])
-	if j.err = errors.Join(j.err, err); err != nil {
+	j.err = errors.Join(j.err, err)
+	if err != nil {
 		return
 	}
 	j.runCommand(record.Replace, record.Success, append(slices.Clone(arguments), "--no-wait")...)

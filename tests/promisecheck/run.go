@@ -113,7 +113,8 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 		if err := previousrelease.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
 			return nil, err
 		}
-		if nodeBinary = options.previousBinary; nodeBinary == "" {
+		nodeBinary = options.previousBinary
+		if nodeBinary == "" {
 			nodeBinary = filepath.Join(options.directory, "reprise-previous")
 			if err := previousrelease.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
 				return nil, err
@@ -136,7 +137,8 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 		cluster: nodes, writer: session.writer, feed: session.feed, directory: options.directory, programPath: programPath, output: output,
 		random: rand.New(rand.NewPCG(options.seed, 0)),
 	}
-	if faults.applyToNodes(nodes.GetNodes(), start); faults.err != nil {
+	faults.applyToNodes(nodes.GetNodes(), start)
+	if faults.err != nil {
 		return nil, errors.Join(faults.err, nodes.Close())
 	}
 	load, err := session.driveLoad(ctx, nodes.Operator, firstProgramPath, options.rate, func(load *workload.Workload) error {

@@ -204,7 +204,8 @@ const fullDiskClaim = "full-disk-named"
 func fillDisks(j *injector) {
 	var mountErr error
 	j.crashNodes(allSlots, 0, func(node *cluster.Node) error {
-		if mountErr = node.MountDisk(); errors.Is(mountErr, fs.ErrPermission) {
+		mountErr = node.MountDisk()
+		if errors.Is(mountErr, fs.ErrPermission) {
 			return nil
 		}
 		return mountErr

@@ -65,9 +65,12 @@ func RunRound(tx *reprise.Tx, round Round) (struct{}, error) {
 		for slot := range terms.SlotCount {
 			Slots.Key(terms.Voyage).Send(tx, slot, sender, ttl)
 		}
-	} else if tx.Sleep(terms.getRoundDuration()); round.Index == terms.RoundCount || SoldCounts.Get(tx, terms.Voyage) == terms.SlotCount {
-		Closures.Key(terms.Voyage).Publish(tx, struct{}{}, sender)
-		return struct{}{}, nil
+	} else {
+		tx.Sleep(terms.getRoundDuration())
+		if round.Index == terms.RoundCount || SoldCounts.Get(tx, terms.Voyage) == terms.SlotCount {
+			Closures.Key(terms.Voyage).Publish(tx, struct{}{}, sender)
+			return struct{}{}, nil
+		}
 	}
 	Rounds.Key(terms.Voyage, strconv.FormatInt(round.Index, 10)).Publish(tx, struct{}{}, sender)
 	startRound(tx, Round{Terms: terms, Index: round.Index + 1})

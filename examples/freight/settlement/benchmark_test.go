@@ -40,7 +40,8 @@ func BenchmarkInProcess(b *testing.B) {
 			b.ReportAllocs()
 			taskIndex := -1
 			programRuntime.ExecuteAll(func() *programpb.Task {
-				if taskIndex++; taskIndex == b.N*len(selected) {
+				taskIndex++
+				if taskIndex == b.N*len(selected) {
 					return nil
 				}
 				return selected[taskIndex%len(selected)]

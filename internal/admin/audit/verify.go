@@ -67,7 +67,8 @@ func Verify(file *File, execute Executor, trust Trust) ([]Check, error) {
 	v := &verification{file: file, trust: trust}
 	v.checkHash()
 	var err error
-	if v.record, v.completion, err = file.decodeFields(); err != nil {
+	v.record, v.completion, err = file.decodeFields()
+	if err != nil {
 		v.addCheck("encoding", false, "%v", err)
 		return v.checks, nil
 	}

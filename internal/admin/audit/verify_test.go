@@ -161,7 +161,8 @@ func FuzzVerify(f *testing.F) {
 		testkit.RequireNoError(t, err)
 		hasPassed := true
 		for _, check := range checks {
-			if hasPassed = hasPassed && !check.Failed; strings.ContainsAny(check.String(), "\r\n\x1b") {
+			hasPassed = hasPassed && !check.Failed
+			if strings.ContainsAny(check.String(), "\r\n\x1b") {
 				t.Fatalf("check %q has a control character", check)
 			}
 		}

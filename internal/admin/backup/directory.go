@@ -25,7 +25,8 @@ func lockEmptyDirectory(directory string) (unlock func(), err error) {
 		return nil, err
 	}
 	// Some network file systems lock no directories. Only a lock that another process holds is an error.
-	if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
 		err = fmt.Errorf("the directory %s is in use by another process", directory)
 	} else {
 		err = CheckEmptyDirectory(directory)

@@ -51,7 +51,8 @@ func (a *attempt) downloadGroup(ctx context.Context, group int, cut *reprisev1.B
 		a.addProgress(0, source.Size)
 	}
 	for _, source := range checkpoint.Executables {
-		if part.Executables = append(part.Executables, source.Path); a.claimExecutable(source.Path) {
+		part.Executables = append(part.Executables, source.Path)
+		if a.claimExecutable(source.Path) {
 			if err := d.downloadExecutable(ctx, source); err != nil {
 				return err
 			}

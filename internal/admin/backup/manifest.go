@@ -160,7 +160,8 @@ func (m *Manifest) writeToDirectory(directory string) (err error) {
 	if err := m.validate(); err != nil {
 		return fmt.Errorf("the backup is invalid: %w", err)
 	}
-	if m.ID, err = m.computeID(); err != nil {
+	m.ID, err = m.computeID()
+	if err != nil {
 		return err
 	}
 	encoded, err := json.MarshalIndent(m, "", "  ")

@@ -41,7 +41,8 @@ func FuzzListCursor(f *testing.F) {
 			}
 			l.buffers[group] = scan.Finish()
 		}
-		if l.mergeBuffers(); len(l.response.Transactions) > l.pageSize {
+		l.mergeBuffers()
+		if len(l.response.Transactions) > l.pageSize {
 			t.Fatalf("the page has %d transactions, the limit is %d", len(l.response.Transactions), l.pageSize)
 		}
 	})

@@ -112,7 +112,8 @@ func writeAuthority(directory, clusterID string) error {
 }
 
 func readAuthority(directory string) (authority *x509.Certificate, clusterID string, err error) {
-	if authority, err = readBlock[*x509.Certificate](directory, CAFileName, x509.ParseCertificate); err == nil {
+	authority, err = readBlock[*x509.Certificate](directory, CAFileName, x509.ParseCertificate)
+	if err == nil {
 		_, clusterID, err = parseIdentity(authority, authorityHost)
 	}
 	return authority, clusterID, err

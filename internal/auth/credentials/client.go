@@ -51,8 +51,11 @@ func (s ClientSource) LoadToken() (string, error) {
 			return "", fmt.Errorf("the token file's name looks like a token: %w", pathErr.Err)
 		} else if err != nil {
 			return "", fmt.Errorf("read the token: %w", err)
-		} else if text = string(content); text == "" {
-			return "", fmt.Errorf("the token file %s is empty", s.TokenFile)
+		} else {
+			text = string(content)
+			if text == "" {
+				return "", fmt.Errorf("the token file %s is empty", s.TokenFile)
+			}
 		}
 	}
 	if strings.ContainsFunc(text, func(character rune) bool { return character <= ' ' || character > '~' }) {

@@ -39,7 +39,8 @@ func (r *Registry) ExchangeEntries(_ context.Context, request *reprisev1.Exchang
 	// The flag is read first, so that it is true of the entries that are returned.
 	response := &reprisev1.ExchangeEntriesResponse{Intact: r.isIntact.Load(), Stored: err == nil}
 	current := r.state.Load()
-	if response.Digest = current.digest; !bytes.Equal(current.digest, request.Digest) {
+	response.Digest = current.digest
+	if !bytes.Equal(current.digest, request.Digest) {
 		response.Entries = current.sorted
 	}
 	return response, nil
@@ -123,7 +124,8 @@ func (r *Registry) checkEntries(entries []*reprisev1.RegistryEntry) *reprisev1.E
 			return validation.NewError(field, "has revision %d and expiry_time_micros %d, expected 0 or more", entry.Revision, entry.ExpiryTimeMicros)
 		}
 		present := current.entries[entry.Name]
-		if totalBytes += entry.SizeVT() - present.SizeVT(); present == nil {
+		totalBytes += entry.SizeVT() - present.SizeVT()
+		if present == nil {
 			entryCount++
 		}
 	}

@@ -133,7 +133,8 @@ func (r *Registry) synchronizeStore(ctx context.Context) bool {
 			fallback, pendingCount = nil, pendingCount+1
 			go func() { results <- r.readQuorum(ctx, r.selectOtherGroup()) }()
 		case hasQuorum := <-results:
-			if pendingCount--; hasQuorum {
+			pendingCount--
+			if hasQuorum {
 				r.renewLease(startTime)
 				return true
 			}
@@ -167,7 +168,8 @@ func (r *Registry) readQuorum(ctx context.Context, group int) bool {
 	answerCount, intactCount := 0, 0
 	for range platform.GroupSize {
 		if answer := <-answers; answer != nil {
-			if answerCount++; answer.Intact {
+			answerCount++
+			if answer.Intact {
 				intactCount++
 			}
 		}

@@ -28,7 +28,8 @@ func (c *Claims) NewRevocation(now time.Time) *reprisev1.RegistryEntry {
 
 // NewIDRevocation returns the entry that revokes the token with the given id, whose expiry is unknown.
 func NewIDRevocation(id string, now time.Time) (*reprisev1.RegistryEntry, error) {
-	if id = strings.ToUpper(strings.TrimSpace(id)); !idPattern.MatchString(id) {
+	id = strings.ToUpper(strings.TrimSpace(id))
+	if !idPattern.MatchString(id) {
 		return nil, fmt.Errorf("the token ID has %d bytes, expected 26 characters of A to Z and 2 to 7", len(id))
 	}
 	return &reprisev1.RegistryEntry{Name: idPrefix + id, Revision: now.UnixMicro()}, nil

@@ -110,7 +110,8 @@ func (v *Verifier) Verify(text string, now time.Time) (*Claims, error) {
 	claims, isCached := v.verified.Get(text)
 	if !isCached {
 		var err error
-		if claims, err = v.verifySignature(text); err != nil {
+		claims, err = v.verifySignature(text)
+		if err != nil {
 			return nil, err
 		}
 		v.verified.Add(text, claims)

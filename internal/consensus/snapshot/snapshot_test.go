@@ -64,7 +64,8 @@ func requireContents(t *testing.T, store Store, manifest *Manifest) {
 	testkit.RequireNoError(t, store.Verify(manifest))
 	for name, expected := range testFiles {
 		actual, err := disk.ReadFile(store.FileSystem, path.Join(store.GetStateDirectory(manifest.Name), name))
-		if testkit.RequireNoError(t, err); !bytes.Equal(actual, expected) {
+		testkit.RequireNoError(t, err)
+		if !bytes.Equal(actual, expected) {
 			t.Errorf("file %s differs", name)
 		}
 	}
@@ -189,7 +190,8 @@ func TestDownload(t *testing.T) {
 				download := StartDownload(DownloadConfig{
 					Loop: process.loop, Transfer: process.service, Store: store, From: source.GetID(), Remote: remote, Name: "local",
 					Done: func(_ *Manifest, err error) {
-						if results = append(results, err); err != nil {
+						results = append(results, err)
+						if err != nil {
 							testkit.RequireNoError(t, store.Remove("local"))
 						}
 					},
@@ -212,7 +214,8 @@ func TestDownload(t *testing.T) {
 			store = newStore(target.GetFileSystem())
 			latest, _, err := store.Open()
 			testkit.RequireNoError(t, err)
-			if requireContents(t, store, latest); latest.Index != remote.Index || latest.Term != remote.Term {
+			requireContents(t, store, latest)
+			if latest.Index != remote.Index || latest.Term != remote.Term {
 				t.Errorf("the snapshot is at index %d of term %d, expected %d of %d", latest.Index, latest.Term, remote.Index, remote.Term)
 			}
 		})

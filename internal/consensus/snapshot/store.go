@@ -90,8 +90,11 @@ func (s Store) Open() (latest *Manifest, obsoleteNames []string, err error) {
 		name, isTemporary := strings.CutSuffix(entry.Name, disk.TemporarySuffix)
 		if latest != nil || isTemporary || !entry.IsDirectory {
 			obsoleteNames = append(obsoleteNames, name)
-		} else if latest, err = s.readManifest(name); err != nil {
-			return nil, nil, fmt.Errorf("snapshot %s: %w", name, err)
+		} else {
+			latest, err = s.readManifest(name)
+			if err != nil {
+				return nil, nil, fmt.Errorf("snapshot %s: %w", name, err)
+			}
 		}
 	}
 	return latest, obsoleteNames, nil

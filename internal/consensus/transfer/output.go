@@ -19,7 +19,8 @@ type outputFile struct {
 // writeData appends data. After an error it keeps returning that error.
 func (o *outputFile) writeData(data []byte) error {
 	if o.file == nil && o.err == nil {
-		if o.err = disk.MakeDirectoriesDurably(o.fileSystem, filepath.Dir(o.path)); o.err == nil {
+		o.err = disk.MakeDirectoriesDurably(o.fileSystem, filepath.Dir(o.path))
+		if o.err == nil {
 			o.file, o.err = disk.CreateAtomicFile(o.fileSystem, o.path)
 		}
 	}

@@ -145,7 +145,8 @@ func TestLinkUtilization(t *testing.T) {
 			f.requireFile(fmt.Sprint(i), data)
 		}
 		utilization := float64(link.downloadCount*link.fileBytes) / float64(link.bytesPerSecond) / f.world.Now().Seconds()
-		if t.Logf("%+v: utilization %.2f", link, utilization); utilization < 0.75 {
+		t.Logf("%+v: utilization %.2f", link, utilization)
+		if utilization < 0.75 {
 			t.Error("utilization is below 0.75")
 		}
 	}

@@ -184,7 +184,8 @@ func (l *Log) ensureSpareFileLocked() error {
 // openSegment opens the file of s and returns its size.
 func (l *Log) openSegment(s *segment) (fileBytes int64, err error) {
 	s.path = l.getSegmentPath(s.fileNumber)
-	if s.file, err = l.config.FileSystem.Open(s.path); err != nil {
+	s.file, err = l.config.FileSystem.Open(s.path)
+	if err != nil {
 		return 0, err
 	}
 	return s.file.Size()

@@ -141,7 +141,8 @@ func (l *Log) locateEntries(lo, hi, maxBytes uint64) (entries []*raftpb.Entry, u
 	locations := l.index.getRange(lo, hi, maxBytes)
 	entries = make([]*raftpb.Entry, len(locations))
 	for i := range locations {
-		if entries[i] = locations[i].cached; entries[i] == nil {
+		entries[i] = locations[i].cached
+		if entries[i] == nil {
 			uncached = append(uncached, locations[i])
 		}
 	}
@@ -158,7 +159,8 @@ func (l *Log) Close() error {
 	}
 	var err error
 	if l.active != nil && l.active.hasNewRecords {
-		if err = l.active.syncRecords(); err == nil {
+		err = l.active.syncRecords()
+		if err == nil {
 			_, err = l.active.appendRecord(l.hardState, nil, true)
 		}
 	}

@@ -164,7 +164,8 @@ func TestPowerLossAtEachStepOfARotation(t *testing.T) {
 		device.LosePowerAfter(int(seed % 10))
 		err := log.Append(nil, entries[3:], true)
 		device.LosePower()
-		if log = openLog(t, device.Mount(), sampleSegmentBytes); err != nil && log.GetLastIndex() == 3 {
+		log = openLog(t, device.Mount(), sampleSegmentBytes)
+		if err != nil && log.GetLastIndex() == 3 {
 			entries = entries[:3]
 		}
 		requireEntries(t, log, entries)

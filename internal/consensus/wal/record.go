@@ -68,7 +68,8 @@ func (r *record) decodeFields(data []byte) error {
 		if offset+entryHeaderBytes <= int64(len(data)) {
 			entry.term, _, entry.dataBytes = decodeEntryHeader(data[offset:])
 		}
-		if offset = entry.getEndOffset(); offset > int64(len(data)) {
+		offset = entry.getEndOffset()
+		if offset > int64(len(data)) {
 			return fmt.Errorf("entry ends at byte %d of a record of %d bytes", offset, len(data))
 		}
 		r.locations = append(r.locations, entry)

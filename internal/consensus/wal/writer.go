@@ -107,7 +107,8 @@ func (w *segmentWriter) syncRecords() error {
 		return nil
 	}
 	err := file.Sync()
-	if w.needsRepair = err != nil; err == nil {
+	w.needsRepair = err != nil
+	if err == nil {
 		w.clearUnsynced()
 	}
 	return err

@@ -62,7 +62,8 @@ func (convert transcoder) Transcode(destination io.Writer, source io.Reader) err
 	if err != nil {
 		return err
 	}
-	if data, err = convert(data); err != nil {
+	data, err = convert(data)
+	if err != nil {
 		return err
 	}
 	_, err = destination.Write(data)

@@ -53,7 +53,8 @@ func (c coercer) appendItem(output []byte, value item, target reflect.Type) ([]b
 func (c coercer) appendArray(output []byte, array item, elementType reflect.Type) (_ []byte, err error) {
 	output = appendHead(output, majorArray, uint64(len(array.children)))
 	for index, element := range array.children {
-		if output, err = c.appendItem(output, element, elementType); err != nil {
+		output, err = c.appendItem(output, element, elementType)
+		if err != nil {
 			return nil, WithIndex(err, index)
 		}
 	}

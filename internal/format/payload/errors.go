@@ -47,7 +47,8 @@ func prependPath(err error, element string) error {
 func Abbreviate(text string) string {
 	runeCount := 0
 	for offset := range text {
-		if runeCount++; runeCount > maxQuotedRunes {
+		runeCount++
+		if runeCount > maxQuotedRunes {
 			return text[:offset] + "..."
 		}
 	}

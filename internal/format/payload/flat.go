@@ -141,7 +141,8 @@ func (f *flatStruct) decodeCBOR(data []byte, target reflect.Value) bool {
 		if info := data[0] & 31; info > infoFloat64 || info >= infoOneByte && len(data) <= 1<<(info-infoOneByte) {
 			return next, "", false
 		}
-		if next, data = readHead(data); next.major != majorText {
+		next, data = readHead(data)
+		if next.major != majorText {
 			return next, "", true
 		}
 		if next.argument > uint64(len(data)) {

@@ -74,7 +74,8 @@ func (f *flatStruct) decodeJSON(text string, target reflect.Value) bool {
 			return false
 		}
 		var ok bool
-		if text, ok = field.cutJSONValue(rest, target.Field(field.index)); !ok {
+		text, ok = field.cutJSONValue(rest, target.Field(field.index))
+		if !ok {
 			return false
 		}
 	}
@@ -85,7 +86,8 @@ func (f *flatField) cutJSONValue(text string, target reflect.Value) (rest string
 	if f.kind == reflect.String {
 		text, isOpened := strings.CutPrefix(text, `"`)
 		content, rest, isClosed := strings.Cut(text, `"`)
-		if ok = isOpened && isClosed && isPlainText(content); ok {
+		ok = isOpened && isClosed && isPlainText(content)
+		if ok {
 			target.SetString(content)
 		}
 		return rest, ok
@@ -96,14 +98,16 @@ func (f *flatField) cutJSONValue(text string, target reflect.Value) (rest string
 	}
 	literal := text[:end]
 	if f.kind == reflect.Bool {
-		if ok = literal == "true" || literal == "false"; ok {
+		ok = literal == "true" || literal == "false"
+		if ok {
 			target.SetBool(literal == "true")
 		}
 		return text[end:], ok
 	}
 	// Unlike JSON, ParseInt accepts a plus sign and leading zeros.
 	number, err := strconv.ParseInt(literal, 10, 64)
-	if ok = err == nil && (literal == "0" || strings.TrimPrefix(literal, "-")[0] > '0') && !target.OverflowInt(number); ok {
+	ok = err == nil && (literal == "0" || strings.TrimPrefix(literal, "-")[0] > '0') && !target.OverflowInt(number)
+	if ok {
 		target.SetInt(number)
 	}
 	return text[end:], ok

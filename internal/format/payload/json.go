@@ -171,7 +171,8 @@ func (c *jsonConverter) appendArray(output []byte, decoder *jsontext.Decoder, re
 	var err error
 	start, count := len(output), 0
 	for ; decoder.PeekKind() != ']'; count++ {
-		if output, err = c.appendValue(output, decoder, remainingDepth); err != nil {
+		output, err = c.appendValue(output, decoder, remainingDepth)
+		if err != nil {
 			return nil, WithIndex(err, count)
 		}
 	}
@@ -189,7 +190,8 @@ func (c *jsonConverter) appendObject(output []byte, decoder *jsontext.Decoder, r
 		}
 		name := token.String()
 		member := appendString(make([]byte, 0, len(name)+24), majorText, name)
-		if member, err = c.appendValue(member, decoder, remainingDepth); err != nil {
+		member, err = c.appendValue(member, decoder, remainingDepth)
+		if err != nil {
 			return nil, WithField(err, name)
 		}
 		members = append(members, member)

@@ -47,7 +47,8 @@ func (r *Reader) Next() bool {
 func (r *Reader) readLongField(rest []byte) bool {
 	tag, tagLength := protowire.ConsumeVarint(rest)
 	length := -1
-	if r.Tag = tag; tagLength > 0 {
+	r.Tag = tag
+	if tagLength > 0 {
 		switch field, wireType := protowire.DecodeTag(tag); wireType {
 		case protowire.VarintType, protowire.BytesType:
 			r.Number, length = protowire.ConsumeVarint(rest[tagLength:])
@@ -63,7 +64,8 @@ func (r *Reader) readLongField(rest []byte) bool {
 
 func (r *Reader) finishField(rest []byte, length int) bool {
 	if r.Tag%TagStride == BytesTag {
-		if r.IsMalformed = r.Number > uint64(len(rest)-length); r.IsMalformed {
+		r.IsMalformed = r.Number > uint64(len(rest)-length)
+		if r.IsMalformed {
 			return false
 		}
 		end := length + int(r.Number)

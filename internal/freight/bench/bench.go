@@ -103,7 +103,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		if result.Passed || !best.Passed {
 			best = result
 		}
-		if rate = rates.getNextRate(rate, result.Passed); !config.IsSearch {
+		rate = rates.getNextRate(rate, result.Passed)
+		if !config.IsSearch {
 			rate = 0
 		}
 		// Contracts that are still due would load the next trial, and a fault may not have been undone.
@@ -121,7 +122,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 }
 
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
-	if b.environment, err = runner.StartEnvironment(ctx, b.Environment); err != nil {
+	b.environment, err = runner.StartEnvironment(ctx, b.Environment)
+	if err != nil {
 		return err
 	}
 	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {

@@ -29,7 +29,8 @@ func (s *search) getNextRate(rate int, passed bool) int {
 	case s.highestPassed == 0:
 		next = rate / 2
 	case float64(s.lowestFailed) > float64(s.highestPassed)*(1+s.precision):
-		if next = roundToThreeDigits(s.highestPassed/2 + s.lowestFailed/2); next <= s.highestPassed || next >= s.lowestFailed {
+		next = roundToThreeDigits(s.highestPassed/2 + s.lowestFailed/2)
+		if next <= s.highestPassed || next >= s.lowestFailed {
 			return 0
 		}
 	}

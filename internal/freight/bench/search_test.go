@@ -7,7 +7,8 @@ func TestSearchEndsWithinPrecisionOfCapacity(t *testing.T) {
 		for _, precision := range []float64{0.05, 1e-9} {
 			rates, trialCount := search{precision: precision}, 0
 			for rate := 10_000; rate != 0; rate = rates.getNextRate(rate, rate <= capacity) {
-				if trialCount++; trialCount > 16 {
+				trialCount++
+				if trialCount > 16 {
 					t.Fatalf("capacity %d: the search does not end", capacity)
 				}
 			}

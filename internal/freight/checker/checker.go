@@ -60,7 +60,8 @@ type Decision struct {
 // AddViolation counts a violation, and keeps its description if it is among the first of its rule.
 func (v *Decision) AddViolation(rule Rule, format string, arguments ...any) {
 	v.Passed = false
-	if v.ViolationCounts[rule]++; v.ViolationCounts[rule] <= maxExamplesPerRule {
+	v.ViolationCounts[rule]++
+	if v.ViolationCounts[rule] <= maxExamplesPerRule {
 		v.Examples = append(v.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
 	}
 }

@@ -222,7 +222,8 @@ func (c *checker) addRead(line *observation.ReadLine) {
 	balances := make([]int64, len(scheduled.Accounts))
 	for position, account := range scheduled.Accounts {
 		var found bool
-		if balances[position], found = line.Balances[c.index.AccountNames.Get(int(account))]; !found {
+		balances[position], found = line.Balances[c.index.AccountNames.Get(int(account))]
+		if !found {
 			c.reportViolation(RuleRecord, "read %d lacks account %q", line.Index, c.index.AccountNames.Get(int(account)))
 			return
 		}

@@ -78,7 +78,8 @@ func (t *StringTable) Insert(text string) (index int, isNew bool) {
 		t.growSlots()
 	}
 	slot, hash := t.findSlot(text)
-	if isNew = slot.indexPlusOne == 0; isNew {
+	isNew = slot.indexPlusOne == 0
+	if isNew {
 		*slot = tableSlot{hash, uint32(t.list.Append(text) + 1)}
 	}
 	return int(slot.indexPlusOne) - 1, isNew

@@ -105,7 +105,8 @@ func (i *Injector) applyFault(ctx context.Context, fault *trace.Fault, deadline 
 	targets := followers[:fault.Followers]
 	description = fmt.Sprintf("followers %v", targets)
 	if fault.Leader {
-		if targets = append([]platform.NodeID{leader}, targets...); fault.Followers == 0 {
+		targets = append([]platform.NodeID{leader}, targets...)
+		if fault.Followers == 0 {
 			description = fmt.Sprintf("leader %v", leader)
 		} else {
 			description = fmt.Sprintf("leader %v and %s", leader, description)

@@ -76,13 +76,15 @@ func (s *RandomSchedule) listFaults(yield func(plannedFault) bool) {
 
 func (s *RandomSchedule) drawFault(random *rand.Rand, fault trace.Fault) plannedFault {
 	nodeCount, includesLeader := 1+random.IntN(maxAffectedNodes), random.IntN(2) == 0
-	if fault.Group = random.IntN(s.GroupCount); fault.Action == trace.ActionKill || fault.Action == actionTerminate {
+	fault.Group = random.IntN(s.GroupCount)
+	if fault.Action == trace.ActionKill || fault.Action == actionTerminate {
 		fault.Group = random.IntN(s.RestartableGroupCount)
 	}
 	switch {
 	case fault.Action == trace.ActionPartition:
 		// The leader is on the first side.
-		if fault.Sizes = []int{nodeCount, platform.GroupSize - nodeCount}; !includesLeader {
+		fault.Sizes = []int{nodeCount, platform.GroupSize - nodeCount}
+		if !includesLeader {
 			slices.Reverse(fault.Sizes)
 		}
 	case includesLeader:

@@ -40,7 +40,8 @@ func TestRandomFaultsStayWithinToleratedLoss(t *testing.T) {
 	actionCounts, affectedNodes := map[string]int{}, map[string]bool{}
 	for _, call := range calls {
 		action, target, _ := strings.Cut(call, " ")
-		switch actionCounts[action]++; action {
+		actionCounts[action]++
+		switch action {
 		case "caught-up":
 			clear(affectedNodes)
 		case "kill", "erase", "terminate":
@@ -49,7 +50,8 @@ func TestRandomFaultsStayWithinToleratedLoss(t *testing.T) {
 			}
 			fallthrough
 		case "pause":
-			if affectedNodes[target] = true; len(affectedNodes) > 2 {
+			affectedNodes[target] = true
+			if len(affectedNodes) > 2 {
 				t.Fatalf("the nodes %v are affected at once; expected at most 2", affectedNodes)
 			}
 		}

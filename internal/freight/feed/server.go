@@ -79,7 +79,8 @@ func NewServer(seed []byte, behavior Behavior) (*Server, error) {
 		return nil, fmt.Errorf("the key seed has %d bytes; expected %d", len(seed), SeedBytes)
 	}
 	_, forgeryKey, err := ed25519.GenerateKey(nil)
-	if err = errors.Join(err, behavior.Validate()); err != nil {
+	err = errors.Join(err, behavior.Validate())
+	if err != nil {
 		return nil, err
 	}
 	server := &Server{privateKey: ed25519.NewKeyFromSeed(seed), forgeryKey: forgeryKey, startTime: time.Now()}

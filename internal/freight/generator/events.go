@@ -42,7 +42,8 @@ func parseEventParts(parts []string) ([]trace.Event, error) {
 		case name == "sizes":
 			value = "[" + strings.ReplaceAll(value, "+", ",") + "]"
 		case name == "group":
-			if firstGroup, lastGroup, err = parseGroupRange(value); err != nil {
+			firstGroup, lastGroup, err = parseGroupRange(value)
+			if err != nil {
 				return nil, err
 			}
 			value = strconv.Itoa(firstGroup)

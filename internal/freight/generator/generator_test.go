@@ -48,7 +48,8 @@ func TestSeedDeterminesTrace(t *testing.T) {
 	if generateText(t, options) != first {
 		t.Error("equal options gave different traces")
 	}
-	if options.Seed++; generateText(t, options) == first {
+	options.Seed++
+	if generateText(t, options) == first {
 		t.Error("different seeds gave equal traces")
 	}
 }

@@ -59,7 +59,8 @@ func Scan[T any](reader io.Reader, parse func(line []byte, record *T) error, con
 		next.firstLineNumber, next.done = lineNumber, make(chan struct{})
 		lineNumber += bytes.Count(next.text, []byte{'\n'})
 		go next.parseLines(parse)
-		if pending = append(pending, next); len(pending) > getParallelism() {
+		pending = append(pending, next)
+		if len(pending) > getParallelism() {
 			if err := consumeOldest(); err != nil {
 				return err
 			}
@@ -96,7 +97,8 @@ func (c *chunk[T]) parseLines(parse func(line []byte, record *T) error) {
 	lineNumber := c.firstLineNumber - 1
 	for line := range bytes.Lines(c.text) {
 		lineNumber++
-		if line = bytes.TrimSpace(bytes.TrimPrefix(line, byteOrderMark)); len(line) == 0 {
+		line = bytes.TrimSpace(bytes.TrimPrefix(line, byteOrderMark))
+		if len(line) == 0 {
 			continue
 		}
 		var record T

@@ -113,7 +113,8 @@ func (f *fakeCluster) reserveEscrow(transaction *fakeTransaction) {
 	f.escrows[contract.Shipper] += contract.Escrow
 	transaction.isReserved = true
 	for _, key := range [][3]string{{settlement.ProofsChannel, transaction.ID, contract.Carrier}, {settlement.ArrivalsTopic, contract.Voyage, contract.Carrier}} {
-		if f.waiters[key] = append(f.waiters[key], transaction); f.messages[key] {
+		f.waiters[key] = append(f.waiters[key], transaction)
+		if f.messages[key] {
 			f.fetchQuote(transaction)
 		}
 	}
@@ -143,7 +144,8 @@ func (f *fakeCluster) finishContract(transaction *fakeTransaction, errorCode str
 	if transaction.isReserved {
 		f.escrows[contract.Shipper] -= contract.Escrow
 	}
-	if transaction.Status, transaction.ErrorCode = client.StatusAborted, errorCode; errorCode == "" {
+	transaction.Status, transaction.ErrorCode = client.StatusAborted, errorCode
+	if errorCode == "" {
 		f.timestamp++
 		f.balances[contract.Shipper] -= payout
 		f.balances[contract.Carrier] += payout
@@ -216,7 +218,8 @@ func (f *fakeCluster) Lookup(ctx context.Context, ids ...string) ([]client.Trans
 		for _, id := range ids {
 			result := client.Transaction{ID: id, Status: client.StatusNotFound}
 			if transaction := f.transactions[id]; transaction != nil {
-				if result = transaction.Transaction; transaction.contract != nil && f.editLookup != nil {
+				result = transaction.Transaction
+				if transaction.contract != nil && f.editLookup != nil {
 					f.editLookup(&result)
 				}
 			}

@@ -90,8 +90,11 @@ func (s *sender) sendContract(event *trace.Event) error {
 	isFirst := contractIndex < s.Index.Contracts.Len() && s.Index.ContractIDs.Get(contractIndex) == id
 	if isFirst {
 		s.nextContract++
-	} else if contractIndex, _ = s.Index.ContractIDs.Find(id); contractIndex == unknownContract {
-		return fmt.Errorf("contract %q was not in the trace when it was validated", id)
+	} else {
+		contractIndex, _ = s.Index.ContractIDs.Find(id)
+		if contractIndex == unknownContract {
+			return fmt.Errorf("contract %q was not in the trace when it was validated", id)
+		}
 	}
 	request := client.StartRequest{
 		ID: id, Program: settlement.SettleProgram,

@@ -151,7 +151,8 @@ func (e *Environment) startComponents(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if e.directory, err = os.MkdirTemp("", "freight-"); err != nil {
+	e.directory, err = os.MkdirTemp("", "freight-")
+	if err != nil {
 		return err
 	}
 	e.cleanups = append(e.cleanups, func() {
@@ -172,7 +173,8 @@ func (e *Environment) startComponents(ctx context.Context) error {
 	}
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if e.client, err = client.New(connectContext, addresses, clientflags.GetOptions(source)...); err != nil {
+	e.client, err = client.New(connectContext, addresses, clientflags.GetOptions(source)...)
+	if err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	e.cleanups = append(e.cleanups, func() { e.client.Close() })
@@ -188,7 +190,8 @@ func (e *Environment) startComponents(ctx context.Context) error {
 func (e *Environment) connectFeed(ctx context.Context, executable string) (endpoint topology.Endpoint, err error) {
 	address := e.FeedAddress
 	if address == "" {
-		if e.feedProcess, err = startFeedProcess(executable, e.FeedArguments); err != nil {
+		e.feedProcess, err = startFeedProcess(executable, e.FeedArguments)
+		if err != nil {
 			return endpoint, err
 		}
 		e.cleanups, address = append(e.cleanups, e.feedProcess.stopProcess), e.feedProcess.address
@@ -225,7 +228,8 @@ func (e *Environment) startCluster(ctx context.Context, binary string, endpoint 
 	e.Logf("starting %d node processes in groups of %d", e.GroupCount*platform.GroupSize, platform.GroupSize)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if e.cluster, err = localcluster.Start(ctx, config); err != nil {
+	e.cluster, err = localcluster.Start(ctx, config)
+	if err != nil {
 		return err
 	}
 	e.cleanups = append(e.cleanups, e.cluster.Stop)

@@ -118,7 +118,8 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 	isStarted := false
 	r.failure = r.player.Play(playContext, func(ctx context.Context) (trace.Clock, error) {
 		clock, err := r.startClock(ctx)
-		if isStarted = err == nil; isStarted {
+		isStarted = err == nil
+		if isStarted {
 			monitor.Go(func() { r.monitorRun(monitorContext, clock) })
 			monitor.Go(func() { r.attestations.pollCluster(monitorContext, e.client) })
 			applyFaults := func(ctx context.Context, clock trace.Clock) error {
@@ -140,7 +141,8 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 	events.Wait()
 	stopMonitor()
 	monitor.Wait()
-	if r.failure = context.Cause(playContext); !isStarted || ctx.Err() != nil {
+	r.failure = context.Cause(playContext)
+	if !isStarted || ctx.Err() != nil {
 		return nil, r.failure
 	}
 	return r, nil
@@ -215,7 +217,8 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	e, directory := r.environment, r.OutputDirectory
 	if directory == "" {
 		var err error
-		if directory, err = os.MkdirTemp(e.directory, "output-"); err != nil {
+		directory, err = os.MkdirTemp(e.directory, "output-")
+		if err != nil {
 			return nil, err
 		}
 		defer os.RemoveAll(directory)

@@ -39,10 +39,12 @@ func createOutput(directory string, terminal io.Writer) (_ *output, err error) {
 		return nil, err
 	}
 	o := &output{directory: directory, terminal: terminal}
-	if o.progress, err = os.Create(filepath.Join(directory, progressFileName)); err != nil {
+	o.progress, err = os.Create(filepath.Join(directory, progressFileName))
+	if err != nil {
 		return nil, err
 	}
-	if o.intervals, err = os.Create(filepath.Join(directory, intervalsFileName)); err != nil {
+	o.intervals, err = os.Create(filepath.Join(directory, intervalsFileName))
+	if err != nil {
 		return nil, errors.Join(err, o.progress.Close())
 	}
 	return o, nil

@@ -81,7 +81,8 @@ func (i *Interval) formatText() string {
 // completeFields fills the fields that follow from the others. failure is nil if the run passed.
 func (r *Report) completeFields(config *Config, failure error) {
 	r.Version, r.Seed, r.Rate, r.GroupCount = reportVersion, config.Workload.Seed, config.Workload.Rate, config.Environment.GroupCount
-	if r.Passed = failure == nil; !r.Passed {
+	r.Passed = failure == nil
+	if !r.Passed {
 		r.Error = failure.Error()
 	}
 	r.Trends = computeTrends(r.Intervals)

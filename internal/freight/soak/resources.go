@@ -146,7 +146,8 @@ func (s *sampler) scrapeMetrics(ctx context.Context, id platform.NodeID, values 
 		series, value, _ := strings.Cut(lines.Text(), " ")
 		name, _, _ := strings.Cut(series, "{")
 		if resource, found := resourcesByMetric[name]; found {
-			if values[resource], err = strconv.ParseFloat(value, 64); err != nil {
+			values[resource], err = strconv.ParseFloat(value, 64)
+			if err != nil {
 				return err
 			}
 		}

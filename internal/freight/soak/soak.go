@@ -45,17 +45,20 @@ type soakRun struct {
 // Report and in the output directory. An error means that the run did not start or that there is no report file.
 func Run(ctx context.Context, config Config) (report *Report, err error) {
 	s := &soakRun{Config: config}
-	if s.nextExecutable, err = readNextExecutable(config.NextExecutablePath); err != nil {
+	s.nextExecutable, err = readNextExecutable(config.NextExecutablePath)
+	if err != nil {
 		return nil, err
 	}
-	if s.output, err = createOutput(config.OutputDirectory, config.Environment.Log); err != nil {
+	s.output, err = createOutput(config.OutputDirectory, config.Environment.Log)
+	if err != nil {
 		return nil, err
 	}
 	defer s.closeFiles()
 	options := &s.Environment
 	options.Log, options.ClusterDirectory = s.output, filepath.Join(config.OutputDirectory, clusterDirectoryName)
 	options.Logf("arguments: %q", os.Args[1:])
-	if s.environment, err = runner.StartEnvironment(ctx, *options); err != nil {
+	s.environment, err = runner.StartEnvironment(ctx, *options)
+	if err != nil {
 		return nil, err
 	}
 	failure := s.runTasks(ctx)

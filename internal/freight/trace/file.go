@@ -21,7 +21,8 @@ func OpenFile(ctx context.Context, path string) (*File, error) {
 	file, name := os.Stdin, "standard input"
 	if path != "-" {
 		var err error
-		if file, err = os.Open(path); err != nil {
+		file, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 		name = path
@@ -52,7 +53,8 @@ func OpenFile(ctx context.Context, path string) (*File, error) {
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	}
-	if err = errors.Join(removeErr, err); err != nil {
+	err = errors.Join(removeErr, err)
+	if err != nil {
 		temporary.Close()
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}

@@ -87,7 +87,8 @@ func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burst
 			}
 			inFlightCount++
 			send(index, func() {
-				if inFlightCount--; index >= warmUpCount {
+				inFlightCount--
+				if index >= warmUpCount {
 					latencies = append(latencies, loop.Now()-scheduledTime)
 				}
 				if len(latencies) == b.N {

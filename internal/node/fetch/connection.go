@@ -65,7 +65,8 @@ func (c *connection) openSocket(ctx context.Context, deadline time.Time) error {
 	}
 	c.socket, c.stream = socket.(*net.TCPConn), socket
 	c.cancelAutomaticClose = context.AfterFunc(ctx, func() { socket.Close() })
-	if c.raw, err = c.socket.SyscallConn(); err != nil {
+	c.raw, err = c.socket.SyscallConn()
+	if err != nil {
 		return err
 	}
 	if err := socket.SetDeadline(deadline); err != nil {

@@ -120,7 +120,8 @@ func FuzzReadReplies(f *testing.F) {
 		results := readReplies(bytes.NewReader(stream), secrets{}, replyCount)
 		for index, split := range readReplies(iotest.OneByteReader(bytes.NewReader(stream)), secrets{}, replyCount) {
 			whole := results[index]
-			if whole.Detail, split.Detail = "", ""; fmt.Sprint(whole) != fmt.Sprint(split) || len(whole.Body) > limits.MaxPayloadBytes {
+			whole.Detail, split.Detail = "", ""
+			if fmt.Sprint(whole) != fmt.Sprint(split) || len(whole.Body) > limits.MaxPayloadBytes {
 				t.Fatalf("reply %d is %+v from one read, and %+v from single bytes", index, whole, split)
 			}
 		}

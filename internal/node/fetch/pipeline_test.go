@@ -72,7 +72,8 @@ func TestPipelinedRepliesAreVerifiedAgainstTheirOwnRequests(t *testing.T) {
 	var replies strings.Builder
 	var request receivedRequest
 	for _, signedKey := range []string{"0", "", "3", "3"} {
-		if request = testkit.Receive(t, requests); signedKey == "" {
+		request = testkit.Receive(t, requests)
+		if signedKey == "" {
 			replies.WriteString("HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n")
 		} else {
 			fmt.Fprintf(&replies, "HTTP/1.1 200 OK\r\n%s: %s\r\nContent-Length: 2\r\n\r\n{}", signing.SignatureHeader, signReply(signedKey, []byte(`{"lane":"a"}`), []byte("{}")))

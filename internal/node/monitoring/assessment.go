@@ -47,7 +47,8 @@ func assessGroup(index int, addresses []string, answers [platform.GroupSize]node
 		replica.SafeToStop = findReasonNotToStop(group, slot) == ""
 	}
 	markSkippedReplicas(group)
-	switch group.Problems = listProblems(group); {
+	group.Problems = listProblems(group)
+	switch {
 	case group.LeaderSlot == nil:
 		group.Health = reprisev1.Health_HEALTH_UNAVAILABLE
 	case len(group.Problems) > 0:

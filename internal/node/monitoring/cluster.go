@@ -113,7 +113,8 @@ func (g *groupMonitor) getReport() *reprisev1.GroupReport {
 	for slot := range g.nodes {
 		requests.Go(func() {
 			var delay time.Duration
-			if answers[slot], delay = g.nodes[slot].getValue(); delay > 0 && !answers[slot].isSilent {
+			answers[slot], delay = g.nodes[slot].getValue()
+			if delay > 0 && !answers[slot].isSilent {
 				answers[slot] = nodeAnswer{err: fmt.Errorf("no answer for %v", delay.Round(100*time.Millisecond))}
 			}
 		})

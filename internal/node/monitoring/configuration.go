@@ -15,7 +15,8 @@ func reportDifferentEndpoints(groups []*reprisev1.GroupReport) {
 	for _, group := range groups {
 		for _, replica := range group.Replicas {
 			if hash := replica.State.GetEndpointsHash(); hash != "" {
-				if nodeCounts[hash]++; nodeCounts[hash] > nodeCounts[commonHash] {
+				nodeCounts[hash]++
+				if nodeCounts[hash] > nodeCounts[commonHash] {
 					commonHash = hash
 				}
 			}

@@ -134,7 +134,8 @@ func (w metricWriter) writeHistogram(name, help string, histogram *reprisev1.Lat
 	var totalCount uint64
 	buckets := map[float64]uint64{}
 	for bucket, count := range histogram.Counts {
-		if totalCount += count; bucket < len(activity.BucketBoundsMicros) {
+		totalCount += count
+		if bucket < len(activity.BucketBoundsMicros) {
 			buckets[float64(activity.BucketBoundsMicros[bucket])/microsPerSecond] = totalCount
 		}
 	}

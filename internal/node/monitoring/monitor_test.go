@@ -96,7 +96,8 @@ func TestFetchesAreCountedByResultAndReachTheirCallers(t *testing.T) {
 		next.callbacks = nil
 		for _, expected := range results {
 			fetcher.Fetch(platform.FetchRequest{Endpoint: "quotes"}, func(result platform.FetchResult) {
-				if callbackCount++; result.Status != expected.Status || result.HTTPStatus != expected.HTTPStatus {
+				callbackCount++
+				if result.Status != expected.Status || result.HTTPStatus != expected.HTTPStatus {
 					t.Errorf("a caller got %v, expected %v", result, expected)
 				}
 			})

@@ -133,7 +133,8 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
-	if b.err = b.reserveBytes(b.readBytes); b.err != nil {
+	b.err = b.reserveBytes(b.readBytes)
+	if b.err != nil {
 		return 0, b.err
 	}
 	return count, err

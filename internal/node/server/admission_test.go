@@ -28,7 +28,8 @@ func TestAdmissionBoundsRequestsAndBytes(t *testing.T) {
 		if !hasLength {
 			request.ContentLength = -1
 		}
-		if handler.ServeHTTP(response, request); response.Code != expectedStatus || !strings.Contains(response.Body.String(), expectedText) {
+		handler.ServeHTTP(response, request)
+		if response.Code != expectedStatus || !strings.Contains(response.Body.String(), expectedText) {
 			t.Errorf("%d bytes: got %d %s; expected %d %s", byteCount, response.Code, response.Body, expectedStatus, expectedText)
 		}
 	}

@@ -80,7 +80,8 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 	default:
 		var claims *token.Claims
 		var err *reprisev1.Error
-		if origin, claims, err = a.authenticateRequest(request, required); err != nil {
+		origin, claims, err = a.authenticateRequest(request, required)
+		if err != nil {
 			refuseRequest(response, request, encodeAuthenticationError(response, err), maxDeployRequestBytes)
 			return
 		}

@@ -180,7 +180,8 @@ func readEnum(decoder *jsontext.Decoder, enum protoreflect.EnumDescriptor) (prot
 	var names []string
 	for index := 1; index < enum.Values().Len(); index++ {
 		number := enum.Values().Get(index).Number()
-		if names = append(names, programtext.FormatEnumNumber(enum, number)); strings.EqualFold(text, programtext.FormatEnumNumber(enum, number)) {
+		names = append(names, programtext.FormatEnumNumber(enum, number))
+		if strings.EqualFold(text, programtext.FormatEnumNumber(enum, number)) {
 			return protoreflect.ValueOfEnum(number), nil
 		}
 	}
@@ -210,7 +211,8 @@ func readToken(decoder *jsontext.Decoder, expected, kinds string) (string, error
 	if strings.IndexByte(kinds, byte(token.Kind())) >= 0 {
 		return text, nil
 	}
-	switch text = payload.Abbreviate(text); token.Kind() {
+	text = payload.Abbreviate(text)
+	switch token.Kind() {
 	case '{':
 		text = "an object"
 	case '[':

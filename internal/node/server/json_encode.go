@@ -55,7 +55,8 @@ func appendList(output []byte, list protoreflect.List, field protoreflect.FieldD
 		if index > 0 {
 			output = append(output, ',')
 		}
-		if output, err = appendValue(output, list.Get(index), field); err != nil {
+		output, err = appendValue(output, list.Get(index), field)
+		if err != nil {
 			return nil, payload.WithIndex(err, index)
 		}
 	}

@@ -41,7 +41,8 @@ func (s *Server) ServeAndDrain(ctx context.Context, listener net.Listener) error
 	})
 	return serveHandler(ctx, listener, handler, s.logger, func() {
 		for deadline := time.Now().Add(drainTimeout); time.Now().Before(deadline); {
-			if time.Sleep(drainPollInterval); requestCount.Load() == 0 {
+			time.Sleep(drainPollInterval)
+			if requestCount.Load() == 0 {
 				return
 			}
 		}

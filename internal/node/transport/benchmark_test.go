@@ -84,13 +84,17 @@ func BenchmarkFanOut(b *testing.B) {
 				}
 			}
 			sender, loop = startLoopNode(cluster, firstID, func(*Transport, platform.NodeID, []byte) {
-				if replyCount++; replyCount%peerCount != 0 {
+				replyCount++
+				if replyCount%peerCount != 0 {
 					return
 				}
 				if replyCount == peerCount { // The first round only connects.
 					startCPUTime, flushTime = testkit.GetCPUTime(), 0
-				} else if roundDurations = append(roundDurations, time.Since(roundStartTime)); len(roundDurations) == b.N {
-					loop.Restart(nil)
+				} else {
+					roundDurations = append(roundDurations, time.Since(roundStartTime))
+					if len(roundDurations) == b.N {
+						loop.Restart(nil)
+					}
 				}
 				loop.After(time.Millisecond, startRound)
 			})

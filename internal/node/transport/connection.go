@@ -55,7 +55,8 @@ func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, e
 	}
 	if err == nil {
 		var remote hello
-		if remote, err = exchangeHellos(c.stream); err == nil {
+		remote, err = exchangeHellos(c.stream)
+		if err == nil {
 			c.generation, err = remote.generation, t.admitGeneration(remote.from, remote.generation)
 		}
 	}

@@ -44,7 +44,8 @@ func FuzzReadFrames(f *testing.F) {
 			if err != nil {
 				return
 			}
-			if encoded = append(encoded, encodeFrame(received)...); received.channel >= platform.ChannelCount || !bytes.HasPrefix(stream, encoded) {
+			encoded = append(encoded, encodeFrame(received)...)
+			if received.channel >= platform.ChannelCount || !bytes.HasPrefix(stream, encoded) {
 				t.Fatalf("the frames encode as %x, expected a prefix of %x", encoded, stream)
 			}
 		}

@@ -41,7 +41,8 @@ func TestMessagesOfAllSizesArriveIntactAndInOrder(t *testing.T) {
 				}
 				channel := platform.Channel(random.IntN(int(platform.ChannelCount)))
 				expected[channel] = append(expected[channel], payload)
-				if sender.Send(remoteID, channel, payload); random.IntN(3) == 0 {
+				sender.Send(remoteID, channel, payload)
+				if random.IntN(3) == 0 {
 					sender.Flush()
 				}
 			}

@@ -67,7 +67,8 @@ func TestUnreachableFileIsShortenedInSteps(t *testing.T) {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	requireSuccess(t, err)
 	_, leaseErr := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-	if requireSuccess(t, file.Close()); leaseErr != nil {
+	requireSuccess(t, file.Close())
+	if leaseErr != nil {
 		t.Skipf("the file system grants no lease: %v", leaseErr)
 	}
 	getSize := observeFile(t, path)
@@ -113,7 +114,8 @@ func TestReachableFileIsNotShortened(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "large")
 			createLargeFile(t, path)
 			getSize := observeFile(t, path)
-			if removeAndWait(t, keepReference(t, path)); getSize() != largeFileBytes {
+			removeAndWait(t, keepReference(t, path))
+			if getSize() != largeFileBytes {
 				t.Errorf("the file has %d bytes, expected %d", getSize(), largeFileBytes)
 			}
 		})
@@ -128,7 +130,8 @@ func TestLinkedFileIsNotReleased(t *testing.T) {
 	requireSuccess(t, err)
 	releaseBlocks(file)
 	content, err := os.ReadFile(path)
-	if requireSuccess(t, errors.Join(err, file.Close())); !bytes.HasSuffix(content, fileEnd) {
+	requireSuccess(t, errors.Join(err, file.Close()))
+	if !bytes.HasSuffix(content, fileEnd) {
 		t.Errorf("the file has %d bytes, expected %d", len(content), largeFileBytes)
 	}
 }

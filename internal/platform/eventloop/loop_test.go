@@ -38,7 +38,8 @@ func TestPostKeepsOrderOfEachGoroutine(t *testing.T) {
 						t.Errorf("producer %d: callback %d ran, expected %d", producer, index, nextIndexes[producer])
 					}
 					nextIndexes[producer]++
-					if remainingCount--; remainingCount == 0 {
+					remainingCount--
+					if remainingCount == 0 {
 						loop.Restart(errFinished)
 					}
 				})
@@ -90,7 +91,8 @@ func TestTimersNeverRunEarlyAndKeepOrder(t *testing.T) {
 				t.Errorf("timer %d ran at %v after timer %d, expected %v or later", index, now, lastIndexes[delayClass], earliestTime)
 			}
 			lastIndexes[delayClass] = index
-			if remainingCount--; remainingCount == 0 {
+			remainingCount--
+			if remainingCount == 0 {
 				loop.Restart(errFinished)
 			}
 		})
@@ -182,7 +184,8 @@ func BenchmarkIdleTimer(b *testing.B) {
 			schedule = func() {
 				deadline := loop.Now() + delay
 				loop.After(delay, func() {
-					if latenesses = append(latenesses, loop.Now()-deadline); len(latenesses) == b.N {
+					latenesses = append(latenesses, loop.Now()-deadline)
+					if len(latenesses) == b.N {
 						loop.Restart(errFinished)
 					}
 					schedule()

@@ -66,7 +66,8 @@ func (f *fixture) writeBatches(database kv.Database, model map[string]string, ba
 			key := fmt.Sprintf("key-%03d", f.random.IntN(200))
 			value := strings.Repeat(fmt.Sprint(f.random.Uint64()), f.random.IntN(4))
 			batch = append(batch, kv.Mutation{Key: []byte(key), Value: []byte(value)})
-			if model[key] = value; value == "" {
+			model[key] = value
+			if value == "" {
 				delete(model, key)
 			}
 		}

@@ -47,7 +47,8 @@ func isLongRecord(record []byte) bool {
 		if len(record) == 0 {
 			return false
 		}
-		if _, record, err = protocol.CutElement(record); err != nil {
+		_, record, err = protocol.CutElement(record)
+		if err != nil {
 			return false
 		}
 	}
@@ -59,8 +60,11 @@ func (w *workspace) stepLongExecution(program Program, task *programpb.Task) *Ex
 	if entry := w.cache.removeEntry(task.TransactionId); entry != nil {
 		if !entry.canContinue(task) {
 			entry.discardExecution()
-		} else if entry.execution.state = stateRunning; w.advanceEntry(entry, task) {
-			return entry.execution
+		} else {
+			entry.execution.state = stateRunning
+			if w.advanceEntry(entry, task) {
+				return entry.execution
+			}
 		}
 	}
 	e := &Execution{}

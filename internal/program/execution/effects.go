@@ -106,7 +106,8 @@ func (e *Execution) checkEffectCount() {
 }
 
 func (e *Execution) addBufferedBytes(byteCount int) {
-	if e.effects.bufferedBytes += byteCount; e.effects.bufferedBytes > maxBufferedEffectBytes {
+	e.effects.bufferedBytes += byteCount
+	if e.effects.bufferedBytes > maxBufferedEffectBytes {
 		e.Require(CheckLimit(effectBytesSubject, e.effects.bufferedBytes, "MaxEffectBytes", limits.MaxEffectBytes))
 	}
 }

@@ -72,7 +72,8 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	request.Id, request.Digest, request.ContinuedOperation = uint32(id), digest, continuedOperation
 	size := request.SizeVT()
 	// Beyond the limit only the size matters, because the step will not be returned.
-	if w.operationBytes += size; w.operationBytes <= limits.MaxEffectBytes {
+	w.operationBytes += size
+	if w.operationBytes <= limits.MaxEffectBytes {
 		w.step = appendOperation(protocol.AppendElementHeader(w.step, size), request)
 	}
 }

@@ -275,7 +275,8 @@ func TestHeldTransactionContinuesOnCorrectedProgram(t *testing.T) {
 		return func(tx *reprise.Tx) (any, error) {
 			tx.HoldOnPanic()
 			tx.Go(func() error { tx.Sleep(time.Hour); return nil })
-			if tx.Now(); !corrected {
+			tx.Now()
+			if !corrected {
 				panic("bug")
 			}
 			return "corrected", tx.Wait()

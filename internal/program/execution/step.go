@@ -113,7 +113,8 @@ func (e *Execution) encodeCompletion() []byte {
 	w := e.workspace
 	if e.state == stateCommitted {
 		effects, err := e.listEffects()
-		if w.completion = (programpb.Completion{Result: e.result, Effects: effects}); err != nil {
+		w.completion = (programpb.Completion{Result: e.result, Effects: effects})
+		if err != nil {
 			e.abortWithError(err)
 		}
 	}

@@ -116,7 +116,8 @@ func (w *worker) serveBatches(requests io.Reader) error {
 		if err := w.executeBatch(batch, kind == protocol.KindUnbufferedBatch); err != nil {
 			return err
 		}
-		if buffer = batch; cap(buffer) > maxReusedBatchBytes {
+		buffer = batch
+		if cap(buffer) > maxReusedBatchBytes {
 			buffer = nil
 		}
 	}

@@ -45,14 +45,16 @@ func appendTruncated(buffer, data []byte) []byte {
 
 func (m *outputMonitor) flushLine() {
 	line := strings.ToValidUTF8(string(bytes.TrimSpace(m.line)), "?")
-	if m.line = m.line[:0]; line == "" {
+	m.line = m.line[:0]
+	if line == "" {
 		return
 	}
 	m.crash.addLine(line)
 	if now := time.Now(); now.Sub(m.windowStart) >= logWindow {
 		m.windowStart, m.windowLineCount = now, 0
 	}
-	if m.windowLineCount++; m.windowLineCount <= maxLinesPerWindow {
+	m.windowLineCount++
+	if m.windowLineCount <= maxLinesPerWindow {
 		m.logger.Info("worker output", "line", line)
 	} else if m.windowLineCount == maxLinesPerWindow+1 {
 		m.logger.Info("further worker output is dropped", "max_lines", maxLinesPerWindow, "window", logWindow)

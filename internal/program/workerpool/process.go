@@ -93,7 +93,8 @@ func trySpawnProcess(ctx context.Context, path string, settings protocol.Setting
 	context.AfterFunc(child.ctx, func() { responseReader.Close() })
 	child.responseTimes = timedReader{reader: responseReader, startTime: time.Now()}
 	child.requests, child.responses = requestWriter, bufio.NewReaderSize(&child.responseTimes, protocol.PipeBytes)
-	if child.rawRequests, err = requestWriter.SyscallConn(); err != nil {
+	child.rawRequests, err = requestWriter.SyscallConn()
+	if err != nil {
 		return nil, err
 	}
 

@@ -36,7 +36,8 @@ func takeJob(queue *[]*job) *job {
 func (p *Pool) dispatchSharedLocked(e *executable) {
 	for _, w := range e.sharedWorkers {
 		if w.isReady() && w.job == nil {
-			if w.job = takeJob(&e.queue); w.job == nil {
+			w.job = takeJob(&e.queue)
+			if w.job == nil {
 				return
 			}
 			w.sendJob()

@@ -45,7 +45,8 @@ func (c *cache) getItem(address []byte, addressHash uint64) *item {
 	slot := c.getRecentSlot(addressHash)
 	cached := *slot
 	if cached == nil || cached.address != string(address) {
-		if cached = c.items[string(address)]; cached == nil {
+		cached = c.items[string(address)]
+		if cached == nil {
 			return nil
 		}
 		*slot = cached

@@ -40,7 +40,8 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.hash, err = computeHash(s.database); err != nil {
+	s.hash, err = computeHash(s.database)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("load checkpoint %s: %w", checkpointDirectory, err), s.Shutdown())
 	}
 	return s, nil

@@ -42,7 +42,8 @@ func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) 
 	s.config.Loop.Submit(platform.QueueData, func() func() {
 		for _, index := range uncachedIndexes {
 			var err error
-			if values[index], err = s.database.Get(appendKey(nil, addresses[index])); err != nil {
+			values[index], err = s.database.Get(appendKey(nil, addresses[index]))
+			if err != nil {
 				return func() { done(nil, err) }
 			}
 		}

@@ -30,7 +30,8 @@ func TestPeekReturnsTheValuesAtItsCompletion(t *testing.T) {
 		})
 		f.putValues(10)
 	}
-	if f.world.RunFor(time.Minute); completedCount != callCount {
+	f.world.RunFor(time.Minute)
+	if completedCount != callCount {
 		t.Fatalf("%d calls have completed, expected %d", completedCount, callCount)
 	}
 }
@@ -61,7 +62,8 @@ func TestScanIncludesUnwrittenChangesAndOnlyItsPrefix(t *testing.T) {
 		f.store.Put(keyspace.NewAddress(keyspace.Map, "accounts", "account-1"), []byte("map"))
 		readFrom(f.store.BeginScan(keyspace.NewAddress(keyspace.Counter, "accounts", "")), 0)
 	})
-	if f.world.RunFor(time.Minute); !maps.Equal(actual, expected) {
+	f.world.RunFor(time.Minute)
+	if !maps.Equal(actual, expected) {
 		t.Fatalf("the scan returned %q, expected %q", actual, expected)
 	}
 }

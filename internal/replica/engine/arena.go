@@ -32,7 +32,8 @@ func (a *arena[T]) allocateElement() *T {
 }
 
 func (a *arena[T]) releaseElements() {
-	if a.usedCount = 0; len(a.blocks) > maxArenaBlocks {
+	a.usedCount = 0
+	if len(a.blocks) > maxArenaBlocks {
 		a.blocks = nil
 	}
 }

@@ -47,7 +47,8 @@ func TestRestoredGroupHoldsItsTimersUntilTheLastResumption(t *testing.T) {
 	requireOutcome("after-hold", stillOpen)
 
 	// A delayed request cannot hold the timers again.
-	if resume(true); c.states[0].GetRestoration().HoldsTimers {
+	resume(true)
+	if c.states[0].GetRestoration().HoldsTimers {
 		t.Fatal("a running group holds its timers again")
 	}
 }

@@ -157,7 +157,8 @@ func (t *numberedTable[T, P]) evictRecord(s *State, record P) {
 
 // beginEntry sweeps the cache now and then. It invalidates every record that find has returned.
 func (t *numberedTable[T, P]) beginEntry(s *State) {
-	if t.entryCount++; t.entryCount%sweepInterval != 0 {
+	t.entryCount++
+	if t.entryCount%sweepInterval != 0 {
 		return
 	}
 	for _, record := range t.cachedRecords {

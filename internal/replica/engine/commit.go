@@ -164,7 +164,8 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 
 func (s *State) handleAborted(source int, number uint64) {
 	if t := s.transactions.modifyRecord(number); t != nil {
-		if t.removeAwaited(source); len(t.Ending.Awaited) == 0 {
+		t.removeAwaited(source)
+		if len(t.Ending.Awaited) == 0 {
 			s.reportAbort(t)
 		}
 	}

@@ -85,7 +85,8 @@ func (t *counterTable) loadSlot(address []byte) *counterSlot {
 	if slot.address != nil && bytes.Equal(slot.address, address) {
 		return slot
 	}
-	if t.missCount++; t.missCount > len(t.slots) && len(t.slots) < maxCounterSlots {
+	t.missCount++
+	if t.missCount > len(t.slots) && len(t.slots) < maxCounterSlots {
 		t.flushCache()
 		t.slots, t.missCount = make([]counterSlot, 2*len(t.slots)), 0
 		slot = t.getSlot(address)
@@ -136,7 +137,8 @@ func (t *counterTable) prefetchAddresses(addresses [][]byte) {
 func (t *counterTable) prefetchMisses(addresses [][]byte) {
 	for _, address := range addresses {
 		if slot := t.getSlot(address); !bytes.Equal(slot.address, address) {
-			if t.table.AddPrefetch(address); slot.current != slot.stored {
+			t.table.AddPrefetch(address)
+			if slot.current != slot.stored {
 				t.table.AddPrefetch(slot.address)
 			}
 		}

@@ -189,7 +189,8 @@ func BenchmarkApply(b *testing.B) {
 	c := newCluster(b, 1)
 	c.depositFunds("shipper", 1<<60)
 	for i := range suspendedCount {
-		if c.startContract(fmt.Sprint("suspended-", i), "shipper", "", 0); i%batchSize == 0 {
+		c.startContract(fmt.Sprint("suspended-", i), "shipper", "", 0)
+		if i%batchSize == 0 {
 			c.runRound()
 		}
 	}
@@ -197,7 +198,8 @@ func BenchmarkApply(b *testing.B) {
 	loadEntryCount := len(c.logs[0])
 	for i := range contractCount {
 		c.startContract(fmt.Sprint("c-", i), "shipper", "", 0)
-		if c.sendProof(fmt.Sprint("c-", i-1000), "carrier"); i%batchSize == 0 {
+		c.sendProof(fmt.Sprint("c-", i-1000), "carrier")
+		if i%batchSize == 0 {
 			c.runRound()
 		}
 	}

@@ -56,7 +56,8 @@ func (s *State) CopyScannedTransactions(cursor *ScanCursor, timerLimit, byteLimi
 		if timer.Key > cursor.LastTime {
 			return false
 		}
-		if timerLimit--; timerLimit < 0 {
+		timerLimit--
+		if timerLimit < 0 {
 			cursor.Next, isComplete = timer, false
 		} else if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber {
 			scanned = append(scanned, ScannedTransaction{Timer: timer})
@@ -117,7 +118,8 @@ func (s *State) ScanTentativeAddresses(prefix []byte, part, visitLimit int) (add
 	}
 	for ; part < memory.PartCount && visitLimit > 0; part++ {
 		s.counters.table.ScanPart(part, func(address, _ []byte) {
-			if visitLimit--; bytes.HasPrefix(address, prefix) {
+			visitLimit--
+			if bytes.HasPrefix(address, prefix) {
 				addresses = append(addresses, slices.Clone(address))
 			}
 		})

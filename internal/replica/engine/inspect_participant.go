@@ -106,7 +106,8 @@ func (s *State) countPrecedingWaiters(waiters orderedIndex, address []byte, posi
 	addressHash := s.hashAddress(address)
 	for item := (memory.Item{}); count < maxCountedWaiters; count++ {
 		var exists bool
-		if item, exists = waiters.SeekKey(addressHash, item.Rank+1); !exists || item.Rank >= position {
+		item, exists = waiters.SeekKey(addressHash, item.Rank+1)
+		if !exists || item.Rank >= position {
 			break
 		}
 	}

@@ -14,7 +14,8 @@ func newSleepingCluster(t testing.TB, transactionCount int) *cluster {
 	c := newCluster(t, 1)
 	c.runtime = newRuntime(func(tx *reprise.Tx) { tx.Sleep(time.Hour) })
 	for number := range transactionCount {
-		if c.startTransaction(fmt.Sprint("t-", number), "program", 0, 0); number%1000 == 999 {
+		c.startTransaction(fmt.Sprint("t-", number), "program", 0, 0)
+		if number%1000 == 999 {
 			c.runUntilIdle()
 		}
 	}
@@ -38,12 +39,14 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 			for _, next := range scanned {
 				var decoded enginepb.Transaction
 				decodeMessage(next.Encoded, &decoded)
-				if ids = append(ids, decoded.Id); s.CopyTransaction(next.Timer.Value).Id != decoded.Id {
+				ids = append(ids, decoded.Id)
+				if s.CopyTransaction(next.Timer.Value).Id != decoded.Id {
 					t.Fatalf("the copy of %q has another ID", decoded.Id)
 				}
 			}
 		}
-		if slices.Sort(ids); len(ids) != transactionCount || len(slices.Compact(ids)) != transactionCount {
+		slices.Sort(ids)
+		if len(ids) != transactionCount || len(slices.Compact(ids)) != transactionCount {
 			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids), transactionCount)
 		}
 	}

@@ -129,7 +129,8 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 	}
 	isAvailable := !s.hasExpired(m) && (m.RemainingCount > 0 || isTopic(m.Content.Address))
 	s.setListed(m, isAvailable)
-	if m.deleted = !isAvailable && m.HeldCount == 0; m.deleted {
+	m.deleted = !isAvailable && m.HeldCount == 0
+	if m.deleted {
 		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
 	}
 }

@@ -152,7 +152,8 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	source.OpenTransactionCount--
 	target.OpenTransactionCount++
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
-	if t.Runnable = t.Runnable || migration.NeedsStep; t.Runnable {
+	t.Runnable = t.Runnable || migration.NeedsStep
+	if t.Runnable {
 		s.result.Runnable = append(s.result.Runnable, t)
 	}
 }

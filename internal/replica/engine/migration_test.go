@@ -63,7 +63,8 @@ func TestCheckReplay(t *testing.T) {
 			for index := range 2 {
 				tx.Go(func() error {
 					tx.Go(func() error { tx.Sleep(time.Hour); return nil })
-					if tx.Now(); index != winner {
+					tx.Now()
+					if index != winner {
 						_ = tx.Wait()
 					}
 					return nil

@@ -103,7 +103,8 @@ func (r *request) appendField(buffer []byte, tag uint64) []byte {
 	if len(r.address) > 0 {
 		buffer = wire.AppendBytes(buffer, operationAddressTag, r.address)
 	}
-	if buffer = wire.AppendNumber(buffer, operationAmountTag, uint64(r.amount)); r.exclusive {
+	buffer = wire.AppendNumber(buffer, operationAmountTag, uint64(r.amount))
+	if r.exclusive {
 		buffer = wire.AppendNumber(buffer, operationExclusiveTag, 1)
 	}
 	return wire.EndField(append(buffer, r.cases...), offset)
@@ -156,7 +157,8 @@ func (c *selectCase) visitAttributes(yield func(*programpb.Attribute) bool) {
 			continue
 		}
 		current := &attribute
-		if attribute.Name, attribute.Value = "", ""; attribute.UnmarshalVTUnsafe(reader.Bytes) != nil {
+		attribute.Name, attribute.Value = "", ""
+		if attribute.UnmarshalVTUnsafe(reader.Bytes) != nil {
 			current = nil
 		}
 		if !yield(current) {

@@ -107,7 +107,8 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 			continue
 		}
 		batch = append(batch, s.scratch.groupMessages.allocateElement())
-		if batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch); len(batch) == len(storage) {
+		batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch)
+		if len(batch) == len(storage) {
 			s.handleGroupMessages(int(chunk.Group), batch)
 			batch = batch[:0]
 		}

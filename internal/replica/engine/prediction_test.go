@@ -32,7 +32,8 @@ func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 	task := transaction.NewTask(slices.Clone(state.PredictSelect(transaction.Record, c.next[home].Steps[0].Progress)))
 	task.KnownOperationCount++
 	c.runRound()
-	if transaction = state.FindTransaction(number); !transaction.IsRunnable() || HashTask(task) != transaction.HashRecord(transaction.Record) {
+	transaction = state.FindTransaction(number)
+	if !transaction.IsRunnable() || HashTask(task) != transaction.HashRecord(transaction.Record) {
 		t.Fatalf("the record after the select is %x, but %x was predicted", transaction.Record, task.Record)
 	}
 }

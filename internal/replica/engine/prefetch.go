@@ -146,7 +146,8 @@ func (s *State) prefetchRecords() {
 	}
 	for _, p := range participations {
 		for _, h := range getFirstElements(p.holds) {
-			if memory.PrefetchSlice(h.address); h.message != 0 && p.prepareTimestamp != 0 {
+			memory.PrefetchSlice(h.address)
+			if h.message != 0 && p.prepareTimestamp != 0 {
 				s.messages.addPrefetch(h.message)
 			}
 		}
@@ -162,7 +163,8 @@ func (s *State) prefetchRecords() {
 		s.addEffectPrefetch(p.effects)
 	}
 	addresses := s.scratch.addresses
-	if s.counters.prefetchAddresses(addresses); s.dataPrefetcher != nil {
+	s.counters.prefetchAddresses(addresses)
+	if s.dataPrefetcher != nil {
 		s.dataPrefetcher.Prefetch(addresses)
 	}
 	s.counters.prefetchMisses(addresses)

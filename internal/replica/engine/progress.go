@@ -85,7 +85,8 @@ func (p *progress) decodeOperation(encoded []byte) {
 func (p *progress) decodeCancelledOperations(packed []byte) {
 	for len(packed) > 0 {
 		id, length := protowire.ConsumeVarint(packed)
-		if p.isMalformed = length < 0; p.isMalformed {
+		p.isMalformed = length < 0
+		if p.isMalformed {
 			return
 		}
 		p.cancelledOperations, packed = append(p.cancelledOperations, uint32(id)), packed[length:]
@@ -145,7 +146,8 @@ func (p *progress) hasValidAddresses() bool {
 // ListInvolvedGroups returns the owners of the keys of an encoded programpb.Step's operations and effects.
 func (s *State) ListInvolvedGroups(encoded []byte) (groups []int) {
 	var decoded progress
-	if decoded.decodeFields(encoded); decoded.isMalformed || decoded.isCompletionMalformed {
+	decoded.decodeFields(encoded)
+	if decoded.isMalformed || decoded.isCompletionMalformed {
 		return nil // Apply aborts the transaction.
 	}
 	for _, operation := range decoded.operations {

@@ -82,7 +82,8 @@ func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) 
 	for len(numbers) < limit {
 		var item memory.Item
 		var exists bool
-		if item, exists = s.leaderWork.SeekKey(workTransaction, first); !exists {
+		item, exists = s.leaderWork.SeekKey(workTransaction, first)
+		if !exists {
 			break
 		}
 		numbers, first = append(numbers, item.Rank), item.Rank+1

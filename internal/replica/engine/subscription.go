@@ -29,7 +29,8 @@ func (s *State) addSubscriptionWaiter(address []byte) {
 func (s *State) removeSubscriptionWaiter(address []byte) {
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, address, &subscription)
-	if subscription.WaiterCount--; subscription.WaiterCount == 0 {
+	subscription.WaiterCount--
+	if subscription.WaiterCount == 0 {
 		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
 		var key numberKey
 		s.idleSubscriptions.Put(key.encodeKey(subscription.Generation), address)

@@ -118,7 +118,8 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 		}
 		var p participation
 		p.initializeFields()
-		if p.decodeFields(wire.Encode(stored)); !bytes.Equal(p.appendEncoding(nil), wire.Encode(stored)) {
+		p.decodeFields(wire.Encode(stored))
+		if !bytes.Equal(p.appendEncoding(nil), wire.Encode(stored)) {
 			t.Fatalf("seed %d: the participation %v changes its encoding", seed, stored)
 		}
 
@@ -138,7 +139,8 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 func FuzzApplyStep(f *testing.F) {
 	for seed := range uint64(200) {
 		step := newRandomStep(rand.New(rand.NewPCG(seed, 0)))
-		if step.Held = false; seed%2 == 0 {
+		step.Held = false
+		if seed%2 == 0 {
 			step.Completion = nil
 		}
 		encoded := wire.Encode(step)
@@ -169,14 +171,16 @@ func TestCounterCacheMatchesPlainTable(t *testing.T) {
 		}
 		cached.addAmounts(address, next[0]-previous[0], next[1]-previous[1])
 		expected[string(address)] = next
-		if plain.Put(address, wire.Encode(&enginepb.CounterState{Reserved: next[0], PreparedCredit: next[1]})); slices.Max(next[:]) == 0 {
+		plain.Put(address, wire.Encode(&enginepb.CounterState{Reserved: next[0], PreparedCredit: next[1]}))
+		if slices.Max(next[:]) == 0 {
 			plain.Delete(address)
 		}
 		if cached.getHash() != plain.GetHash() {
 			t.Fatalf("the hashes differ after a change of %s", address)
 		}
 	}
-	if cached.flushCache(); cached.table.GetHash() != plain.GetHash() || cached.correction != (memory.Contribution{}) {
+	cached.flushCache()
+	if cached.table.GetHash() != plain.GetHash() || cached.correction != (memory.Contribution{}) {
 		t.Fatal("the flushed table differs")
 	}
 }

@@ -89,11 +89,14 @@ func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error
 			s.config.Executor.Describe(path, func(manifest *programpb.Manifest, err error) {
 				if err == nil {
 					s.getFile(digest).isStored = true
-				} else if err = fmt.Errorf("%w: %w", ErrNotAProgram, err); !existed && !s.getFile(digest).isStored {
-					s.config.Loop.Submit(platform.QueueTransfer, func() func() {
-						s.removeFile(path)
-						return nil
-					})
+				} else {
+					err = fmt.Errorf("%w: %w", ErrNotAProgram, err)
+					if !existed && !s.getFile(digest).isStored {
+						s.config.Loop.Submit(platform.QueueTransfer, func() func() {
+							s.removeFile(path)
+							return nil
+						})
+					}
 				}
 				done(digest, manifest, err)
 			})

@@ -33,7 +33,8 @@ func (q *Queue[T]) Pop() T {
 	element := q.elements[q.head]
 	clear(q.elements[q.head : q.head+1])
 	q.head = (q.head + 1) & (len(q.elements) - 1)
-	if q.length--; q.length == 0 && len(q.elements) > maxIdleCapacity {
+	q.length--
+	if q.length == 0 && len(q.elements) > maxIdleCapacity {
 		*q = Queue[T]{}
 	}
 	return element

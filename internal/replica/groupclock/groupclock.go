@@ -83,7 +83,8 @@ func (c *Clock) FillStatus(slot int, status *peerpb.Status) {
 func (c *Clock) ReceiveStatus(slot int, status *peerpb.Status) {
 	now := c.loop.Now()
 	c.peers[slot].lastMonotonicTime = status.MonotonicTime
-	if status.EchoedMonotonicTime -= int64(c.origin); status.EchoedMonotonicTime < 0 || status.EchoedMonotonicTime > int64(now) {
+	status.EchoedMonotonicTime -= int64(c.origin)
+	if status.EchoedMonotonicTime < 0 || status.EchoedMonotonicTime > int64(now) {
 		status.EchoedMonotonicTime = 0
 	} else if delay := now - time.Duration(status.EchoedMonotonicTime); delay <= maxSampleDelay {
 		c.peers[slot].sample, c.peers[slot].maxDelay = sample{status.WallTime, now}, delay
@@ -103,7 +104,8 @@ func (c *Clock) ObserveEntry(entryTime int64) {
 func (c *Clock) BeginTerm() {
 	now := c.loop.Now()
 	distance := c.loop.WallTime().UnixMicro() - c.floor.time - (now - c.floor.localTime).Microseconds()
-	if c.offset = (sample{}); distance <= tolerance.Microseconds() {
+	c.offset = (sample{})
+	if distance <= tolerance.Microseconds() {
 		c.offset = sample{min(distance, maxOffset.Microseconds()), now}
 	}
 }

@@ -162,7 +162,8 @@ func TestEchoForEarlierProcessIsNoSample(t *testing.T) {
 	loop.now = uptime
 	for slot := range platform.Majority {
 		answer := &peerpb.Status{WallTime: sent.WallTime, EchoedMonotonicTime: sent.MonotonicTime}
-		if clock.ReceiveStatus(slot, answer); answer.EchoedMonotonicTime != 0 {
+		clock.ReceiveStatus(slot, answer)
+		if answer.EchoedMonotonicTime != 0 {
 			t.Errorf("EchoedMonotonicTime is converted to %d, expected 0", answer.EchoedMonotonicTime)
 		}
 	}
@@ -171,7 +172,8 @@ func TestEchoForEarlierProcessIsNoSample(t *testing.T) {
 	}
 	clock.FillStatus(0, sent)
 	answer := &peerpb.Status{WallTime: sent.WallTime, EchoedMonotonicTime: sent.MonotonicTime}
-	if clock.ReceiveStatus(0, answer); answer.EchoedMonotonicTime != int64(uptime) {
+	clock.ReceiveStatus(0, answer)
+	if answer.EchoedMonotonicTime != int64(uptime) {
 		t.Errorf("EchoedMonotonicTime is converted to %d, expected %d", answer.EchoedMonotonicTime, uptime)
 	}
 }

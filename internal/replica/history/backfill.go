@@ -215,7 +215,8 @@ func (s *Store) resumeBackfill(delay time.Duration) {
 }
 
 func (s *Store) getNextPeerSlot(slot int) int {
-	if slot = (slot + 1) % platform.GroupSize; slot == s.config.Self.Slot {
+	slot = (slot + 1) % platform.GroupSize
+	if slot == s.config.Self.Slot {
 		return (slot + 1) % platform.GroupSize
 	}
 	return slot
@@ -258,7 +259,8 @@ func encodeBlockList(blocks view, firstSequence, lastSequence uint64) ([]byte, e
 		if err != nil {
 			return nil, err
 		}
-		if sizeBytes += len(encoded); sizeBytes > maxListBytes && len(list.Blocks) > 0 {
+		sizeBytes += len(encoded)
+		if sizeBytes > maxListBytes && len(list.Blocks) > 0 {
 			break
 		}
 		list.Blocks = append(list.Blocks, encoded)

@@ -91,7 +91,8 @@ func TestBackfillRefusesAnotherChain(t *testing.T) {
 	diverged.addLargeBlocks(3)
 	diverged.startSyncedReplica(1)
 	r := g.startReplica(0, 5)
-	if g.world.RunFor(time.Minute); len(r.store.known) != 0 {
+	g.world.RunFor(time.Minute)
+	if len(r.store.known) != 0 {
 		t.Fatalf("the replica accepted blocks %v", r.store.known)
 	}
 	g.startSyncedReplica(2)
@@ -134,7 +135,8 @@ func TestBackfillIgnoresDamagedMessages(t *testing.T) {
 	}
 	r.waitUntilComplete()
 	r.checkContents(g.blocks)
-	if peer.checkContents(g.blocks); damagedCount != 3 {
+	peer.checkContents(g.blocks)
+	if damagedCount != 3 {
 		t.Fatalf("%d responses were damaged, expected 3", damagedCount)
 	}
 }
@@ -184,7 +186,8 @@ func TestBackfillIsPacedAndResumesAfterRestart(t *testing.T) {
 	g.world.RunFor(time.Minute)
 	r.machine.GetDisk().SetFull(false)
 	r.waitUntilComplete()
-	if r.checkContents(g.blocks); transferredBytes > 41*100<<10 {
+	r.checkContents(g.blocks)
+	if transferredBytes > 41*100<<10 {
 		t.Fatalf("%d bytes were transferred after the restart, expected 40 blocks", transferredBytes)
 	}
 }

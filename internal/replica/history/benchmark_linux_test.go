@@ -193,7 +193,8 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-us/contract")
 	b.ReportMetric(float64(peakHeapBytes>>20), "live-heap-MiB")
 	b.ReportMetric(float64(getWrittenBytes()-startWrittenBytes)/float64(b.N), "written-B/contract")
-	if slices.Sort(latencies); test.isLeader {
+	slices.Sort(latencies)
+	if test.isLeader {
 		b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "lookup-p99-us")
 	}
 	b.ReportMetric(measureFindOutcomes(b, loop, store), "find-us/id")

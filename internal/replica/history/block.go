@@ -84,7 +84,8 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 		if number == auditField {
 			break
 		}
-		if err = protowire.ParseError(tagSize); err != nil {
+		err = protowire.ParseError(tagSize)
+		if err != nil {
 			break
 		}
 		var size int
@@ -92,14 +93,17 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 		value := remaining[tagSize:]
 		switch {
 		case number == outcomeField && wireType == protowire.BytesType:
-			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitOutcome != nil {
+			content, size = protowire.ConsumeBytes(value)
+			if size >= 0 && visitor.visitOutcome != nil {
 				outcome = historypb.Outcome{}
-				if err = outcome.UnmarshalVTUnsafe(content); err == nil && !visitor.visitOutcome(&outcome, content) {
+				err = outcome.UnmarshalVTUnsafe(content)
+				if err == nil && !visitor.visitOutcome(&outcome, content) {
 					return block, checkSequence(block.sequence, sequence)
 				}
 			}
 		case number == receiptField && wireType == protowire.BytesType:
-			if content, size = protowire.ConsumeBytes(value); size >= 0 && visitor.visitReceipt != nil {
+			content, size = protowire.ConsumeBytes(value)
+			if size >= 0 && visitor.visitReceipt != nil {
 				receipt = historypb.MessageReceipt{}
 				err = receipt.UnmarshalVTUnsafe(content)
 				visitor.visitReceipt(&receipt)

@@ -36,7 +36,8 @@ func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
 		"order":         func(b *historypb.Block) { b.Outcomes[0], b.Outcomes[1] = b.Outcomes[1], b.Outcomes[0] },
 	} {
 		block := newSampleBlock()
-		if changeBlock(block); historyhash.HashBlock(block) == original {
+		changeBlock(block)
+		if historyhash.HashBlock(block) == original {
 			t.Errorf("the hash does not cover the %s", name)
 		}
 	}

@@ -46,11 +46,13 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 	var batchBytes int
 	err = read(func(encoded []byte) error {
 		sequence++
-		if batch, batchBytes = append(batch, encodedBlock{sequence, encoded}), batchBytes+len(encoded); batchBytes < maxWriteBytes {
+		batch, batchBytes = append(batch, encodedBlock{sequence, encoded}), batchBytes+len(encoded)
+		if batchBytes < maxWriteBytes {
 			return nil
 		}
 		err := target.writeBlocks(batch)
-		if batch, batchBytes = nil, 0; err == nil && target.isIndexFull() {
+		batch, batchBytes = nil, 0
+		if err == nil && target.isIndexFull() {
 			err = target.commitAndMerge()
 		}
 		return err

@@ -145,7 +145,8 @@ func (g *group) startReplica(slot int, position uint64) *replica {
 		if g.usesPebble {
 			config.FileSystem, config.Engine = disk.OS{}, pebblekv.NewEngine(nil)
 		}
-		if r.store, err = Open(config); err != nil {
+		r.store, err = Open(config)
+		if err != nil {
 			return nil, err
 		}
 		r.store.SetPosition(r.position, g.getHash(r.position))
@@ -257,7 +258,8 @@ func (r *replica) checkContents(expected []*historypb.Block) {
 		}
 	}
 	exists, err := r.lookUpKeys(ids, digests, 0)
-	if r.checkError(err); !slices.Equal(exists, append(idExists, digestExists...)) {
+	r.checkError(err)
+	if !slices.Equal(exists, append(idExists, digestExists...)) {
 		r.Fatalf("Lookup returned %v", exists)
 	}
 	found, err := r.findOutcomes(ids, true)
@@ -269,7 +271,8 @@ func (r *replica) checkContents(expected []*historypb.Block) {
 	}
 	for index := 0; index < len(expected); {
 		blocks, err := r.readBlocks(uint64(index), 4<<10, true)
-		if r.checkError(err); len(blocks) == 0 {
+		r.checkError(err)
+		if len(blocks) == 0 {
 			r.Fatalf("ReadBlocks returned nothing after sequence %d", index)
 		}
 		for _, block := range blocks[:min(len(blocks), len(expected)-index)] {

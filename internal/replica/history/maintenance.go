@@ -123,7 +123,8 @@ func (s *Store) startRetention() {
 		hasWorked, err := step.expireData()
 		return func() {
 			m.isRetaining = false
-			if s.handleError("expire data", err); err != nil {
+			s.handleError("expire data", err)
+			if err != nil {
 				return
 			}
 			m.cursors.RetentionSequence, m.retention = step.sequence, step.retentionState
@@ -155,7 +156,8 @@ func (s *Store) startScrub() {
 		}
 		return func() {
 			m.isScrubbing = false
-			if s.handleError("scrub", err); err != nil {
+			s.handleError("scrub", err)
+			if err != nil {
 				return
 			}
 			m.cursors.ScrubSequence = sequence

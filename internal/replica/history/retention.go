@@ -90,7 +90,8 @@ func (r *retentionStep) expireReceipts() error {
 		r.expiryStartKey = slices.Clone(key)
 		r.mutations = append(r.mutations, kv.Mutation{Key: r.expiryStartKey})
 		var block *historypb.Block
-		if block, blockError = r.readSummary(sequence); blockError == nil {
+		block, blockError = r.readSummary(sequence)
+		if blockError == nil {
 			blockError = r.rewriteBlock(block)
 		}
 		return blockError == nil

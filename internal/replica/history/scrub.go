@@ -33,7 +33,8 @@ func (s *storage) scrubBlocks(ranges rangeSet, afterSequence uint64) (uint64, er
 				return 0, newHashError(sequence, block.hash, r.LastHash)
 			}
 			previousHash = block.hash
-			if remainingBytes -= blockReadCostBytes + len(block.summary) + len(block.audits); remainingBytes <= 0 {
+			remainingBytes -= blockReadCostBytes + len(block.summary) + len(block.audits)
+			if remainingBytes <= 0 {
 				return sequence, nil
 			}
 		}

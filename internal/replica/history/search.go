@@ -144,7 +144,8 @@ func (r *searcher) visitCandidateBlocks(blocks view, visit func(sequence uint64,
 	if err := r.updateOverlay(blocks.tailBlocks[blocks.writtenCount:]); err != nil {
 		return err
 	}
-	if r.matches, err = blocks.storage.index.Find(r.hashes, r.overlay.Find(r.hashes, r.matches[:0])); err != nil {
+	r.matches, err = blocks.storage.index.Find(r.hashes, r.overlay.Find(r.hashes, r.matches[:0]))
+	if err != nil {
 		return err
 	}
 	slices.SortFunc(r.matches, func(a, b hashindex.Match) int {

@@ -102,16 +102,20 @@ func openStorage(config Config) (*storage, cursors, error) {
 }
 
 func (s *storage) openFiles(config Config, runs []hashindex.RunInfo) (err error) {
-	if s.summaries, err = config.Engine.Open(filepath.Join(config.Directory, "summaries"), kv.ProfileSequential); err != nil {
+	s.summaries, err = config.Engine.Open(filepath.Join(config.Directory, "summaries"), kv.ProfileSequential)
+	if err != nil {
 		return err
 	}
-	if s.audits, err = config.Engine.Open(filepath.Join(config.Directory, "audits"), kv.ProfileSequential); err != nil {
+	s.audits, err = config.Engine.Open(filepath.Join(config.Directory, "audits"), kv.ProfileSequential)
+	if err != nil {
 		return err
 	}
-	if s.tombstones, err = config.Engine.Open(filepath.Join(config.Directory, "tombstones"), kv.ProfileSequential); err != nil {
+	s.tombstones, err = config.Engine.Open(filepath.Join(config.Directory, "tombstones"), kv.ProfileSequential)
+	if err != nil {
 		return err
 	}
-	if s.index, err = hashindex.Open(config.FileSystem, filepath.Join(config.Directory, "index"), runs); err != nil {
+	s.index, err = hashindex.Open(config.FileSystem, filepath.Join(config.Directory, "index"), runs)
+	if err != nil {
 		return err
 	}
 	// This detects a database that is missing or older than the manifest.
@@ -225,7 +229,8 @@ func (s *storage) readBlock(sequence uint64, includeAudit bool) ([]byte, error) 
 		return append(summary, audits...), nil
 	}
 	// The tombstones are written before either part is dropped.
-	if summary, err = s.tombstones.Get(key); err == nil && summary == nil {
+	summary, err = s.tombstones.Get(key)
+	if err == nil && summary == nil {
 		err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
 	}
 	return summary, err

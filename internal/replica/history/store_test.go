@@ -63,7 +63,8 @@ func TestLookupOvertakesFindOutcomes(t *testing.T) {
 		r.store.FindOutcomes(make([]string, 10_000), false, func([]Entry, error) { isFindDone = true })
 	})
 	_, err := r.lookUpKeys([]string{"absent"}, nil, 0)
-	if r.checkError(err); isFindDone {
+	r.checkError(err)
+	if isFindDone {
 		t.Fatal("Lookup waited for all steps of FindOutcomes")
 	}
 	r.waitUntil("FindOutcomes is done", func() bool { return isFindDone })
@@ -369,7 +370,8 @@ func BenchmarkAppend(b *testing.B) {
 	store := newGroup(b, 1).startReplica(0, 0).store
 	encoded := make([]byte, 5000)
 	for sequence := uint64(1); b.Loop(); sequence++ {
-		if store.Append(sequence, encoded); sequence%100 == 0 {
+		store.Append(sequence, encoded)
+		if sequence%100 == 0 {
 			store.tail.markWritten(100)
 		}
 	}

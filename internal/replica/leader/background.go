@@ -49,7 +49,8 @@ func newBackgroundBudget(now time.Duration) backgroundBudget {
 // adaptToDelay is called for each applied entry. hasBacklog covers timers and fetches.
 func (b *backgroundBudget) adaptToDelay(now, commitDelay time.Duration, hasWakeUps, hasBacklog bool) {
 	b.baseCommitDelay = min(commitDelay, b.baseCommitDelay+(commitDelay-b.baseCommitDelay)/1024)
-	switch b.excessDelay = commitDelay - b.baseCommitDelay; {
+	b.excessDelay = commitDelay - b.baseCommitDelay
+	switch {
 	case !hasWakeUps && !hasBacklog:
 		b.itemCount, b.clearTime = minBackgroundItems, now
 	case b.excessDelay <= commitDelayTarget || (hasWakeUps && b.excessDelay <= wakeCommitDelayTarget):

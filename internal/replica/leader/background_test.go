@@ -49,7 +49,8 @@ func TestFetchBudgetRisesOnlyForLastingBacklog(t *testing.T) {
 	budget := newBackgroundBudget(0)
 	budget.adaptToDelay(0, time.Millisecond, false, false)
 	for age, expected := range map[time.Duration]int{fetchGracePeriod - time.Second: 12, fetchGracePeriod: sustainedFetches} {
-		if budget.adaptToDelay(age, 100*time.Millisecond, false, true); budget.getFetchBudget() != expected {
+		budget.adaptToDelay(age, 100*time.Millisecond, false, true)
+		if budget.getFetchBudget() != expected {
 			t.Errorf("a backlog of age %v has the fetch budget %d, expected %d", age, budget.getFetchBudget(), expected)
 		}
 	}

@@ -174,7 +174,8 @@ func (c *migrationChunk) reportFailure(t *engine.Transaction, reason string) {
 }
 
 func (c *migrationChunk) finishTransaction() {
-	if c.unfinishedCount--; c.unfinishedCount == 0 {
+	c.unfinishedCount--
+	if c.unfinishedCount == 0 {
 		c.chunks = slices.DeleteFunc(c.chunks, func(other *migrationChunk) bool { return other == c })
 		c.done(&c.response, nil)
 	}

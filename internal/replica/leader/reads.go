@@ -99,7 +99,8 @@ func (r *readServer) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
 }
 
 func (r *readServer) answerSession(session *readSession, reply *peerpb.ReadReply) {
-	if reply.Id = session.id; session.export != nil {
+	reply.Id = session.id
+	if session.export != nil {
 		session.export.handleReply(reply)
 	} else {
 		r.sendReply(session.coordinator, reply)

@@ -15,7 +15,8 @@ func measureRecovery(outage time.Duration) (active time.Duration) {
 			lastAcknowledged = lastSent
 		}
 		lastSent++
-		if recovery.handleTick(now, lastAcknowledged, lastSent); recovery.isActive {
+		recovery.handleTick(now, lastAcknowledged, lastSent)
+		if recovery.isActive {
 			active += tickInterval
 		}
 	}

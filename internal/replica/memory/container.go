@@ -33,7 +33,8 @@ func readUvarint(reader *bufio.Reader) (value uint64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if value |= uint64(next&0x7f) << shift; next < 0x80 && (shift < 63 || next <= 1) {
+		value |= uint64(next&0x7f) << shift
+		if next < 0x80 && (shift < 63 || next <= 1) {
 			return value, nil
 		}
 	}

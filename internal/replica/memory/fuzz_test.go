@@ -32,7 +32,8 @@ func FuzzLoad(f *testing.F) {
 				continue
 			}
 			testkit.RequireNoError(t, err)
-			if reloadView(t, loaded.Freeze(), reloaded); reloaded.GetHash() != loaded.GetHash() {
+			reloadView(t, loaded.Freeze(), reloaded)
+			if reloaded.GetHash() != loaded.GetHash() {
 				t.Fatalf("a %T has hash %x, but %x after another dump", loaded, loaded.GetHash(), reloaded.GetHash())
 			}
 		}

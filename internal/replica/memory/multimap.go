@@ -78,7 +78,8 @@ func (m *Multimap) Delete(item Item) {
 		item = next.item
 	}
 	m.Tails.Delete(item)
-	if _, next.hasTail = m.Tails.SeekKey(item.Key, 0); next != h {
+	_, next.hasTail = m.Tails.SeekKey(item.Key, 0)
+	if next != h {
 		m.putHead(next)
 	}
 }

@@ -106,7 +106,8 @@ func (s *Set) Load(reader *bufio.Reader) error {
 	count, err := readUvarint(reader)
 	var buffer [itemBytes]byte
 	for ; err == nil && count > 0; count-- {
-		if _, err = io.ReadFull(reader, buffer[:]); err == nil {
+		_, err = io.ReadFull(reader, buffer[:])
+		if err == nil {
 			item := Item{
 				Key:   binary.LittleEndian.Uint64(buffer[0:]),
 				Rank:  binary.LittleEndian.Uint64(buffer[8:]),

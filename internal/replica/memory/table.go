@@ -56,7 +56,8 @@ func (s *segment) getHome(keyHash uint32) int {
 }
 
 func (s *segment) getNext(position int) int {
-	if position++; position == len(s.entries) {
+	position++
+	if position == len(s.entries) {
 		return 0
 	}
 	return position
@@ -171,7 +172,8 @@ func (t *Table) Put(key, value []byte) {
 		s.entries[found.position] = entry
 		return
 	}
-	if s.count++; s.count*5 > len(s.entries)*4 {
+	s.count++
+	if s.count*5 > len(s.entries)*4 {
 		s.resizeIndex(max(8, s.count*7/4))
 	}
 	s.insertEntry(entry)
@@ -233,10 +235,12 @@ func (t *Table) Load(reader *bufio.Reader) error {
 			t.growIndex(int(totalCount))
 		}
 		var keyLength, valueLength uint64
-		if keyLength, err = readUvarint(reader); err != nil {
+		keyLength, err = readUvarint(reader)
+		if err != nil {
 			break
 		}
-		if valueLength, err = readUvarint(reader); err != nil {
+		valueLength, err = readUvarint(reader)
+		if err != nil {
 			break
 		}
 		if keyLength > maxRecordBytes || valueLength > maxRecordBytes {
@@ -244,7 +248,8 @@ func (t *Table) Load(reader *bufio.Reader) error {
 		}
 		start, size := len(buffer), int(keyLength+valueLength)
 		buffer, lengths = slices.Grow(buffer, size)[:start+size], append(lengths, [2]int{int(keyLength), size})
-		if _, err = io.ReadFull(reader, buffer[start:]); err != nil {
+		_, err = io.ReadFull(reader, buffer[start:])
+		if err != nil {
 			break
 		}
 		t.AddPrefetch(buffer[start:][:keyLength])

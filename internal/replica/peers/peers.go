@@ -46,7 +46,8 @@ func (d *Directory) Send(to platform.NodeID, part *peerpb.Frame) {
 		g.isPending[to.Slot] = true
 		d.destinations = append(d.destinations, to)
 	}
-	if g.frames[to.Slot] = wire.Append(g.frames[to.Slot], part); len(g.frames[to.Slot]) >= flushBytes {
+	g.frames[to.Slot] = wire.Append(g.frames[to.Slot], part)
+	if len(g.frames[to.Slot]) >= flushBytes {
 		d.Flush()
 	}
 }

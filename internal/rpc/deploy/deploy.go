@@ -78,7 +78,8 @@ func summarizeGroups(status *reprisev1.DeploymentStatus, groupCount int) {
 		status.HeldTransactionCount += group.HeldTransactionCount
 		isPartial = isPartial || (group.State == StatePaused) != isPaused || !slices.Equal(group.RoutedPrograms, first.RoutedPrograms)
 	}
-	if status.State = GetState(isPaused, hasRoute, status.OpenTransactionCount, status.ActivationTimeMicros); isPartial {
+	status.State = GetState(isPaused, hasRoute, status.OpenTransactionCount, status.ActivationTimeMicros)
+	if isPartial {
 		status.State = StatePartial
 	}
 }

@@ -40,7 +40,8 @@ func (r *Router) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (
 		}
 		tasks.Go(func() error {
 			for chunk := range slices.Chunk(indexes, chunkSize) {
-				if failures[group] = r.lookupChunk(ctx, group, request, chunk, transactions); failures[group] != nil {
+				failures[group] = r.lookupChunk(ctx, group, request, chunk, transactions)
+				if failures[group] != nil {
 					break
 				}
 			}

@@ -117,7 +117,8 @@ func (g *group) recordFailure(failedSlot int, err *reprisev1.Error) {
 		g.leaderSlot = int(*hint)
 		return
 	}
-	if g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors); g.rotationSlot == failedSlot {
+	g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors)
+	if g.rotationSlot == failedSlot {
 		g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors)
 	}
 	g.leaderSlot = g.rotationSlot

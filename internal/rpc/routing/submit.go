@@ -14,7 +14,8 @@ import (
 // must fit in one request. The caller records failures and retries.
 func (r *Router) SubmitOnce(ctx context.Context, group int, writes []*Write) (results []*reprisev1.WriteResult) {
 	err := r.runAttempt(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-		if results, err = submitBatch(ctx, node, writes); err != nil {
+		results, err = submitBatch(ctx, node, writes)
+		if err != nil {
 			return err
 		}
 		for _, result := range results {

@@ -72,7 +72,8 @@ func TestHeartbeatTimeoutExcludesTheConsumersTime(t *testing.T) {
 		startTime, errStop := time.Now(), errors.New("stop")
 		var cursors []uint64
 		err := router.StreamOutcomes(t.Context(), &reprisev1.StreamOutcomesRequest{Cursor: 7}, func(batch *reprisev1.OutcomeBatch) error {
-			if cursors = append(cursors, batch.Cursor); len(cursors) == 2 {
+			cursors = append(cursors, batch.Cursor)
+			if len(cursors) == 2 {
 				return errStop
 			}
 			time.Sleep(time.Minute)

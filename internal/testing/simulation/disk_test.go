@@ -164,7 +164,8 @@ func TestImagesKeepHardLinks(t *testing.T) {
 		if pattern := readSectors(t, d, "g"); pattern != "b" {
 			t.Fatalf("link reads %q, expected b", pattern)
 		}
-		if d.Wipe(); len(d.ListFiles()) != 0 {
+		d.Wipe()
+		if len(d.ListFiles()) != 0 {
 			t.Fatalf("wiped disk has %v", d.ListFiles())
 		}
 		d.RestoreImage(image)
@@ -199,11 +200,13 @@ func runRandomOperations(fileSystem platform.FileSystem, root string, seed uint6
 		case "create":
 			file, err = fileSystem.Create(path)
 		case "write":
-			if file, err = fileSystem.Open(path); err == nil {
+			file, err = fileSystem.Open(path)
+			if err == nil {
 				value, err = file.WriteAt([]byte(otherPath[len(root):]), offset)
 			}
 		case "truncate":
-			if file, err = fileSystem.Open(path); err == nil {
+			file, err = fileSystem.Open(path)
+			if err == nil {
 				err = file.Truncate(offset)
 			}
 		case "read":

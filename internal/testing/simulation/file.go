@@ -63,7 +63,8 @@ func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
 		}
 		f.inode.writeData(data[:byteCount], int(offset), disk.isVolatile)
 		disk.digest.addValue(xxh3.Hash(data[:byteCount]) + uint64(offset))
-		if err = disk.countOperationLocked(); err == nil && disk.isFull {
+		err = disk.countOperationLocked()
+		if err == nil && disk.isFull {
 			return syscall.ENOSPC
 		}
 		return err

@@ -44,7 +44,8 @@ func (n *inode) findPath(names []string) (*inode, error) {
 		if !n.isDirectory() {
 			return nil, syscall.ENOTDIR
 		}
-		if n = n.children[name]; n == nil {
+		n = n.children[name]
+		if n == nil {
 			return nil, syscall.ENOENT
 		}
 	}

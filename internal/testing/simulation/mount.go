@@ -87,7 +87,8 @@ func (m *mount) Create(path string) (platform.File, error) {
 		if err != nil {
 			return err
 		}
-		if created = entry.getInode(); created == nil {
+		created = entry.getInode()
+		if created == nil {
 			created = &inode{}
 			return m.addEntry(entry, created)
 		}
@@ -138,7 +139,8 @@ func (m *mount) MakeDirectories(path string) error {
 					return err
 				}
 			}
-			if directory = directory.children[name]; !directory.isDirectory() {
+			directory = directory.children[name]
+			if !directory.isDirectory() {
 				return syscall.ENOTDIR
 			}
 		}
@@ -162,7 +164,8 @@ func (m *mount) List(path string) (entries []platform.DirectoryEntry, err error)
 
 // findEntries resolves the existing source and the destination of a rename or link.
 func (m *mount) findEntries(oldPath, newPath string) (source, destination entryName, err error) {
-	if source, err = m.findEntry(oldPath); err != nil {
+	source, err = m.findEntry(oldPath)
+	if err != nil {
 		return source, destination, err
 	}
 	if source.getInode() == nil {

@@ -75,7 +75,8 @@ func TestJobsKeepTheirOrderAcrossPausesAndStalls(t *testing.T) {
 				jobs = append(jobs, i)
 				jobTime := w.Now()
 				return func() {
-					if completions = append(completions, i); w.Now() <= jobTime {
+					completions = append(completions, i)
+					if w.Now() <= jobTime {
 						t.Errorf("job %d completed at its own time", i)
 					}
 				}
@@ -84,17 +85,20 @@ func TestJobsKeepTheirOrderAcrossPausesAndStalls(t *testing.T) {
 		w.RunFor(3 * time.Millisecond)
 		m.Pause()
 		before := len(jobs) + len(completions)
-		if w.RunFor(time.Second); len(jobs)+len(completions) != before || m.Call(func() {}) {
+		w.RunFor(time.Second)
+		if len(jobs)+len(completions) != before || m.Call(func() {}) {
 			t.Fatal("a paused process ran")
 		}
 		m.SetDiskStalled(true)
 		m.Resume()
 		before = len(jobs)
-		if w.RunFor(time.Second); len(jobs) != before || len(completions) != before {
+		w.RunFor(time.Second)
+		if len(jobs) != before || len(completions) != before {
 			t.Fatalf("%d jobs and %d completions ran on a stalled disk, expected %d", len(jobs), len(completions), before)
 		}
 		m.SetDiskStalled(false)
-		if w.RunFor(time.Second); len(jobs) != 50 || !slices.IsSorted(jobs) || !slices.Equal(jobs, completions) {
+		w.RunFor(time.Second)
+		if len(jobs) != 50 || !slices.IsSorted(jobs) || !slices.Equal(jobs, completions) {
 			t.Fatalf("jobs are %v, completions %v", jobs, completions)
 		}
 	}
@@ -134,7 +138,8 @@ func TestRestartDiscardsTheProcess(t *testing.T) {
 	}
 	m.Call(func() { m.GetProcess().(*recorder).loop.Restart(cause) })
 	m.LosePower()
-	if w.RunFor(time.Second); m.IsRunning() {
+	w.RunFor(time.Second)
+	if m.IsRunning() {
 		t.Fatal("a machine restarted by itself after a power loss")
 	}
 	if err := m.Start(func(platform.Loop, platform.Network) (Process, error) { return nil, cause }); err != cause || m.IsRunning() {

@@ -32,7 +32,8 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 		}, func(cut *reprisev1.BackupCut) {
 			backup.Cuts[group] = cut
 			c.pollCheckpoint(backup, group, maxCheckpointPollCount)
-			if uncutCount--; uncutCount == 0 {
+			uncutCount--
+			if uncutCount == 0 {
 				checkBackup(backup.Epoch)
 			}
 		})
@@ -41,7 +42,8 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 	for group := range c.groups {
 		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, (*replica.Replica).GetBackupCut, func(cut *reprisev1.BackupCut) {
 			highestEpoch = max(highestEpoch, cut.Epoch)
-			if unreadCount--; unreadCount > 0 {
+			unreadCount--
+			if unreadCount > 0 {
 				return
 			}
 			backup.Epoch = highestEpoch + 1

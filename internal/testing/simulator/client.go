@@ -60,7 +60,8 @@ func (c *Cluster) drawTarget(group int) (target *Node) {
 	servingCount := 0
 	for _, node := range c.groups[group] {
 		if node.isServing() {
-			if servingCount++; c.random.IntN(servingCount) == 0 {
+			servingCount++
+			if c.random.IntN(servingCount) == 0 {
 				target = node
 			}
 		}

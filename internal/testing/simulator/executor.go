@@ -94,11 +94,13 @@ func newExecutor(node *Node, loop platform.Loop, fileSystem platform.FileSystem)
 }
 
 func (e *executor) startWorker(path string) (version int, err error) {
-	if version = e.versions[path]; version != 0 {
+	version = e.versions[path]
+	if version != 0 {
 		return version, nil
 	}
 	content, err := disk.ReadFile(e.fileSystem, path)
-	if version = versionByDigest[sha256.Sum256(content)]; err == nil && version == 0 {
+	version = versionByDigest[sha256.Sum256(content)]
+	if err == nil && version == 0 {
 		err = fmt.Errorf("%s is not an executable", path)
 	}
 	e.versions[path] = version
@@ -179,7 +181,8 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 		result, fault = &programpb.TaskResult{FailureCode: abortcode.CPULimit, FailureMessage: "simulated"}, checker.ExhaustedWorker
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
-			if fault = checker.AlteredExecution; haveSameCompletion(altered, result) {
+			fault = checker.AlteredExecution
+			if haveSameCompletion(altered, result) {
 				fault = checker.AlteredStepWithCorrectCompletion
 			}
 			result = altered

@@ -116,7 +116,8 @@ func (f *faultInjector) injectAtEntry(hook *func(*Node, *enginepb.Entry), inject
 		if len(entry.Starts)+len(entry.Messages)+len(entry.Chunks)+len(entry.Steps)+len(entry.FetchClaims)+len(entry.Decisions) == 0 || f.drawChance(0.5) {
 			return
 		}
-		if *hook = nil; f.drawChance(0.4) {
+		*hook = nil
+		if f.drawChance(0.4) {
 			inject(f, node)
 		} else {
 			f.runAfter(f.drawDuration(0, 2*time.Millisecond), func() { inject(f, node) })
@@ -155,7 +156,8 @@ func (f *faultInjector) beginFault(name string, node *Node, end func()) {
 
 func (f *faultInjector) stopNode(node *Node, isPowerLoss bool) {
 	length := f.drawLength()
-	if node.HoldDown(length); isPowerLoss {
+	node.HoldDown(length)
+	if isPowerLoss {
 		f.logEvent("fault: power loss", "node", node.ID, "length", length)
 		node.LosePower()
 	} else {
@@ -371,7 +373,8 @@ func (f *faultInjector) corruptDisk(node *Node) {
 	if !f.mayLoseData(node) {
 		return
 	}
-	if node.CorruptDisk(); f.drawChance(0.7) {
+	node.CorruptDisk()
+	if f.drawChance(0.7) {
 		f.crashNode(node)
 	}
 }

@@ -104,7 +104,8 @@ func (c *Cluster) waitUntilIdle() {
 	blockedTimes := make([]time.Duration, len(c.groups))
 	c.waitWhileBlocked(func() (reason string) {
 		for group := range c.groups {
-			if blockedTimes[group] += pollInterval; !c.needsOperator(group) {
+			blockedTimes[group] += pollInterval
+			if !c.needsOperator(group) {
 				blockedTimes[group] = 0
 			} else if blockedTimes[group] >= operatorDelay {
 				c.markIntactDisksCurrent(group)

@@ -53,7 +53,8 @@ func newNode(c *Cluster, id platform.NodeID) *Node {
 
 func (n *Node) initializeAndStart() {
 	err := consensus.Initialize(n.GetFileSystem(), dataDirectory, clusterID, n.ID)
-	if err = errors.Join(err, n.Start(n.openReplica)); err != nil {
+	err = errors.Join(err, n.Start(n.openReplica))
+	if err != nil {
 		checker.Fail(checker.CheckLiveness, "node %v does not start: %v", n.ID, err)
 	}
 }

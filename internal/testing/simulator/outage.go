@@ -42,7 +42,8 @@ func (f *faultInjector) restartWithWrongClocks(group int) {
 		}
 	}
 	for position, node := range order {
-		if node.HoldDown(downtime); position >= platform.Majority {
+		node.HoldDown(downtime)
+		if position >= platform.Majority {
 			node.HoldDown(downtime + f.drawDuration(0, 12*time.Second))
 		}
 		node.Crash()

@@ -51,7 +51,8 @@ func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
 				c.coverage["refused migration"]++
 				migration.Failures = append(migration.Failures, failure)
 			}
-			if migration.IsComplete = chunk.Cursor == ""; !migration.IsComplete {
+			migration.IsComplete = chunk.Cursor == ""
+			if !migration.IsComplete {
 				requestChunk(chunk.Cursor)
 			}
 		})
@@ -62,7 +63,8 @@ func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
 
 // changeRelease activates a version, which may be a rollback, and then migrates to it or pauses it for a while.
 func (w *workload) changeRelease() {
-	if w.releaseChangeCount++; w.releaseChangeCount > maxReleaseChanges {
+	w.releaseChangeCount++
+	if w.releaseChangeCount > maxReleaseChanges {
 		return
 	}
 	version, isPause := drawElement(w.random, 1, 2, 3, 3), w.drawChance(0.3)

@@ -135,7 +135,8 @@ func (w *workload) drawDestination(isTopic bool) script.Source {
 // drawSource returns a case of a Select.
 func (w *workload) drawSource() script.Source {
 	source := w.drawDestination(false)
-	if source.IsTopic = w.drawChance(0.2); source.IsTopic {
+	source.IsTopic = w.drawChance(0.2)
+	if source.IsTopic {
 		source.Key = drawElement(w.random, newsKeys...)
 	}
 	if w.drawChance(0.8) {

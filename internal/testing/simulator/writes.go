@@ -80,7 +80,8 @@ func (c *Cluster) submitWrite(group, field int, add func(*reprisev1.SubmitReques
 // enqueueWrite adds a write to the next batch, which leaves after delay unless it is already scheduled.
 func (c *Cluster) enqueueWrite(write *Write, delay time.Duration) {
 	queue := &c.clients.queuedWrites[write.group]
-	if *queue = append(*queue, write); len(*queue) == 1 {
+	*queue = append(*queue, write)
+	if len(*queue) == 1 {
 		c.World.After(delay, func() { c.sendBatch(write.group) })
 	}
 }
@@ -106,7 +107,8 @@ func (c *Cluster) sendBatch(group int) {
 				reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
 				reprisev1.ErrorCode_ERROR_CODE_CONFLICT:
 				c.clients.pendingCount--
-				if write.Result = result; write.OnResult != nil {
+				write.Result = result
+				if write.OnResult != nil {
 					write.OnResult(result)
 				}
 			default:

@@ -64,7 +64,8 @@ func Create(options Options) (*Cluster, error) {
 	for _, address := range addresses {
 		clientAddresses = append(clientAddresses, address.Client)
 	}
-	if c.Operator, err = operator.New(options.Binary, clientAddresses, credentialsDirectory); err != nil {
+	c.Operator, err = operator.New(options.Binary, clientAddresses, credentialsDirectory)
+	if err != nil {
 		return nil, err
 	}
 	for index := range addresses {
@@ -114,7 +115,8 @@ func (c *Cluster) ReplaceMachine(old *Node) (node *Node, arguments []string, err
 		return nil, nil, err
 	}
 	c.addresses[old.Group*record.GroupSize+old.Slot] = free[0]
-	if node, err = c.newNode(old.Node, old.Binary); err != nil {
+	node, err = c.newNode(old.Node, old.Binary)
+	if err != nil {
 		return nil, nil, err
 	}
 	c.Groups[old.Group][old.Slot] = node

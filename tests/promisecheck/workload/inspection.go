@@ -202,7 +202,8 @@ func (w *Workload) recordHealth() {
 	var status *reprisev1.ClusterStatus
 	var err error
 	health.Call = via.measureCall(func(ctx context.Context) {
-		if status, err = node.monitoring.GetClusterStatus(ctx, &reprisev1.GetClusterStatusRequest{}); err == nil {
+		status, err = node.monitoring.GetClusterStatus(ctx, &reprisev1.GetClusterStatusRequest{})
+		if err == nil {
 			health.IsSafeToStop = getError(w.operator.CallPath(w.getAddress(*via.node), "", "/safe-to-stop", nil)) == nil
 		}
 	})
@@ -245,7 +246,8 @@ func (w *Workload) GetReplicaStates() (map[record.Node]*reprisev1.ReplicaState, 
 	for group, report := range status.GetGroups() {
 		for slot, replica := range report.Replicas {
 			node := record.Node{Group: group, Slot: slot}
-			if states[node] = replica.State; replica.State == nil {
+			states[node] = replica.State
+			if replica.State == nil {
 				return nil, fmt.Errorf("node %v has no state: %s", node, replica.Error)
 			}
 		}

@@ -104,7 +104,8 @@ func (w *Workload) RecordRestoredCluster(ctx context.Context, backup Backup, clu
 func (w *Workload) repeatStart(start record.Write) {
 	if strings.HasPrefix(start.ID, relayedPrefix) {
 		transactions, err := w.lookUpTransactions(w.getClientRoute(), record.Query, start.ID)
-		if w.reportError(err); err != nil || transactions[0].Status == client.StatusNotFound {
+		w.reportError(err)
+		if err != nil || transactions[0].Status == client.StatusNotFound {
 			return
 		}
 	}

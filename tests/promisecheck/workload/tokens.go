@@ -89,8 +89,11 @@ func (w *Workload) runTokenLifecycle() {
 	var err error
 	if isChosen(60) {
 		token, err = w.addCarrierToken(lifetime)
-	} else if token, err = w.createToken(w.newID("token"), lifetime, "read"); err == nil {
-		w.operations.Go(func() { w.readStream(token) })
+	} else {
+		token, err = w.createToken(w.newID("token"), lifetime, "read")
+		if err == nil {
+			w.operations.Go(func() { w.readStream(token) })
+		}
 	}
 	w.reportError(err)
 	if err == nil && lifetime == tokenLifetime {

@@ -84,7 +84,8 @@ func connectToCluster(ctx context.Context, clusterOperator *operator.Operator, w
 	var err error
 	if clusterOperator.HasCredentials() {
 		options = []client.Option{client.WithCAFile(clusterOperator.GetCAPath()), client.WithToken(clusterOperator.AdminToken)}
-		if applicationToken, err = clusterOperator.CreateToken("application", tokenLifetime, "start", "send:sender=*", "read", "cancel", "metrics"); err != nil {
+		applicationToken, err = clusterOperator.CreateToken("application", tokenLifetime, "start", "send:sender=*", "read", "cancel", "metrics")
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -271,7 +271,8 @@ func (n *Node) Read(_ context.Context, request *reprisev1.ReadRequest) (*reprise
 	response, groups := &reprisev1.ReadResponse{Timestamp: 1<<62 + 1}, n.group.cluster.Groups
 	for _, key := range request.Keys {
 		owner, hasLeader := groups[keyspace.GetHome(key.Key, len(groups))], false
-		if owner.runLocked(func() { hasLeader = owner.leaderSlot != platform.NoSlot }); !hasLeader {
+		owner.runLocked(func() { hasLeader = owner.leaderSlot != platform.NoSlot })
+		if !hasLeader {
 			return nil, reprisev1.NewError(rpc.Unavailable, "group %d did not answer", owner.index)
 		}
 		value := &reprisev1.ReadValue{Group: uint32(owner.index), Amount: int64(len(key.Key))}
@@ -294,7 +295,8 @@ func (n *Node) StageDeployment(ctx context.Context, executable []byte) (*reprise
 func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
 	var activationErr error
 	_, err := n.runAsLeader(ctx, func() {
-		if activationErr = n.group.activationErr; id != n.group.staged {
+		activationErr = n.group.activationErr
+		if id != n.group.staged {
 			activationErr = reprisev1.NewError(rpc.NotFound, "deployment %s is not staged", id)
 		}
 		if activationErr == nil {

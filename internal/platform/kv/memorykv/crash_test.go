@@ -33,7 +33,8 @@ func TestPowerLossKeepsPrefixOfBatches(t *testing.T) {
 			value := []byte(strconv.Itoa(writtenNumber))
 			err = database.Write([]kv.Mutation{{Key: []byte("first"), Value: value}, {Key: []byte("second"), Value: value}})
 			if err == nil && writtenNumber%25 == 0 {
-				if err = database.Flush(); err == nil {
+				err = database.Flush()
+				if err == nil {
 					flushedNumber = writtenNumber
 				}
 			}

@@ -30,7 +30,8 @@ func (d *database) Get(key []byte) ([]byte, error) {
 	} else if errors.Is(err, pebble.ErrNotFound) {
 		err = nil
 	}
-	if err = d.monitor.checkResult(err); err != nil {
+	err = d.monitor.checkResult(err)
+	if err != nil {
 		return nil, err
 	}
 	return value, nil

@@ -64,7 +64,8 @@ func (m *monitor) newEventListener() *pebble.EventListener {
 			if info.Err != nil && info.Err.Error() == "pebble: empty table" {
 				info.Err = nil
 			}
-			if m.setFlushError(info.Err); info.Err == nil {
+			m.setFlushError(info.Err)
+			if info.Err == nil {
 				m.bytesSinceFlush.Store(0)
 			}
 		},

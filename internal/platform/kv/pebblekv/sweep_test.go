@@ -36,7 +36,8 @@ func TestErrorAtEachFileOperation(t *testing.T) {
 				e.isFailing.Store(true)
 				durableKeys, err := runEachMethod(e, directory)
 				e.isFailing.Store(false)
-				if hasFailed = operationCount.Load() >= firstNumber; errors.Is(err, platform.ErrCorrupt) || err != nil && !hasFailed {
+				hasFailed = operationCount.Load() >= firstNumber
+				if errors.Is(err, platform.ErrCorrupt) || err != nil && !hasFailed {
 					t.Fatalf("an error at operation %d of %d gave %v", firstNumber, operationCount.Load(), err)
 				}
 				e.fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
@@ -103,7 +104,8 @@ func TestDropRangeKeepsOtherKeysAfterFailedRead(t *testing.T) {
 		e.isFailing.Store(true)
 		err = database.DropRange([]byte("d"), []byte("e"))
 		e.isFailing.Store(false)
-		if hasFailed = readCount.Load() >= failingNumber; hasFailed != (err != nil) {
+		hasFailed = readCount.Load() >= failingNumber
+		if hasFailed != (err != nil) {
 			t.Errorf("DropRange returned %v with an error at read %d of %d", err, failingNumber, readCount.Load())
 		}
 		_ = database.Close()

@@ -42,7 +42,8 @@ func CutElement(list []byte) (element, rest []byte, err error) {
 // CountElements returns the length of an encoded list.
 func CountElements(list []byte) (elementCount int, err error) {
 	for ; len(list) > 0; elementCount++ {
-		if _, list, err = CutElement(list); err != nil {
+		_, list, err = CutElement(list)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -56,7 +56,8 @@ func FuzzRun(f *testing.F) {
 		}
 		testkit.RequireAllocationLimit(t, 4<<20+100*(len(buckets)+len(entries)), func() {
 			index, err := Open(fileSystem, testDirectory, infos)
-			if requireCorruptOrNil(nil, err); err == nil {
+			requireCorruptOrNil(nil, err)
+			if err == nil {
 				requireCorruptOrNil(index.Find([]uint64{1, math.MaxUint64}, nil))
 				requireCorruptOrNil(index.Scrub(math.MaxInt))
 				requireCorruptOrNil(index.Merge(0, math.MaxInt))

@@ -100,7 +100,8 @@ func (x *Index) Find(hashes []uint64, matches []Match) (_ []Match, err error) {
 	defer x.mutex.Unlock()
 	matches = x.table.Find(hashes, matches)
 	for _, r := range x.runs {
-		if matches, err = r.findMatches(hashes, matches, &x.findBuffers); err != nil {
+		matches, err = r.findMatches(hashes, matches, &x.findBuffers)
+		if err != nil {
 			return nil, err
 		}
 	}

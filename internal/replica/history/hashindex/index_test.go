@@ -132,7 +132,8 @@ func TestPowerLossKeepsCommittedEntries(t *testing.T) {
 		committedCount := 0
 		for err := error(nil); err == nil; {
 			f.addHashes(20, f.random.Uint64)
-			if err = f.commitRuns(); err == nil {
+			err = f.commitRuns()
+			if err == nil {
 				committedCount = len(f.hashes)
 				_, err = f.index.Merge(0, 50)
 			}

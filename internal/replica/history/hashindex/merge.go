@@ -80,7 +80,8 @@ func (x *Index) startMerge() error {
 		}
 	}
 	var err error
-	if started.output, err = x.createRun(entryCount); err != nil {
+	started.output, err = x.createRun(entryCount)
+	if err != nil {
 		return err
 	}
 	x.merges = append(x.merges, started)
@@ -115,7 +116,8 @@ func (m *merge) copyEntries(now int64, maxEntryCount int) (isFinished bool, err 
 			m.output.addEntry(lowest)
 		}
 		c := m.cursors[lowestIndex]
-		if c.remaining = c.remaining[entryBytes:]; len(c.remaining) > 0 {
+		c.remaining = c.remaining[entryBytes:]
+		if len(c.remaining) > 0 {
 			continue
 		}
 		if err := c.readNextPage(); err != nil {

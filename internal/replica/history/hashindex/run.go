@@ -43,10 +43,12 @@ func getPathPrefix(directory string, number uint64) string {
 
 // openFiles opens or creates both files, or neither.
 func (r *run) openFiles(openFile func(path string) (platform.File, error)) (err error) {
-	if r.bucketFile, err = openFile(r.pathPrefix + bucketSuffix); err != nil {
+	r.bucketFile, err = openFile(r.pathPrefix + bucketSuffix)
+	if err != nil {
 		return err
 	}
-	if r.entryFile, err = openFile(r.pathPrefix + entrySuffix); err != nil {
+	r.entryFile, err = openFile(r.pathPrefix + entrySuffix)
+	if err != nil {
 		return errors.Join(err, r.bucketFile.Close())
 	}
 	return nil
@@ -113,7 +115,8 @@ func (r *run) findMatches(hashes []uint64, matches []Match, buffers *readBuffers
 		if !(*bucket)(encodedBucket).mayContain(hash) {
 			continue
 		}
-		if buffers.entries, err = r.readEntries(encodedBucket, buffers.entries); err != nil {
+		buffers.entries, err = r.readEntries(encodedBucket, buffers.entries)
+		if err != nil {
 			return nil, err
 		}
 		for encoded := buffers.entries; len(encoded) > 0; encoded = encoded[entryBytes:] {
@@ -149,7 +152,8 @@ func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byt
 	}
 	pageIndex := bucketIndex / bucketsPerPage
 	if r.pages[pageIndex] == nil {
-		if r.pages[pageIndex], err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, nil); err != nil {
+		r.pages[pageIndex], err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, nil)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -158,7 +162,8 @@ func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byt
 
 // readPage reads and verifies the buckets of a page and their entries.
 func (r *run) readPage(pageIndex uint64, buffers *readBuffers) (err error) {
-	if buffers.buckets, err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, buffers.buckets); err != nil {
+	buffers.buckets, err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, buffers.buckets)
+	if err != nil {
 		return err
 	}
 	buffers.entries, err = r.readEntries(buffers.buckets, buffers.entries)

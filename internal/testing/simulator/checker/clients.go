@@ -54,7 +54,8 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 	var writes []*writeState
 	addAttempt := func(key writeKey) {
 		w := c.getWrite(key)
-		if w.effectiveCount++; w.minimumActivation == 0 {
+		w.effectiveCount++
+		if w.minimumActivation == 0 {
 			w.minimumActivation = c.groups[group].activation
 		}
 		writes = append(writes, w)
@@ -90,12 +91,14 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 				w.effectiveCount--
 			case result.Duplicate:
 				c.countEvent("duplicate write")
-				if w.effectiveCount--; w.appliedCount == 0 && (w.key.address != "" || c.getTransaction(w.key.id).start == nil) {
+				w.effectiveCount--
+				if w.appliedCount == 0 && (w.key.address != "" || c.getTransaction(w.key.id).start == nil) {
 					Fail(CheckDurability, "the write %+v is reported as a duplicate, but is not committed", w.key)
 				}
 			default:
 				w.acceptedCount++
-				if w.checkCounts(); i < len(request.Starts) && !payload.Equal(c.transactions[w.key.id].start.Input, apipayload.GetBytes(request.Starts[i].Input)) {
+				w.checkCounts()
+				if i < len(request.Starts) && !payload.Equal(c.transactions[w.key.id].start.Input, apipayload.GetBytes(request.Starts[i].Input)) {
 					Fail(CheckReply, "the start of transaction %q is acknowledged, but the transaction has another input", w.key.id)
 				}
 			}
@@ -108,7 +111,8 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 func (c *Checker) ObserveActivation(group int, digest []byte) {
 	g := c.groups[group]
 	activation := g.state.GetDeployment(g.state.FindDeployment(digest)).GetActivation()
-	if g.activation = max(g.activation, activation); activation == 0 {
+	g.activation = max(g.activation, activation)
+	if activation == 0 {
 		Fail(CheckDurability, "group %d acknowledges the activation of %x, which is not committed", group, digest)
 	}
 }

@@ -84,7 +84,8 @@ func (c *Checker) ObserveRequestWrite(node platform.NodeID, request platform.Fet
 
 func (c *Checker) addFetchIntent(t *transaction, body []byte) {
 	f := c.getFetch(body)
-	if f.intentCount++; f.intentCount > 1 && !t.hasAlteredLeaderExecution {
+	f.intentCount++
+	if f.intentCount > 1 && !t.hasAlteredLeaderExecution {
 		Fail(CheckFetch, "transaction %q issues the request %s a second time", t.id, body)
 	}
 }

@@ -70,7 +70,8 @@ func (l *ledger) applyCommit(t *transaction, effects []*programpb.Effect) {
 		}
 		key.versions = append(key.versions, version{t.id, l.commitCount, timestamp, effect.Delta, effect.Value})
 		// An overflow also gives a negative sum.
-		if key.balance += effect.Delta; key.balance < 0 {
+		key.balance += effect.Delta
+		if key.balance < 0 {
 			Fail(CheckMoney, "the change of %d by transaction %q leaves %s%q at %d", effect.Delta, t.id, name, keyParts, key.balance)
 		}
 		if name == settlement.AccountsCounter {
@@ -91,7 +92,8 @@ func (l *ledger) listWriters(key string, commitCount int) []string {
 		if v.commitNumber <= commitCount {
 			writers = writers[:0]
 		}
-		if writers = append(writers, v.transactionID); len(v.value) == 0 {
+		writers = append(writers, v.transactionID)
+		if len(v.value) == 0 {
 			writers[len(writers)-1] = ""
 		}
 	}

@@ -156,7 +156,8 @@ func (c *Checker) consumeMessages(t *transaction, receipts []script.Receipt) {
 			continue
 		}
 		// A message with a TTL can have been accepted twice.
-		if m.remainingCount--; m.remainingCount < 0 || (!m.hasTTL && slices.Contains(received[:i], m)) {
+		m.remainingCount--
+		if m.remainingCount < 0 || (!m.hasTTL && slices.Contains(received[:i], m)) {
 			Fail(CheckMessage, "transaction %q commits with message %q, which it has received twice or whose consumers are used up", t.id, m.content.Id)
 		}
 	}

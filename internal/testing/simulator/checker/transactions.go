@@ -209,7 +209,8 @@ func (c *Checker) checkDeadlines(g *groupLog) {
 		if g.state.FindTransaction(number).Phase == enginepb.Phase_PHASE_ABORTING {
 			continue
 		}
-		if t.overdueEntryCount++; t.overdueEntryCount > maxOverdueEntries {
+		t.overdueEntryCount++
+		if t.overdueEntryCount > maxOverdueEntries {
 			Fail(CheckTime, "transaction %q is undecided %d entries and %d µs after its deadline", t.id, t.overdueEntryCount, overdueTime)
 		}
 	}

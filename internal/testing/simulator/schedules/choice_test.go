@@ -113,7 +113,8 @@ func TestLeaderDiesDuringFetch(t *testing.T) {
 		return func(s *scenario, leader *simulator.Node) {
 			countRequest := s.Hooks.OnFetch
 			s.Hooks.OnFetch = func(node *simulator.Node, reached simulator.FetchStage, request platform.FetchRequest) {
-				if countRequest(node, reached, request); reached == stage && node == leader {
+				countRequest(node, reached, request)
+				if reached == stage && node == leader {
 					stopNodes(leader)
 				}
 			}

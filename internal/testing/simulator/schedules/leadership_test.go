@@ -41,12 +41,14 @@ func TestPausedLeaderWakesAfterSuccessorCommitted(t *testing.T) {
 			write := s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{newStart("stale", 0, newTransfer(accounts[0], accounts[1], 100))}})
 			s.World.RunFor(10 * time.Millisecond)
 			s.require(leader.GetStatus().Serving, "the paused node knows of its successor")
-			if leader.Resume(); !isIsolated {
+			leader.Resume()
+			if !isIsolated {
 				s.World.Heal()
 			}
 
 			s.require(s.waitForResults(write)[0].Error != nil, "the deposed leader acknowledges a start")
-			if s.waitForRead(balanceRead); isIsolated {
+			s.waitForRead(balanceRead)
+			if isIsolated {
 				s.require(balanceRead.err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the read ends with %+v", balanceRead)
 			} else {
 				s.require(slices.Equal(balanceRead.balances, []int64{70, 30}), "the read ends with %+v", balanceRead)

@@ -62,8 +62,11 @@ func (s *scenario) offerStarts(stream *startStream, onAcknowledged func(id strin
 			if result.Error != nil {
 				s.require(result.Error.Code == overloaded, "a start fails with {%v}", result.Error)
 				stream.refusalCount, stream.lastRefusal = stream.refusalCount+1, result.Error.Message
-			} else if stream.acknowledged = append(stream.acknowledged, starts[i].Id); onAcknowledged != nil {
-				onAcknowledged(starts[i].Id)
+			} else {
+				stream.acknowledged = append(stream.acknowledged, starts[i].Id)
+				if onAcknowledged != nil {
+					onAcknowledged(starts[i].Id)
+				}
 			}
 		}
 	})

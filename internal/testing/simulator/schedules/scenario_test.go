@@ -43,7 +43,8 @@ func runSchedule(t *testing.T, name string, options simulator.Options, schedule 
 		t.Run(strings.TrimSpace(fmt.Sprint(name, " seed ", seed)), func(t *testing.T) {
 			t.Parallel()
 			options := options
-			if options.Seed = seed; *printsLogs {
+			options.Seed = seed
+			if *printsLogs {
 				options.LogOutput = t.Output()
 			}
 			result := simulator.Run(options, func(c *simulator.Cluster) { schedule(&scenario{Cluster: c, t: t}) })

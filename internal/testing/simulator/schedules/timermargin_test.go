@@ -52,7 +52,8 @@ func (s *scenario) startTimers(maxDuration time.Duration) (requireExpiry func())
 	before, after := newSources(), newSources()
 	for _, source := range append(before, after...) {
 		message, send := newMessage(script.JobsChannel, source.Key, source.Key), s.Send
-		if message.TtlMs = timerDuration.Milliseconds(); source.IsTopic {
+		message.TtlMs = timerDuration.Milliseconds()
+		if source.IsTopic {
 			message.Name, send = script.NewsTopic, s.Publish
 		}
 		s.WaitForResult(send(message))

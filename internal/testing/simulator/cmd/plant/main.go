@@ -69,7 +69,8 @@ func (b bug) findViolation(directory string) (string, error) {
 	}
 	sourcePath, overlayPath, executable := filepath.Join(directory, "source.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulate")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
-	if err = errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600)); err != nil {
+	err = errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+	if err != nil {
 		return "", err
 	}
 	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "./internal/testing/simulator/cmd/simulate").CombinedOutput(); err != nil {
