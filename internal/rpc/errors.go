@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
 // Short names of the API's error codes.
@@ -76,6 +77,9 @@ func DecodeError(err error) *reprisev1.Error {
 	}
 	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
 		return decoded
+	}
+	if local, isLocal := errors.AsType[*request.Error](err); isLocal {
+		return ToAPIError(local)
 	}
 	if connectErr, isConnect := errors.AsType[*connect.Error](err); isConnect && connect.IsWireError(err) {
 		return decodeWireError(connectErr)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -49,6 +50,9 @@ func EncodeError(err error) error {
 	}
 	if decoded, isDecoded := errors.AsType[*reprisev1.Error](err); isDecoded {
 		return rpc.EncodeError(decoded)
+	}
+	if local, isLocal := errors.AsType[*request.Error](err); isLocal {
+		return rpc.EncodeError(rpc.ToAPIError(local))
 	}
 	return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "the call was interrupted: %v", err))
 }

@@ -24,18 +24,19 @@ func SetParts(message *reprisev1.Payload, parts payload.Parts) {
 	message.Encoding, message.Cbor, message.Json = reprisev1.PayloadEncoding(parts.Encoding), parts.CBOR, parts.JSON
 }
 
-func getParts(message *reprisev1.Payload) payload.Parts {
+// GetParts returns the parts of message, which may be nil.
+func GetParts(message *reprisev1.Payload) payload.Parts {
 	return payload.Parts{
 		Encoding: payload.Encoding(message.GetEncoding()), CBOR: message.GetCbor(), JSON: message.GetJson(),
 	}
 }
 
 // GetBytes is the inverse of New.
-func GetBytes(message *reprisev1.Payload) []byte { return getParts(message).Join() }
+func GetBytes(message *reprisev1.Payload) []byte { return GetParts(message).Join() }
 
 // GetLogBytes returns the payload that a group with formatVersion logs for the message of a client.
 func GetLogBytes(message *reprisev1.Payload, formatVersion uint32) []byte {
-	parts := getParts(message)
+	parts := GetParts(message)
 	if formatVersion < formatversion.WorkerProtocol2 {
 		// The group may have nodes that would pass a header on to their workers.
 		return parts.CBOR
@@ -45,4 +46,4 @@ func GetLogBytes(message *reprisev1.Payload, formatVersion uint32) []byte {
 }
 
 // Validate checks the message of a client, except the size of its CBOR.
-func Validate(message *reprisev1.Payload) error { return getParts(message).Validate() }
+func Validate(message *reprisev1.Payload) error { return GetParts(message).Validate() }

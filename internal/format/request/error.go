@@ -1,0 +1,47 @@
+// Package request defines the writes, results and errors that a replica exchanges with its callers. They are
+// independent of the API's messages; package rpc converts between the two.
+package request
+
+import "fmt"
+
+// Code classifies an Error. The values are those of ErrorCode in proto/reprise/v1/api.proto, which documents them.
+type Code int32
+
+// Every code except OutcomeUnknown and Internal proves that the request had no effect.
+const (
+	InvalidArgument Code = iota + 1
+	NotFound
+	NotLeader
+	Unavailable
+	Overloaded
+	OutcomeUnknown
+	FailedPrecondition
+	Internal
+	Unauthenticated
+	PermissionDenied
+	Conflict
+)
+
+// Error is the failure of a request. Several writes may share one, so it is immutable once it has been returned.
+type Error struct {
+	Code    Code
+	Message string
+	// LeaderSlot, with NotLeader, is the slot of the presumed leader, or nil if none is known.
+	LeaderSlot *uint32
+}
+
+// NewError returns an Error with the given code and a formatted message.
+func NewError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error implements the error interface.
+func (e *Error) Error() string { return e.Message }
+
+// GetCode returns e.Code, or 0 if e is nil.
+func (e *Error) GetCode() Code {
+	if e == nil {
+		return 0
+	}
+	return e.Code
+}

@@ -1,0 +1,72 @@
+package request
+
+import (
+	"cmp"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+)
+
+// WriteKind is the operation of a Write.
+type WriteKind uint8
+
+// The kinds of writes, in the order of the lists of the API's SubmitRequest.
+const (
+	Start WriteKind = iota
+	Send
+	Publication
+	Cancellation
+)
+
+// Write is one start, send, publication or cancellation. A batch is a []Write, and its results are a []WriteResult
+// with the same indexes. proto/reprise/v1/api.proto documents the defaults that zero values select.
+type Write struct {
+	// ID identifies the transaction or the message. A cancellation has only ID and Kind.
+	ID string
+	// Name is the program, channel or topic.
+	Name string
+	// Payload is the input of a start or the payload of a message, as the client sent it. EncodePayload joins it.
+	Payload payload.Parts
+	// DurationMs is the deadline of a start or the TTL of a message, in milliseconds.
+	DurationMs int64
+
+	// Key, Sender, Attributes and Consumers belong to messages.
+	Key        []string
+	Sender     string
+	Attributes map[string]string
+	Consumers  uint32
+
+	Kind WriteKind
+}
+
+// IsMessage reports whether w is a send or a publication.
+func (w *Write) IsMessage() bool { return w.Kind == Send || w.Kind == Publication }
+
+// NewAddress returns the address of the channel key or topic key of a message.
+func (w *Write) NewAddress() []byte {
+	if w.Kind == Publication {
+		return keyspace.NewAddress(keyspace.Topic, w.Name, w.Key...)
+	}
+	return keyspace.NewAddress(keyspace.Channel, w.Name, w.Key...)
+}
+
+// EncodePayload returns the bytes that a group with formatVersion logs for w.Payload.
+func (w *Write) EncodePayload(formatVersion uint32) []byte {
+	parts := w.Payload
+	if formatVersion < formatversion.WorkerProtocol2 {
+		// The group may have nodes that would pass a header on to their workers.
+		return parts.CBOR
+	}
+	parts.Encoding = cmp.Or(parts.Encoding, payload.EncodingCBOR)
+	return parts.Join()
+}
+
+// WriteResult is the result of a Write. The zero value acknowledges a durable write.
+type WriteResult struct {
+	Error *Error
+	// Duplicate means that the ID was already known or, for a cancellation, that the transaction had already ended.
+	Duplicate bool
+	// Expired means that the first use of a duplicate ID is past the retention period, and was not compared.
+	Expired bool
+}

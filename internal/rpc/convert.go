@@ -1,0 +1,165 @@
+package rpc
+
+import (
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+)
+
+// The functions of this file convert between package request and the API's messages. Results alias the payloads,
+// keys and attributes of the arguments.
+
+// ToAPIError returns nil for nil.
+func ToAPIError(err *request.Error) *reprisev1.Error {
+	if err == nil {
+		return nil
+	}
+	return &reprisev1.Error{Code: reprisev1.ErrorCode(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
+}
+
+// FromAPIError is the inverse of ToAPIError.
+func FromAPIError(err *reprisev1.Error) *request.Error {
+	if err == nil {
+		return nil
+	}
+	return &request.Error{Code: request.Code(err.Code), Message: err.Message, LeaderSlot: err.LeaderSlot}
+}
+
+// FromStartRequest returns the write of a start.
+func FromStartRequest(start *reprisev1.StartRequest) request.Write {
+	return request.Write{
+		Kind: request.Start, ID: start.GetId(), Name: start.GetProgram(),
+		Payload: apipayload.GetParts(start.GetInput()), DurationMs: start.GetDeadlineMs(),
+	}
+}
+
+// FromMessageRequest returns the write of a message. kind is request.Send or request.Publication.
+func FromMessageRequest(kind request.WriteKind, message *reprisev1.MessageRequest) request.Write {
+	return request.Write{
+		Kind: kind, ID: message.GetId(), Name: message.GetName(), Key: message.GetKey(), Sender: message.GetSender(),
+		Payload: apipayload.GetParts(message.GetPayload()), DurationMs: message.GetTtlMs(),
+		Attributes: message.GetAttributes(), Consumers: message.GetConsumers(),
+	}
+}
+
+// CountWrites returns the total length of the lists of batch.
+func CountWrites(batch *reprisev1.SubmitRequest) int {
+	return len(batch.Starts) + len(batch.Sends) + len(batch.Publications) + len(batch.Cancellations)
+}
+
+// FromSubmitRequest returns the writes of batch, in the order of their kinds.
+func FromSubmitRequest(batch *reprisev1.SubmitRequest) []request.Write {
+	writes := make([]request.Write, 0, CountWrites(batch))
+	for _, start := range batch.Starts {
+		writes = append(writes, FromStartRequest(start))
+	}
+	for _, message := range batch.Sends {
+		writes = append(writes, FromMessageRequest(request.Send, message))
+	}
+	for _, message := range batch.Publications {
+		writes = append(writes, FromMessageRequest(request.Publication, message))
+	}
+	for _, cancellation := range batch.Cancellations {
+		writes = append(writes, request.Write{Kind: request.Cancellation, ID: cancellation.GetId()})
+	}
+	return writes
+}
+
+const writeKindCount = request.Cancellation + 1
+
+func countByKind(writes []request.Write) (counts [writeKindCount]int) {
+	for index := range writes {
+		counts[writes[index].Kind]++
+	}
+	return counts
+}
+
+// newMessages returns count empty messages, with two allocations.
+func newMessages[Message any](count int) []*Message {
+	storage, messages := make([]Message, count), make([]*Message, count)
+	for index := range storage {
+		messages[index] = &storage[index]
+	}
+	return messages
+}
+
+// ToSubmitRequest returns the message for writes, which may be in any order. It keeps the order within each kind.
+func ToSubmitRequest(writes []request.Write) *reprisev1.SubmitRequest {
+	counts := countByKind(writes)
+	batch := &reprisev1.SubmitRequest{
+		Starts:        newMessages[reprisev1.StartRequest](counts[request.Start]),
+		Sends:         newMessages[reprisev1.MessageRequest](counts[request.Send]),
+		Publications:  newMessages[reprisev1.MessageRequest](counts[request.Publication]),
+		Cancellations: newMessages[reprisev1.CancelRequest](counts[request.Cancellation]),
+	}
+	payloads := make([]reprisev1.Payload, len(writes))
+	var nextIndexes [writeKindCount]int
+	for index := range writes {
+		write := &writes[index]
+		var content *reprisev1.Payload
+		if parts := write.Payload; parts.Encoding != 0 || len(parts.CBOR) > 0 || len(parts.JSON) > 0 {
+			content = &payloads[index]
+			apipayload.SetParts(content, parts)
+		}
+		listIndex := nextIndexes[write.Kind]
+		nextIndexes[write.Kind]++
+		switch write.Kind {
+		case request.Start:
+			start := batch.Starts[listIndex]
+			start.Id, start.Program, start.Input, start.DeadlineMs = write.ID, write.Name, content, write.DurationMs
+		case request.Send:
+			fillMessageRequest(batch.Sends[listIndex], write, content)
+		case request.Publication:
+			fillMessageRequest(batch.Publications[listIndex], write, content)
+		case request.Cancellation:
+			batch.Cancellations[listIndex].Id = write.ID
+		}
+	}
+	return batch
+}
+
+func fillMessageRequest(message *reprisev1.MessageRequest, write *request.Write, content *reprisev1.Payload) {
+	message.Id, message.Name, message.Key, message.Sender = write.ID, write.Name, write.Key, write.Sender
+	message.Payload, message.Attributes = content, write.Attributes
+	message.TtlMs, message.Consumers = write.DurationMs, write.Consumers
+}
+
+func getResultsByKind(response *reprisev1.SubmitResponse) [writeKindCount][]*reprisev1.WriteResult {
+	return [...][]*reprisev1.WriteResult{response.Starts, response.Sends, response.Publications, response.Cancellations}
+}
+
+// ToSubmitResponse returns the answer to ToSubmitRequest(writes). results has one element per write.
+func ToSubmitResponse(writes []request.Write, results []request.WriteResult) *reprisev1.SubmitResponse {
+	counts := countByKind(writes)
+	response := &reprisev1.SubmitResponse{
+		Starts:        newMessages[reprisev1.WriteResult](counts[request.Start]),
+		Sends:         newMessages[reprisev1.WriteResult](counts[request.Send]),
+		Publications:  newMessages[reprisev1.WriteResult](counts[request.Publication]),
+		Cancellations: newMessages[reprisev1.WriteResult](counts[request.Cancellation]),
+	}
+	remaining := getResultsByKind(response)
+	for index, result := range results {
+		kind := writes[index].Kind
+		message := remaining[kind][0]
+		remaining[kind] = remaining[kind][1:]
+		message.Duplicate, message.Expired, message.Error = result.Duplicate, result.Expired, ToAPIError(result.Error)
+	}
+	return response
+}
+
+// FromSubmitResponse is the inverse of ToSubmitResponse. It fails if response lacks the result of a write.
+func FromSubmitResponse(writes []request.Write, response *reprisev1.SubmitResponse) ([]request.WriteResult, error) {
+	results, remaining := make([]request.WriteResult, len(writes)), getResultsByKind(response)
+	for index := range writes {
+		kind := writes[index].Kind
+		if len(remaining[kind]) == 0 {
+			return nil, reprisev1.NewError(Internal, "the node returned fewer results than the %d writes", len(writes))
+		}
+		message := remaining[kind][0]
+		remaining[kind] = remaining[kind][1:]
+		results[index] = request.WriteResult{
+			Duplicate: message.GetDuplicate(), Expired: message.GetExpired(), Error: FromAPIError(message.GetError()),
+		}
+	}
+	return results, nil
+}
