@@ -3,10 +3,7 @@ package topology
 
 import (
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -57,34 +54,6 @@ type Endpoint struct {
 	// KeyRetention is how long the service remembers an idempotency key. It requires Idempotent.
 	// Its JSON tag keeps the hash of endpoints without it equal to the one that earlier releases report.
 	KeyRetention Duration `toml:"key_retention,omitempty" json:",omitempty"`
-}
-
-// Settings tune every node. A zero value selects the default of the component that uses it. AttestationTimeout and
-// Retention affect results, so a group replicates the values that a majority of its nodes has.
-type Settings struct {
-	// AttestationTimeout is how long a leader that has a majority waits for a healthy replica, beyond two of its
-	// round trips.
-	AttestationTimeout Duration `toml:"attestation_wait,omitempty"`
-	// BatchInterval is the time between log entries under sustained load.
-	BatchInterval Duration `toml:"batch_interval,omitempty"`
-	// SnapshotLogBytes is the least amount of log between two snapshots.
-	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`
-	// MaxOpenTransactions is the number of open transactions at which a group refuses starts.
-	MaxOpenTransactions int `toml:"max_open_transactions,omitempty"`
-	// MaxBacklog is the number of unanswered writes, or of transactions that wait for a step or a decision, at
-	// which a group refuses starts.
-	MaxBacklog int `toml:"max_backlog,omitempty"`
-	// MaxOutboxBytes is the size of the unacknowledged messages to one group at which starts that involve it
-	// are refused.
-	MaxOutboxBytes int `toml:"max_outbox_bytes,omitempty"`
-	// Retention is how long results and records are kept after a transaction has finished.
-	Retention Duration `toml:"retention,omitempty"`
-}
-
-// String returns the fields that are set, as a TOML inline table.
-func (s Settings) String() string {
-	document, _ := toml.Marshal(s) // Every field has a type that can be encoded.
-	return "{" + strings.ReplaceAll(strings.TrimSpace(string(document)), "\n", ", ") + "}"
 }
 
 // Duration is a time.Duration that is written as text, such as "250ms".

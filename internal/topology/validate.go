@@ -108,28 +108,6 @@ func parsePort(text string) (int, error) {
 	return int(port), nil
 }
 
-func (s Settings) validate() error {
-	if s.SnapshotLogBytes < 0 {
-		return newFieldError("settings.snapshot_log_bytes", "is %d, expected 0 or more", s.SnapshotLogBytes)
-	}
-	if s.MaxOpenTransactions < 0 {
-		return newFieldError("settings.max_open_transactions", "is %d, expected 0 or more", s.MaxOpenTransactions)
-	}
-	if s.MaxBacklog < 0 {
-		return newFieldError("settings.max_backlog", "is %d, expected 0 or more", s.MaxBacklog)
-	}
-	if s.MaxOutboxBytes < 0 {
-		return newFieldError("settings.max_outbox_bytes", "is %d, expected 0 or more", s.MaxOutboxBytes)
-	}
-	if err := s.AttestationTimeout.validate("settings.attestation_wait"); err != nil {
-		return err
-	}
-	if err := s.BatchInterval.validate("settings.batch_interval"); err != nil {
-		return err
-	}
-	return s.Retention.validate("settings.retention")
-}
-
 // validate has a lower limit because the decoder reads an integer without a unit as nanoseconds.
 func (d Duration) validate(field string) error {
 	if duration := time.Duration(d); d != 0 && (duration < minDuration || duration > limits.MaxDuration) {

@@ -20,8 +20,6 @@ const (
 	// MaxEndpointConcurrency limits Endpoint.MaxConcurrency. Each request in flight needs a local port.
 	MaxEndpointConcurrency = 65535
 	maxPipelineDepth       = 128
-	// DefaultEndpointTimeout is the default of Endpoint.Timeout.
-	DefaultEndpointTimeout = 10 * time.Second
 )
 
 var (
