@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 // backend implements server.Backend by posting calls to the loop of the present replica instance.
@@ -100,4 +102,12 @@ func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, erro
 		status.Reason = *failure
 	}
 	return status, nil
+}
+
+func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
+	response, err := b.Submit(ctx, rpc.ToSubmitRequest(writes))
+	if err != nil {
+		return nil, err
+	}
+	return rpc.FromSubmitResponse(writes, response)
 }
