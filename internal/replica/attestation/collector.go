@@ -1,0 +1,288 @@
+package attestation
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+)
+
+const (
+	// replayRequestDelay is when undecided transactions are replayed again, in case attestations were lost.
+	replayRequestDelay = time.Second
+	// roundTimeout is for how long late attestations can still decide a round.
+	roundTimeout = 10 * time.Second
+	// maxBufferedAttestations bounds the attestations of entries that this node has not yet applied.
+	maxBufferedAttestations = 1024
+)
+
+// State is the applied state of a group. *engine.State implements it.
+type State interface {
+	FindTransaction(number uint64) *engine.Transaction
+	HashExecutionOf(*engine.Transaction) engine.Digest
+	GetExclusion() *enginepb.Exclusion
+	GetTime() int64
+}
+
+// CollectorConfig holds the dependencies of a Collector.
+type CollectorConfig struct {
+	Self platform.NodeID
+	// AttestationTimeout, plus allowedRoundTrips, is how long a decision waits for a replica after the majority.
+	AttestationTimeout time.Duration
+	Loop               platform.Loop
+	Logger             *slog.Logger
+	State              State
+	// DescribeMember returns the health and the distance of the replica in slot.
+	DescribeMember func(slot int) Member
+	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
+	ReserveEntry func(byteCount int) *enginepb.Entry
+	// ReserveEntryWithCallback also calls done once that entry is applied, or the term has ended.
+	ReserveEntryWithCallback func(done func(isApplied bool)) *enginepb.Entry
+}
+
+// Collector turns attestations into decisions, on the leader and for one term. A transaction is certified if a
+// majority attests its hash, on the same group state, and no replica has mismatched by then. After the majority it
+// waits for every replica that attesters awaits.
+type Collector struct {
+	config CollectorConfig
+	rounds map[uint64]*attestationRound
+	// activeRounds and retriedRounds hold the rounds before and after their replayRequestDelay, in order of index.
+	activeRounds, retriedRounds fifo.Queue[*attestationRound]
+	bufferedAttestations        []bufferedAttestation
+	appliedIndex                uint64
+	// undecidedCount covers activeRounds.
+	undecidedCount int
+	attesters      attesterSet
+	// timedRounds lists the rounds whose wait has begun, until each replica has answered or timed out.
+	timedRounds  []*attestationRound
+	lastTickTime time.Duration
+	exclusion    *exclusionPolicy
+	newDecisions allocator.Values[enginepb.Decision]
+	// mismatches holds the latest mismatches, including the late and the ignored ones, which are in no decision.
+	mismatches []recentMismatch
+}
+
+type bufferedAttestation struct {
+	slot        int
+	attestation *peerpb.Attestation
+}
+
+// NewCollector returns a Collector without rounds. The caller calls RequestReplay for each inherited transaction.
+func NewCollector(config CollectorConfig) *Collector {
+	return &Collector{
+		config:    config,
+		rounds:    map[uint64]*attestationRound{},
+		attesters: attesterSet{attestationTimeout: config.AttestationTimeout},
+		exclusion: newExclusionPolicy(config.Loop, config.Logger, config.State, config.ReserveEntryWithCallback),
+	}
+}
+
+// SetAttestationTimeout changes CollectorConfig.AttestationTimeout, also for the waits in progress.
+func (c *Collector) SetAttestationTimeout(timeout time.Duration) {
+	c.config.AttestationTimeout, c.attesters.attestationTimeout = timeout, timeout
+}
+
+// GetUndecidedCount returns the number of transactions that wait for attestations, except in retried rounds.
+func (c *Collector) GetUndecidedCount() int { return c.undecidedCount }
+
+// RequestReplay makes every replica attest a transaction again, if it still needs a decision.
+func (c *Collector) RequestReplay(number uint64) {
+	if t := c.config.State.FindTransaction(number); t != nil && t.NeedsDecision() {
+		entry := c.config.ReserveEntry(len(t.Record))
+		entry.ReplayRequests = append(entry.ReplayRequests, number)
+	}
+}
+
+// HasExecuted reports whether the leader's own steps produced all the completions that entry asks to
+// replay. Those executions are then its attestation; otherwise it replays like a follower.
+func HasExecuted(entry *enginepb.Entry) bool { return len(entry.ReplayRequests) == 0 }
+
+// HandleApplied must be called for each applied entry. It opens a round for the transactions that the entry asks to
+// replay. stateHash is engine.State.GetAttestedHash.
+func (c *Collector) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+	c.appliedIndex = index
+	if len(result.Replays) > 0 {
+		r := &attestationRound{
+			index: index, stateHash: stateHash, startTime: c.config.Loop.Now(), undecidedCount: len(result.Replays),
+		}
+		r.candidates = make([]candidate, len(result.Replays))
+		own := &peerpb.Attestation{Index: index, StateHash: stateHash}
+		own.Hashes = make([]byte, 0, len(result.Replays)*sha256.Size)
+		for i, t := range result.Replays {
+			hash := engine.HashTransaction(c.config.State.HashExecutionOf(t), t.Ending.Completion)
+			r.candidates[i] = candidate{
+				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
+			}
+			own.Hashes = append(own.Hashes, hash[:]...)
+		}
+		c.rounds[index] = r
+		c.activeRounds.Push(r)
+		c.undecidedCount += r.undecidedCount
+		if HasExecuted(entry) {
+			c.ReceiveAttestation(c.config.Self.Slot, own)
+		}
+	}
+	buffered := c.bufferedAttestations
+	c.bufferedAttestations = nil
+	for _, e := range buffered {
+		c.ReceiveAttestation(e.slot, e.attestation)
+	}
+}
+
+// ReceiveAttestation counts the first answer of the replica in slot for a round.
+func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation) {
+	if attestation.Index > c.appliedIndex && len(c.bufferedAttestations) < maxBufferedAttestations {
+		c.bufferedAttestations = append(c.bufferedAttestations, bufferedAttestation{slot, attestation})
+	}
+	r := c.rounds[attestation.Index]
+	if r == nil || r.answered.containsSlot(slot) {
+		return
+	}
+	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
+	r.answered |= 1 << slot
+	if !hadMajority {
+		c.attesters.recordLag(slot, 0, now)
+	} else if !r.timedOut.containsSlot(slot) {
+		c.attesters.recordLag(slot, now-r.waitStartTime, now)
+	}
+	if attestation.StateHash == r.stateHash && len(attestation.Hashes) == len(r.candidates)*sha256.Size {
+		r.counted |= 1 << slot
+		r.attestations[slot] = attestation
+		c.rememberMismatches(r, slot)
+	}
+	if r.undecidedCount == 0 {
+		c.reviewLateAttestation(r, attestation)
+		return
+	}
+	if !hadMajority && (r.hasMajority() || (!r.isTimed && len(attestation.Mismatches) > 0)) {
+		c.beginWait(r, now)
+	}
+	if r.hasMajority() && c.getAwaited(r) == 0 {
+		c.decideRound(r)
+	}
+}
+
+// beginWait also restarts a wait that a mismatch began, since the round's other candidates may still commit.
+func (c *Collector) beginWait(r *attestationRound, now time.Duration) {
+	if !r.isTimed {
+		c.timedRounds = append(c.timedRounds, r)
+	}
+	r.isTimed, r.waitStartTime, r.timedOut = true, now, 0
+}
+
+// getAwaited returns the replicas for which the round's decisions still wait.
+func (c *Collector) getAwaited(r *attestationRound) slotSet {
+	awaited := c.attesters.getAwaited() &^ r.answered &^ r.timedOut
+	excluded := awaited
+	for position := 0; position < len(r.candidates) && excluded != 0; position++ {
+		excluded &= c.exclusion.getExcluded(r.candidates[position].deployment)
+	}
+	return awaited &^ excluded
+}
+
+// checkTimeouts ends the waits that had timed out at expiryTime, and reports whether none is left.
+func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration) bool {
+	lag := expiryTime - r.waitStartTime
+	for slot := range platform.GroupSize {
+		if (r.answered | r.timedOut).containsSlot(slot) || lag < c.attesters.getTimeout(slot) {
+			continue
+		}
+		r.timedOut |= 1 << slot
+		if r.hasMajority() {
+			c.attesters.recordTimeout(slot, c.config.Loop.Now())
+		}
+	}
+	r.isTimed = (r.answered | r.timedOut).getCount() < platform.GroupSize
+	if r.undecidedCount > 0 && c.getAwaited(r) == 0 {
+		c.decideRound(r)
+	}
+	return !r.isTimed
+}
+
+func (c *Collector) decideRound(r *attestationRound) {
+	// Until a peer has had the same state, this replica's own mismatch may come from damage to its copy of a record.
+	if r.counted&^(1<<c.config.Self.Slot) == 0 {
+		return
+	}
+	for position := range r.candidates {
+		candidate := &r.candidates[position]
+		if candidate.isDecided {
+			continue
+		}
+		matching, mismatching := r.countAttestations(position)
+		if mismatching != 0 {
+			c.exclusion.recordMismatch(r, position, matching, mismatching)
+			mismatching &^= c.exclusion.getExcluded(candidate.deployment)
+		}
+		decision := c.newDecisions.New()
+		decision.Transaction, decision.Attesters = candidate.transaction, uint32(matching)
+		if mismatching != 0 {
+			decision.Mismatch = formatMismatch(c.config.Self.Group, matching, mismatching, func(slot int) string {
+				return r.describeMismatch(slot, position)
+			})
+		} else if matching.getCount() < platform.Majority {
+			continue
+		}
+		candidate.isDecided = true
+		r.undecidedCount--
+		if !r.isRetried {
+			c.undecidedCount--
+		}
+		entry := c.config.ReserveEntry(len(decision.Mismatch))
+		entry.Decisions = append(entry.Decisions, decision)
+	}
+	c.exclusion.recordAgreements(r)
+}
+
+// reviewLateAttestation lets a replica that always answers after the decision be excluded and reported too.
+func (c *Collector) reviewLateAttestation(r *attestationRound, attestation *peerpb.Attestation) {
+	for _, mismatch := range attestation.Mismatches {
+		if position := int(mismatch.Position); position < len(r.candidates) {
+			matching, mismatching := r.countAttestations(position)
+			c.exclusion.recordMismatch(r, position, matching, mismatching)
+		}
+	}
+	c.exclusion.recordAgreements(r)
+}
+
+// HandleTick ends the waits that have timed out, and requests the replay of transactions that remain undecided.
+func (c *Collector) HandleTick(now time.Duration) {
+	for slot := range platform.GroupSize {
+		c.attesters.updateMember(slot, c.config.DescribeMember(slot), now)
+	}
+	// Timeouts are judged as of the previous tick: after a stall of this process, the attestations that arrived
+	// meanwhile have then been read.
+	c.timedRounds = slices.DeleteFunc(c.timedRounds, func(r *attestationRound) bool {
+		return c.checkTimeouts(r, c.lastTickTime)
+	})
+	c.lastTickTime = now
+	retryAge, maxAge := replayRequestDelay+c.config.AttestationTimeout, roundTimeout+c.config.AttestationTimeout
+	for c.activeRounds.Len() > 0 && now-c.activeRounds.Peek().startTime >= retryAge {
+		r := c.activeRounds.Pop()
+		if r.undecidedCount == 0 {
+			delete(c.rounds, r.index)
+			continue
+		}
+		c.undecidedCount -= r.undecidedCount
+		r.isRetried = true
+		c.retriedRounds.Push(r)
+		for _, candidate := range r.candidates {
+			if !candidate.isDecided {
+				c.RequestReplay(candidate.transaction)
+			}
+		}
+	}
+	for c.retriedRounds.Len() > 0 && now-c.retriedRounds.Peek().startTime >= maxAge {
+		delete(c.rounds, c.retriedRounds.Pop().index)
+	}
+	c.exclusion.handleTick(now)
+}

@@ -1,0 +1,45 @@
+// Package attestation keeps the result of one replica from taking effect before other replicas have reproduced it.
+// Raft makes the replicas agree on the log, but only the leader executes the steps in it and acts on the applied
+// state. A nondeterministic program or a faulty machine could otherwise decide an outcome alone. Faults are assumed to
+// be independent, and no replica lies. All types are confined to the loop of their replica.
+//
+//	What waits       For                           On the leader   On each replica
+//	an outcome       a majority, and no mismatch   Collector       Replayer
+//	a fetch request  two replicas                  FetchGate       Replayer
+//	any other output one peer's state hash         OutputGate      a Frame.Confirmation after each entry
+//
+// # Outcomes
+//
+//  1. An applied entry ends a program, with effects or with its own error. The Collector opens a round for the entry.
+//  2. Each Replayer executes the committed record again. It sends the hash of deployment, input, record and completion,
+//     with its state hash after the entry. It abstains if the replay reaches a resource limit, and stays silent while
+//     it is far behind. The leader's own step is its attestation; see HasExecuted.
+//  3. The Collector counts the first answer of each replica, if it has the leader's state hash. After a majority it
+//     waits for the other healthy replicas, each up to a timeout. It then proposes a decision: an abort if a replica
+//     has mismatched, and otherwise the set of attesters if they are a majority.
+//  4. For a transaction that remains undecided, and for each that a new leader inherits, the leader logs a replay
+//     request. That opens a new round, in which the leader replays too.
+//
+// Apply commits a transaction only after a decision with attesters, so a majority has then computed the same effects
+// from the same record on the same state. Replicas cannot finalize differently: a replay changes no replicated state,
+// records are replayed only once they are committed, and a decision is a log entry, which every replica applies
+// whatever its own replay says. A lost attestation or a lost round therefore costs only time. A mismatch that arrives
+// after the decision raises an alarm on its replica, and changes no outcome.
+//
+// A replica that is repeatedly the only one to mismatch is excluded for that deployment, through the log. At most one
+// replica of a group is excluded, and only its mismatch is ignored, so a commit still needs a matching majority.
+//
+// # Fetch requests
+//
+// A request reaches its endpoint before the program ends, and an abort cannot take it back. The FetchGate therefore
+// holds it until two replicas have computed the logged request, so one faulty replica sends nothing. If two replicas
+// compute another request instead, and the other healthy ones bring no second match, the transaction is aborted. Only
+// the first answer of a replica counts in each term. The request of a committed fetch never changes, so an answer from
+// any index is valid.
+//
+// # Other outputs
+//
+// Answers to clients, messages to other groups and fetches come from the leader's applied state, which may be damaged.
+// The OutputGate holds each until a peer has reported the leader's state hash for that entry or a later one. The hash
+// includes a chain over the outputs of all earlier entries, and two damaged replicas would have different hashes.
+package attestation

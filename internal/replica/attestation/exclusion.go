@@ -1,0 +1,155 @@
+package attestation
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// maxSoleMismatches is the number of entries in which only one replica must mismatch for it to be excluded.
+	// Another kind of mismatch ends the series, and so does a matching replay of the program on which the replica last
+	// mismatched.
+	maxSoleMismatches = 3
+	// minExclusionTime keeps a nondeterministic program from moving the exclusion, and with it the
+	// leadership, from replica to replica.
+	minExclusionTime = time.Minute
+	// exclusionTimeout without a mismatch ends an exclusion.
+	exclusionTimeout = 10 * time.Minute
+)
+
+// exclusionPolicy keeps one faulty machine from refusing every transaction. At most one replica of a group
+// is excluded. Only its mismatch is ignored, so a commit still needs a matching majority.
+type exclusionPolicy struct {
+	loop         platform.Loop
+	logger       *slog.Logger
+	state        State
+	reserveEntry func(done func(isApplied bool)) *enginepb.Entry
+
+	soleMismatches map[uint32]*soleMismatchCount
+	// lastMismatchTime concerns the excluded replica.
+	lastMismatchTime time.Duration
+	isChanging       bool
+}
+
+// soleMismatchCount is the present series of sole mismatches on one deployment.
+type soleMismatchCount struct {
+	slot, count int
+	// lastIndex and programHash belong to the last mismatch.
+	lastIndex, programHash uint64
+}
+
+func newExclusionPolicy(
+	loop platform.Loop, logger *slog.Logger, state State, reserveEntry func(done func(isApplied bool)) *enginepb.Entry,
+) *exclusionPolicy {
+	return &exclusionPolicy{
+		loop: loop, logger: logger, state: state, reserveEntry: reserveEntry,
+		soleMismatches: map[uint32]*soleMismatchCount{}, lastMismatchTime: loop.Now(),
+	}
+}
+
+func (e *exclusionPolicy) getExcluded(deployment uint32) slotSet {
+	if exclusion := e.state.GetExclusion(); slices.Contains(exclusion.GetDeployments(), deployment) {
+		return 1 << exclusion.Slot
+	}
+	return 0
+}
+
+// findSoleMismatchingReplica returns the one replica whose hash differs from that of an otherwise unanimous
+// majority. It is the leader if everyone else agrees on a hash other than the logged one.
+func findSoleMismatchingReplica(r *attestationRound, position int, matching, mismatching slotSet) int {
+	if mismatching.getCount() == 1 && matching.getCount() >= platform.Majority {
+		return mismatching.getFirstSlot()
+	}
+	if matching.getCount() != 1 || mismatching.getCount() < platform.Majority {
+		return platform.NoSlot
+	}
+	commonHash := r.getHash(mismatching.getFirstSlot(), position)
+	for slot := range platform.GroupSize {
+		if mismatching.containsSlot(slot) && r.getHash(slot, position) != commonHash {
+			return platform.NoSlot
+		}
+	}
+	return matching.getFirstSlot()
+}
+
+func (e *exclusionPolicy) recordMismatch(r *attestationRound, position int, matching, mismatching slotSet) {
+	deployment := r.candidates[position].deployment
+	slot := findSoleMismatchingReplica(r, position, matching, mismatching)
+	if slot == platform.NoSlot {
+		// A tally of three or fewer says nothing either way.
+		if (matching | mismatching).getCount() > platform.Majority {
+			delete(e.soleMismatches, deployment)
+		}
+		return
+	}
+	e.recordSoleMismatch(slot, deployment, r.index, r.candidates[position].programHash)
+}
+
+func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, index, programHash uint64) {
+	if e.getExcluded(deployment).containsSlot(slot) {
+		e.lastMismatchTime = e.loop.Now()
+		return
+	}
+	soleMismatches := e.soleMismatches[deployment]
+	if soleMismatches == nil || soleMismatches.slot != slot {
+		soleMismatches = &soleMismatchCount{slot: slot}
+		e.soleMismatches[deployment] = soleMismatches
+	}
+	if index != soleMismatches.lastIndex {
+		soleMismatches.lastIndex, soleMismatches.programHash = index, programHash
+		soleMismatches.count++
+	}
+	if soleMismatches.count >= maxSoleMismatches {
+		e.excludeReplica(slot, deployment)
+	}
+}
+
+// recordAgreements ends the series of a replica that has attested a later entry's transaction, so that the rare
+// mismatches of a nondeterministic program never add up to an exclusion, which would hide the next ones. It follows
+// recordMismatch, because an entry with a mismatch continues the series.
+func (e *exclusionPolicy) recordAgreements(r *attestationRound) {
+	for position := 0; position < len(r.candidates) && len(e.soleMismatches) > 0; position++ {
+		c := &r.candidates[position]
+		series := e.soleMismatches[c.deployment]
+		if series == nil || series.lastIndex >= r.index || series.programHash != c.programHash {
+			continue
+		}
+		if matching, _ := r.countAttestations(position); matching.containsSlot(series.slot) {
+			delete(e.soleMismatches, c.deployment)
+		}
+	}
+}
+
+func (e *exclusionPolicy) excludeReplica(slot int, deployment uint32) {
+	next := &enginepb.Exclusion{Slot: uint32(slot), Deployments: []uint32{deployment}}
+	if present := e.state.GetExclusion(); present != nil && present.Slot == next.Slot {
+		next.Deployments = append(next.Deployments, present.Deployments...)
+	} else if present != nil && e.state.GetTime()-present.Time < minExclusionTime.Microseconds() {
+		return
+	}
+	e.proposeExclusion(next)
+}
+
+func (e *exclusionPolicy) handleTick(now time.Duration) {
+	if e.state.GetExclusion() != nil && now-e.lastMismatchTime >= exclusionTimeout {
+		e.proposeExclusion(&enginepb.Exclusion{})
+	}
+}
+
+func (e *exclusionPolicy) proposeExclusion(exclusion *enginepb.Exclusion) {
+	if e.isChanging {
+		return
+	}
+	e.logger.Warn("changing the replica that is excluded from attesting",
+		"slot", exclusion.Slot, "deployments", exclusion.Deployments)
+	e.isChanging, e.lastMismatchTime = true, e.loop.Now()
+	entry := e.reserveEntry(func(bool) {
+		e.isChanging = false
+		clear(e.soleMismatches)
+	})
+	entry.Exclusion = exclusion
+}

@@ -1,0 +1,290 @@
+package attestation
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+)
+
+const (
+	// fetchQuorum is the number of replicas that attest a request, or refute it. One faulty replica can do neither.
+	fetchQuorum = 2
+	// fetchAttesterTimeout, plus allowedRoundTrips, is how long a fetch waits for the selected follower alone.
+	fetchAttesterTimeout = 40 * time.Millisecond
+	// fetchReplayInterval is the time between the replay requests for one fetch.
+	fetchReplayInterval = 200 * time.Millisecond
+	// attesterPenalty is for how long other followers are preferred to one that was late or mismatched.
+	attesterPenalty = 2 * time.Second
+	// maxFetchReplayRequests applies to each queue in each tick.
+	maxFetchReplayRequests = 1024
+)
+
+// Peers sends frames to other nodes. *peers.Directory implements it.
+type Peers interface {
+	Send(to platform.NodeID, part *peerpb.Frame)
+}
+
+// Fetch identifies the request of a pending fetch operation.
+type Fetch struct {
+	Transaction uint64
+	Operation   uint32
+	Endpoint    string
+	// RequestHash is engine.Fetch.HashRequest.
+	RequestHash uint64
+}
+
+// FetchGateConfig holds the dependencies of a FetchGate. Job is the caller's own data for a fetch. Each job that the
+// gate holds is passed to exactly one of StartJob and EndJob, unless the term ends first.
+type FetchGateConfig[Job any] struct {
+	// IsEnabled returns false under a format version whose followers do not attest fetches.
+	IsEnabled func() bool
+	// Collector shares its dependencies and its exclusion policy with the gate.
+	Collector *Collector
+	Outputs   *OutputGate
+	Peers     Peers
+	// StartJob gets a job whose request is attested, or whose operation has ended.
+	StartJob func(Job)
+	// EndJob gets a job whose request is refuted. The gate proposes the abort of its transaction.
+	EndJob func(Job)
+}
+
+// FetchGate holds each fetch until two replicas have issued its request, so that one diverging execution reaches no
+// endpoint. The leader's own step counts as one, and each entry selects a follower for the other. If that follower is
+// late or mismatches, every replica is asked until the fetch is attested, is refuted or has ended.
+type FetchGate[Job any] struct {
+	config           *CollectorConfig
+	exclusion        *exclusionPolicy
+	outputs          *OutputGate
+	peers            Peers
+	startJob, endJob func(Job)
+	isEnabled        func() bool
+
+	held map[fetchKey]heldFetch[Job]
+	// Each held fetch has a timer in one of these, before and after its first replay request.
+	firstTimers, repeatTimers fifo.Queue[fetchTimer]
+	bufferedAttestations      []bufferedFetchAttestation
+	appliedIndex              uint64
+	lastTickTime              time.Duration
+	// attesterRoundTrip belongs to the follower that was selected last.
+	attesterRoundTrip time.Duration
+	penaltyEndTimes   [platform.GroupSize]time.Duration
+}
+
+type fetchKey struct {
+	transaction uint64
+	operation   uint32
+}
+
+// heldFetch should stay within 128 bytes, because a Go map allocates each larger value.
+type heldFetch[Job any] struct {
+	job         Job
+	endpoint    string
+	requestHash uint64
+	// index is the entry that issued the fetch, or zero if it is inherited.
+	index                           uint64
+	selected, matching, mismatching slotSet
+	// mismatchHash is the request hash of the last mismatching replica. hasMixedMismatches is set if two mismatching
+	// replicas differ.
+	hasMixedMismatches bool
+	mismatchHash       uint64
+	lastMismatchTime   time.Duration
+}
+
+type fetchTimer struct {
+	key     fetchKey
+	dueTime time.Duration
+}
+
+type bufferedFetchAttestation struct {
+	slot        int
+	attestation *peerpb.FetchAttestation
+}
+
+// NewFetchGate returns the gate for one term of a leader.
+func NewFetchGate[Job any](config FetchGateConfig[Job]) *FetchGate[Job] {
+	return &FetchGate[Job]{
+		config: &config.Collector.config, exclusion: config.Collector.exclusion, outputs: config.Outputs,
+		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob, isEnabled: config.IsEnabled,
+		held: map[fetchKey]heldFetch[Job]{},
+	}
+}
+
+// SelectAttester returns the nearest healthy follower among those with the shortest remaining penalty, as the
+// bit mask for Entry.FetchAttesters.
+func (g *FetchGate[Job]) SelectAttester() (selected uint32) {
+	if !g.isEnabled() {
+		return 0
+	}
+	now, shortestPenalty := g.config.Loop.Now(), time.Duration(0)
+	for slot := range platform.GroupSize {
+		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
+		if slot == g.config.Self.Slot || !member.isHealthy() {
+			continue
+		}
+		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip-g.attesterRoundTrip) < 0 {
+			selected, shortestPenalty, g.attesterRoundTrip = 1<<slot, penalty, member.RoundTrip
+		}
+	}
+	return selected
+}
+
+// BeginEntry must be called for each applied entry, before HoldNewFetch is called for its fetches.
+func (g *FetchGate[Job]) BeginEntry(index uint64) { g.appliedIndex = index }
+
+// HoldNewFetch holds a fetch that a step of this leader has issued. attesters is Entry.FetchAttesters.
+func (g *FetchGate[Job]) HoldNewFetch(fetch Fetch, job Job, attesters uint32) {
+	dueTime := g.config.Loop.Now() + fetchAttesterTimeout + allowedRoundTrips*g.attesterRoundTrip
+	g.holdFetch(fetch, heldFetch[Job]{
+		job: job, index: g.appliedIndex, selected: slotSet(attesters), matching: 1 << g.config.Self.Slot,
+	}, dueTime)
+}
+
+// HoldInheritedFetch holds a fetch whose executor is unknown. Of two replicas that replay it, one is another replica.
+func (g *FetchGate[Job]) HoldInheritedFetch(fetch Fetch, job Job) {
+	g.holdFetch(fetch, heldFetch[Job]{job: job}, 0)
+}
+
+func (g *FetchGate[Job]) holdFetch(fetch Fetch, held heldFetch[Job], dueTime time.Duration) {
+	if !g.isEnabled() {
+		g.startJob(held.job)
+		return
+	}
+	key := fetchKey{fetch.Transaction, fetch.Operation}
+	held.endpoint, held.requestHash = fetch.Endpoint, fetch.RequestHash
+	g.held[key] = held
+	g.firstTimers.Push(fetchTimer{key, dueTime})
+}
+
+// ReviewBufferedAttestations counts the attestations that arrived before their entry was applied. It follows the
+// entry's calls of HoldNewFetch, because an attestation of a fetch that is not held is dropped.
+func (g *FetchGate[Job]) ReviewBufferedAttestations() {
+	buffered := g.bufferedAttestations
+	g.bufferedAttestations = nil
+	for _, e := range buffered {
+		g.ReceiveAttestation(e.slot, e.attestation)
+	}
+}
+
+// ReceiveAttestation accepts a replay from any index, because the request of a committed fetch never changes.
+func (g *FetchGate[Job]) ReceiveAttestation(slot int, attestation *peerpb.FetchAttestation) {
+	if count := len(attestation.Transactions); len(attestation.Operations) != count ||
+		len(attestation.RequestHashes) != count {
+		return
+	}
+	if attestation.Index > g.appliedIndex && len(g.bufferedAttestations) < maxBufferedAttestations {
+		g.bufferedAttestations = append(g.bufferedAttestations, bufferedFetchAttestation{slot, attestation})
+	}
+	for i, transaction := range attestation.Transactions {
+		g.recordReplay(slot, fetchKey{transaction, attestation.Operations[i]}, attestation.RequestHashes[i])
+	}
+}
+
+// recordReplay counts only a replica's first answer, so that a nondeterministic program gets no further tries.
+func (g *FetchGate[Job]) recordReplay(slot int, key fetchKey, hash uint64) {
+	held, exists := g.held[key]
+	if !exists || (held.matching | held.mismatching).containsSlot(slot) {
+		return
+	}
+	if hash == held.requestHash {
+		held.matching |= 1 << slot
+	} else {
+		held.hasMixedMismatches = held.hasMixedMismatches || (held.mismatching != 0 && hash != held.mismatchHash)
+		held.mismatching |= 1 << slot
+		held.mismatchHash, held.lastMismatchTime = hash, g.config.Loop.Now()
+	}
+	if held.matching.getCount() < fetchQuorum {
+		g.held[key] = held
+		return
+	}
+	delete(g.held, key)
+	g.startJob(held.job)
+}
+
+// HandleTick requests replays for the overdue fetches, and ends the refuted ones.
+func (g *FetchGate[Job]) HandleTick(now time.Duration) {
+	g.fireTimers(&g.repeatTimers, now)
+	g.fireTimers(&g.firstTimers, now)
+	g.lastTickTime = now
+}
+
+// fireTimers judges timers as of the previous tick: after a stall of this process, the attestations that arrived
+// meanwhile have then been read.
+func (g *FetchGate[Job]) fireTimers(timers *fifo.Queue[fetchTimer], now time.Duration) {
+	budget := maxFetchReplayRequests
+	for budget > 0 && timers.Len() > 0 && timers.Peek().dueTime <= g.lastTickTime {
+		key := timers.Pop().key
+		held, exists := g.held[key]
+		if !exists {
+			continue
+		}
+		budget--
+		switch t := g.config.State.FindTransaction(key.transaction); {
+		case t == nil || t.FindPending(key.operation) == nil:
+			delete(g.held, key)
+			g.startJob(held.job) // The scheduler ends a job whose operation has ended.
+		case g.isRefuted(held):
+			delete(g.held, key)
+			g.endJob(held.job)
+			g.abortTransaction(key, held)
+		default:
+			g.requestReplays(key, held, now)
+			g.repeatTimers.Push(fetchTimer{key, now + fetchReplayInterval})
+		}
+	}
+}
+
+// isRefuted waits for the remaining healthy replicas, since one may yet match, and an exclusion needs a majority.
+func (g *FetchGate[Job]) isRefuted(held heldFetch[Job]) bool {
+	if held.mismatching.getCount() < fetchQuorum {
+		return false
+	}
+	for slot := range platform.GroupSize {
+		if !(held.matching | held.mismatching).containsSlot(slot) && g.config.DescribeMember(slot).isHealthy() {
+			return g.lastTickTime-held.lastMismatchTime >= replayRequestDelay+g.config.AttestationTimeout
+		}
+	}
+	return true
+}
+
+func (g *FetchGate[Job]) requestReplays(key fetchKey, held heldFetch[Job], now time.Duration) {
+	reference := &peerpb.FetchReference{Transaction: key.transaction, Operation: key.operation}
+	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{reference}}
+	for slot := range platform.GroupSize {
+		if held.selected.containsSlot(slot) {
+			g.penaltyEndTimes[slot] = now + attesterPenalty
+		}
+		if !(held.matching | held.mismatching).containsSlot(slot) {
+			g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, frame)
+		}
+	}
+}
+
+// abortTransaction waits for a peer to confirm the state, because the hash that the replays were compared with may
+// come from a damaged copy of the request.
+func (g *FetchGate[Job]) abortTransaction(key fetchKey, held heldFetch[Job]) {
+	g.outputs.RunIfConfirmed(func() {
+		t := g.config.State.FindTransaction(key.transaction)
+		if t == nil {
+			return
+		}
+		mismatch := formatMismatch(g.config.Self.Group, held.matching, held.mismatching, func(int) string {
+			return fmt.Sprintf("the program does not issue the logged request to endpoint %q as operation %d",
+				held.endpoint, key.operation)
+		})
+		entry := g.config.ReserveEntry(len(mismatch))
+		decision := &enginepb.Decision{Transaction: key.transaction, Mismatch: mismatch, FetchOperation: &key.operation}
+		entry.Decisions = append(entry.Decisions, decision)
+		isMajorityUnanimous := held.mismatching.getCount() >= platform.Majority && !held.hasMixedMismatches
+		if held.matching.getCount() == 1 && isMajorityUnanimous {
+			slot, index := held.matching.getFirstSlot(), cmp.Or(held.index, g.appliedIndex)
+			g.exclusion.recordSoleMismatch(slot, t.Deployment, index, xxh3.HashString(t.Program))
+		}
+	})
+}

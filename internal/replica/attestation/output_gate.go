@@ -1,0 +1,119 @@
+package attestation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+)
+
+// OutputGate holds back whatever the leader derives from applied state, until a peer has had the same state hash
+// after that entry or a later one. The hash includes a chain over the outputs of all earlier entries. One peer
+// suffices, because two replicas are damaged only independently, and then differently.
+type OutputGate struct {
+	getDataHash func() uint64
+	// maxBufferedCount covers every follower at every unapplied entry.
+	maxBufferedCount int
+	// isEnabled is false under a format version whose followers do not confirm.
+	isEnabled, isClosed bool
+	// isTracking is set from the leader's first entry, whose confirmation covers the inherited state, to StopTracking.
+	isTracking bool
+	// unconfirmed is in order of index. buffered holds confirmations of entries that are not yet applied here.
+	unconfirmed, buffered        []indexedHash
+	appliedIndex, confirmedIndex uint64
+	// dataHash is the hash of the data store at appliedIndex.
+	dataHash uint64
+	waiters  fifo.Queue[outputWaiter]
+}
+
+type indexedHash struct{ index, hash uint64 }
+
+type outputWaiter struct {
+	index uint64
+	done  func(isConfirmed bool)
+}
+
+// NewOutputGate returns the gate for one term of a leader that proposes at most maxUnappliedEntries ahead.
+// getDataHash returns the present hash of the data store.
+func NewOutputGate(isEnabled bool, maxUnappliedEntries int, getDataHash func() uint64) *OutputGate {
+	return &OutputGate{
+		getDataHash: getDataHash, maxBufferedCount: platform.GroupSize * maxUnappliedEntries, isEnabled: isEnabled,
+	}
+}
+
+// IsEnabled reports whether outputs wait for confirmations.
+func (g *OutputGate) IsEnabled() bool { return g.isEnabled }
+
+// AwaitConfirmation calls done with true once a peer has confirmed the present state, which may be at once, or
+// with false if the term ends first. The calls keep their order. The state may have advanced by then, so the caller
+// derives its output beforehand.
+func (g *OutputGate) AwaitConfirmation(done func(isConfirmed bool)) {
+	requiredIndex := g.appliedIndex
+	if !g.isTracking || g.getDataHash() != g.dataHash {
+		// Only the next entry's hash covers data that has changed outside Apply.
+		requiredIndex++
+	}
+	switch {
+	case !g.isEnabled || (requiredIndex <= g.confirmedIndex && g.waiters.Len() == 0):
+		done(true)
+	case g.isClosed:
+		done(false)
+	default:
+		g.waiters.Push(outputWaiter{requiredIndex, done})
+	}
+}
+
+// RunIfConfirmed is AwaitConfirmation for an output that the next leader produces again.
+func (g *OutputGate) RunIfConfirmed(done func()) {
+	g.AwaitConfirmation(func(isConfirmed bool) {
+		if isConfirmed {
+			done()
+		}
+	})
+}
+
+// HandleApplied must be called for each applied entry, before any output is derived from it.
+func (g *OutputGate) HandleApplied(index, stateHash uint64, isEnabled bool) {
+	g.isEnabled = isEnabled
+	if !g.isEnabled {
+		return
+	}
+	g.isTracking, g.appliedIndex, g.dataHash = true, index, g.getDataHash()
+	g.unconfirmed = append(g.unconfirmed, indexedHash{index, stateHash})
+	buffered := g.buffered
+	g.buffered = nil
+	for _, confirmation := range buffered {
+		g.ReceiveConfirmation(confirmation.index, confirmation.hash)
+	}
+}
+
+// ReceiveConfirmation handles the state hash that another replica of the group had after the entry at index.
+func (g *OutputGate) ReceiveConfirmation(index, stateHash uint64) {
+	confirmation := indexedHash{index, stateHash}
+	if g.isEnabled && confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
+		g.buffered = append(g.buffered, confirmation)
+	}
+	position, exists := slices.BinarySearchFunc(g.unconfirmed, confirmation, func(a, b indexedHash) int {
+		return cmp.Compare(a.index, b.index)
+	})
+	if !exists || g.unconfirmed[position] != confirmation {
+		return
+	}
+	g.unconfirmed, g.confirmedIndex = slices.Delete(g.unconfirmed, 0, position+1), confirmation.index
+	for g.waiters.Len() > 0 && g.waiters.Peek().index <= confirmation.index {
+		g.waiters.Pop().done(true)
+	}
+}
+
+// Close refuses the outputs that wait, and all later ones whose state is not yet confirmed.
+func (g *OutputGate) Close() {
+	g.isClosed = true
+	for g.waiters.Len() > 0 {
+		g.waiters.Pop().done(false)
+	}
+}
+
+// StopTracking follows Close, once the leader has produced its last output. A query that is still running may then
+// see later entries, which nobody confirms to this gate, so AwaitConfirmation refuses it.
+func (g *OutputGate) StopTracking() { g.isTracking = false }

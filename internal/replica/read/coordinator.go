@@ -1,0 +1,230 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+const (
+	// readTimeout is the age after which a read gets no further attempt.
+	readTimeout = 4 * time.Second
+	// readAttemptTimeout leaves a leader the time to say why its session has not ended.
+	readAttemptTimeout = sessionTimeout + 100*time.Millisecond
+	// readResendInterval is when an unanswered request is repeated, in case it was lost or the leader has changed.
+	readResendInterval = 500 * time.Millisecond
+	minReadRetryDelay  = 2 * time.Millisecond
+	maxReadRetryDelay  = 100 * time.Millisecond
+)
+
+// Peers sends frames to other nodes. *peers.Directory implements it.
+type Peers interface {
+	Send(to platform.NodeID, part *peerpb.Frame)
+	// SendToLeader reports whether a leader of group is known.
+	SendToLeader(group int, part *peerpb.Frame) bool
+	// Probe asks the nodes of group for their leader.
+	Probe(group int)
+}
+
+// Coordinator runs snapshot reads on any node: it opens a session at the leader of each group, then completes all
+// of them at the highest clock. A failure starts the whole read again under a new ID.
+type Coordinator struct {
+	loop     platform.Loop
+	peers    Peers
+	getOwner func(address []byte) int
+	attempts map[uint64]*pendingRead
+}
+
+// Snapshot is the result of a read.
+type Snapshot struct {
+	Timestamp int64
+	// Values is parallel to the addresses of the read.
+	Values []Value
+}
+
+// Value is a counter or a map entry at the timestamp of a Snapshot.
+type Value struct {
+	// Group owns the address.
+	Group int
+	// Stored has the encoding of engine.State.GetValue.
+	Stored []byte
+}
+
+type pendingRead struct {
+	addressCount int
+	parts        []readPart
+	done         func(*Snapshot, *request.Error)
+	startTime    time.Duration
+
+	// The remaining fields belong to the present attempt.
+	id           uint64
+	isCompleting bool
+	timestamp    int64
+}
+
+// readPart is the share of one group.
+type readPart struct {
+	group int
+	// positions are the indexes of the addresses in the argument of Read.
+	positions []int
+	addresses [][]byte
+	// isAnswered refers to the present phase.
+	isAnswered bool
+	values     [][]byte
+}
+
+// NewCoordinator returns a Coordinator. getOwner returns the group that owns an address.
+func NewCoordinator(loop platform.Loop, peers Peers, getOwner func(address []byte) int) *Coordinator {
+	return &Coordinator{loop: loop, peers: peers, getOwner: getOwner, attempts: map[uint64]*pendingRead{}}
+}
+
+// Read returns one snapshot of addresses in any groups.
+func (c *Coordinator) Read(addresses [][]byte, done func(*Snapshot, *request.Error)) {
+	pending := &pendingRead{addressCount: len(addresses), done: done, startTime: c.loop.Now()}
+	for position, address := range addresses {
+		group := c.getOwner(address)
+		part := pending.findPart(group)
+		if part == nil {
+			pending.parts = append(pending.parts, readPart{group: group})
+			part = &pending.parts[len(pending.parts)-1]
+		}
+		part.positions, part.addresses = append(part.positions, position), append(part.addresses, address)
+	}
+	if len(pending.parts) == 0 {
+		done(&Snapshot{}, nil)
+		return
+	}
+	c.startAttempt(pending)
+}
+
+func (r *pendingRead) findPart(group int) *readPart {
+	position := slices.IndexFunc(r.parts, func(part readPart) bool { return part.group == group })
+	if position >= 0 {
+		return &r.parts[position]
+	}
+	return nil
+}
+
+func (c *Coordinator) startAttempt(pending *pendingRead) {
+	id := c.loop.Random().Uint64()
+	pending.id, pending.isCompleting, pending.timestamp = id, false, 0
+	c.attempts[id] = pending
+	c.superviseAttempt(id, readAttemptTimeout)
+	c.beginPhase(pending)
+}
+
+// superviseAttempt repeats the unanswered requests of an attempt, and fails it after remainingTime. A leader
+// that already has a request ignores the repetition, so a session that waits keeps its progress.
+func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
+	c.loop.After(min(remainingTime, readResendInterval), func() {
+		pending := c.attempts[id]
+		if pending == nil {
+			return
+		}
+		for _, part := range pending.parts {
+			if !part.isAnswered && remainingTime <= readResendInterval {
+				c.handleUnreachableLeader(pending, part.group)
+				return
+			} else if !part.isAnswered {
+				c.peers.Probe(part.group)
+			}
+		}
+		c.superviseAttempt(id, remainingTime-readResendInterval)
+		c.sendRequests(pending)
+	})
+}
+
+func (c *Coordinator) beginPhase(pending *pendingRead) {
+	for i := range pending.parts {
+		pending.parts[i].isAnswered = false
+	}
+	c.sendRequests(pending)
+}
+
+func (c *Coordinator) sendRequests(pending *pendingRead) {
+	for _, part := range pending.parts {
+		if part.isAnswered {
+			continue
+		}
+		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
+		if !pending.isCompleting {
+			message.Addresses = part.addresses
+		}
+		if !c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}}) {
+			c.handleUnreachableLeader(pending, part.group)
+			return
+		}
+	}
+}
+
+// abandonSessions ends the present attempt.
+func (c *Coordinator) abandonSessions(pending *pendingRead) {
+	delete(c.attempts, pending.id)
+	frame := &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: abandonedTimestamp}}}
+	for _, part := range pending.parts {
+		c.peers.SendToLeader(part.group, frame)
+	}
+}
+
+func (c *Coordinator) handleUnreachableLeader(pending *pendingRead, group int) {
+	c.abandonSessions(pending)
+	c.peers.Probe(group)
+	c.retryRead(pending, group, "it has no reachable leader")
+}
+
+// retryRead schedules the next attempt, or reports the failure of group once readTimeout has passed.
+func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string) {
+	elapsed := c.loop.Now() - pending.startTime
+	if elapsed >= readTimeout {
+		pending.done(nil, request.NewError(request.Unavailable,
+			"group %d cannot serve the read: %s", group, failure))
+		return
+	}
+	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() { c.startAttempt(pending) })
+}
+
+func (c *Coordinator) receiveReply(group int, reply *peerpb.ReadReply) {
+	pending := c.attempts[reply.Id]
+	if pending == nil {
+		return
+	}
+	part := pending.findPart(group)
+	switch {
+	case part == nil:
+	case reply.IsFinal:
+		delete(c.attempts, pending.id)
+		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
+	case reply.Failure != "":
+		c.abandonSessions(pending)
+		c.retryRead(pending, group, reply.Failure)
+	case !pending.isCompleting && len(reply.Values) == 0:
+		part.isAnswered, pending.timestamp = true, max(pending.timestamp, reply.Clock)
+		if pending.isAnswered() {
+			pending.isCompleting = true
+			c.beginPhase(pending)
+		}
+	case pending.isCompleting && len(reply.Values) == len(part.addresses):
+		part.isAnswered, part.values = true, reply.Values
+		if pending.isAnswered() {
+			delete(c.attempts, pending.id)
+			pending.done(pending.buildSnapshot(), nil)
+		}
+	}
+}
+
+func (r *pendingRead) isAnswered() bool {
+	return !slices.ContainsFunc(r.parts, func(part readPart) bool { return !part.isAnswered })
+}
+
+func (r *pendingRead) buildSnapshot() *Snapshot {
+	snapshot := &Snapshot{Timestamp: r.timestamp, Values: make([]Value, r.addressCount)}
+	for _, part := range r.parts {
+		for i, position := range part.positions {
+			snapshot.Values[position] = Value{Group: part.group, Stored: part.values[i]}
+		}
+	}
+	return snapshot
+}

@@ -1,0 +1,265 @@
+package read
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+const (
+	maxConcurrentExports = 4
+	// exportIdleTimeout ends an export whose caller has left or does not keep up.
+	exportIdleTimeout = time.Minute
+	// maxExportChanges bounds the addresses and the changes that one export keeps.
+	maxExportChanges = 1 << 21
+	// A page ends with the shard that reaches one of these limits.
+	maxExportPageShards = 256
+	maxExportPageItems  = 8192
+)
+
+// counterExport is a snapshot read of all addresses with one prefix. A readSession gives it the timestamp and the
+// waits for prepared transactions. Its sample is copy-on-write: the data store has the sampled value of an address
+// unless changed has the address. The changes at or below the timestamp are added to changed when the session
+// completes.
+type counterExport struct {
+	server *Server
+	id     uint64
+	prefix []byte
+	// session is nil once it has completed or failed. timestamp is the sampled clock, and later the export's timestamp.
+	session   *readSession
+	timestamp int64
+	failure   string
+	// waiters are called at the session's next reply.
+	waiters     []func()
+	lastUseTime time.Duration
+
+	// scan is nil until the sample is taken.
+	scan *datastore.Scan
+	// changed is indexed by shard, and is nil below firstShard.
+	changed      [keyspace.ShardCount]map[string]sampledAmount
+	changedCount int
+	firstShard   int
+	// changes lists the changes since the sample while the session lasts.
+	changes    []engine.Change
+	entryCount uint64
+}
+
+type sampledAmount struct {
+	amount int64
+	// entryNumber is the value of entryCount at the first change.
+	entryNumber uint64
+}
+
+// ExportPage holds the counters of some shards. Changed takes precedence over Stored, and may hold zeros.
+type ExportPage struct {
+	Stored                []datastore.Item
+	Changed               map[string]int64
+	NextShard, ShardCount int
+}
+
+// useExport returns the export with id, or nil, and restarts its idle timeout.
+func (s *Server) useExport(id uint64) *counterExport {
+	index := slices.IndexFunc(s.exports, func(e *counterExport) bool { return e.id == id })
+	if index >= 0 {
+		s.exports[index].lastUseTime = s.config.Loop.Now()
+		return s.exports[index]
+	}
+	return nil
+}
+
+func (s *Server) newExportError(failure string) *request.Error {
+	return request.NewError(request.FailedPrecondition,
+		"group %d cannot serve the export: %s", s.config.Self.Group, failure)
+}
+
+func answerExport[T any](s *Server, answer T, err *request.Error, done func(T, *request.Error)) {
+	s.config.AwaitConfirmation(func(isConfirmed bool) {
+		if !isConfirmed {
+			var zero T
+			answer, err = zero, s.newExportError(leaderChangeFailure)
+		}
+		done(answer, err)
+	})
+}
+
+// OpenExport samples the counters whose addresses begin with prefix, and returns the clock. It may be repeated.
+func (s *Server) OpenExport(id uint64, prefix []byte, done func(clock int64, err *request.Error)) {
+	e := s.useExport(id)
+	if e == nil && (len(s.exports) >= maxConcurrentExports || s.sessions[id] != nil) {
+		done(0, request.NewError(request.Overloaded,
+			"group %d has reached its limit of %d exports", s.config.Self.Group, maxConcurrentExports))
+		return
+	} else if e == nil {
+		e = &counterExport{
+			server: s, id: id, prefix: prefix, lastUseTime: s.config.Loop.Now(), firstShard: s.config.Self.Group,
+		}
+		e.session = &readSession{id: id, export: e}
+		s.exports = append(s.exports, e)
+		s.openSession(e.session)
+	}
+	e.waitUntil(func() bool { return e.scan != nil }, func(err *request.Error) {
+		answerExport(s, e.timestamp, err, done)
+	})
+}
+
+// ReadExport returns the page that begins at or after firstShard, as of timestamp, and forgets the earlier shards.
+// It may be repeated.
+func (s *Server) ReadExport(id uint64, timestamp int64, firstShard int, done func(*ExportPage, *request.Error)) {
+	e := s.useExport(id)
+	if e == nil {
+		failure := fmt.Sprintf("its leader has changed, or the export was idle for %v", exportIdleTimeout)
+		done(nil, s.newExportError(failure))
+		return
+	}
+	if e.session != nil && e.session.phase == readSampled {
+		s.beginCompletion(e.session, timestamp)
+	}
+	e.waitUntil(func() bool { return e.session == nil }, func(err *request.Error) {
+		for ; err == nil && e.firstShard < min(firstShard, keyspace.ShardCount); e.firstShard += s.config.GroupCount {
+			e.changedCount -= len(e.changed[e.firstShard])
+			e.changed[e.firstShard] = nil
+		}
+		if err == nil && (timestamp != e.timestamp || e.firstShard >= firstShard+s.config.GroupCount) {
+			err = s.newExportError(fmt.Sprintf("it is at timestamp %d and shard %d, not at %d and %d",
+				e.timestamp, e.firstShard, timestamp, firstShard))
+		}
+		if err != nil {
+			done(nil, err)
+		} else {
+			e.readPage(done)
+		}
+	})
+}
+
+// CloseExport ends an export, if it exists.
+func (s *Server) CloseExport(id uint64) {
+	e := s.useExport(id)
+	if e != nil {
+		e.failExport("it was closed")
+		s.exports = slices.DeleteFunc(s.exports, func(other *counterExport) bool { return other == e })
+	}
+}
+
+func (s *Server) expireExports(now time.Duration) {
+	index := slices.IndexFunc(s.exports, func(e *counterExport) bool { return now-e.lastUseTime >= exportIdleTimeout })
+	if index >= 0 {
+		s.CloseExport(s.exports[index].id)
+	}
+}
+
+// waitUntil calls done once the export has failed or isReady holds.
+func (e *counterExport) waitUntil(isReady func() bool, done func(*request.Error)) {
+	switch {
+	case e.failure != "":
+		done(e.server.newExportError(e.failure))
+	case isReady():
+		done(nil)
+	default:
+		e.waiters = append(e.waiters, func() { e.waitUntil(isReady, done) })
+	}
+}
+
+func (e *counterExport) failExport(failure string) {
+	if e.session != nil {
+		e.server.failSession(e.session, failure)
+	} else {
+		e.handleReply(&peerpb.ReadReply{Failure: failure})
+	}
+}
+
+// handleReply follows the session, which replies when it has sampled, completed or failed.
+func (e *counterExport) handleReply(reply *peerpb.ReadReply) {
+	switch {
+	case reply.Failure != "":
+		e.session, e.failure, e.changes = nil, reply.Failure, nil
+		clear(e.changed[:])
+	case e.session.phase == readSampled:
+		e.timestamp, e.scan = reply.Clock, e.server.config.Data.BeginScan(e.prefix)
+	default:
+		e.timestamp = e.session.timestamp
+		for _, change := range e.changes {
+			if change.Timestamp <= e.timestamp {
+				amounts := e.changed[keyspace.GetShard(change.Address)]
+				amount := amounts[string(change.Address)].amount + change.Delta
+				amounts[string(change.Address)] = sampledAmount{amount: amount}
+			}
+		}
+		e.session, e.changes = nil, nil
+	}
+	waiters := e.waiters
+	e.waiters = nil
+	for _, waiter := range waiters {
+		waiter()
+	}
+}
+
+// recordChanges saves the sampled value of each address that the entry just applied has changed for the first time.
+func (e *counterExport) recordChanges(changes []engine.Change) {
+	if e.scan == nil || e.failure != "" {
+		return
+	}
+	e.entryCount++
+	for _, change := range changes {
+		shard := keyspace.GetShard(change.Address)
+		if shard < e.firstShard || !bytes.HasPrefix(change.Address, e.prefix) {
+			continue
+		}
+		if e.changed[shard] == nil {
+			e.changed[shard] = map[string]sampledAmount{}
+		}
+		sampled, exists := e.changed[shard][string(change.Address)]
+		if !exists {
+			sampled = sampledAmount{engine.DecodeCounter(e.server.config.State.GetValue(change.Address)), e.entryCount}
+			e.changedCount++
+		}
+		// The stored value includes all changes of the entry, so each of them is subtracted.
+		if sampled.entryNumber == e.entryCount {
+			sampled.amount -= change.Delta
+			e.changed[shard][string(change.Address)] = sampled
+		}
+		if e.session != nil {
+			change.Address = slices.Clone(change.Address)
+			e.changes = append(e.changes, change)
+		}
+	}
+	if err := e.server.config.Data.Err(); err != nil {
+		e.failExport(err.Error())
+	} else if e.changedCount+len(e.changes) > maxExportChanges {
+		e.failExport(fmt.Sprintf("more than the limit of %d counters have changed before they were exported",
+			maxExportChanges))
+	}
+}
+
+func (e *counterExport) readPage(done func(*ExportPage, *request.Error)) {
+	s, firstShard := e.server, e.firstShard
+	handleItems := func(items []datastore.Item, nextShard int, err error) {
+		// changed covers whatever the scan may have seen only if it has been maintained until now.
+		switch {
+		case err != nil:
+			done(nil, s.newExportError(err.Error()))
+		case s.isClosed:
+			done(nil, s.newExportError(leaderChangeFailure))
+		case e.failure != "":
+			done(nil, s.newExportError(e.failure))
+		case e.firstShard != firstShard:
+			done(nil, s.newExportError("a later page was requested meanwhile"))
+		default:
+			page := &ExportPage{Stored: items, Changed: map[string]int64{}, NextShard: nextShard}
+			for shard := firstShard; shard < nextShard; shard += s.config.GroupCount {
+				page.ShardCount++
+				for address, sampled := range e.changed[shard] {
+					page.Changed[address] = sampled.amount
+				}
+			}
+			answerExport(s, page, nil, done)
+		}
+	}
+	e.scan.ReadShards(firstShard, s.config.GroupCount, maxExportPageShards, maxExportPageItems, handleItems)
+}
