@@ -186,7 +186,8 @@ func (c *Coordinator) retryRead(pending *pendingRead, group int, failure string)
 	c.loop.After(min(max(elapsed, minReadRetryDelay), maxReadRetryDelay), func() { c.startAttempt(pending) })
 }
 
-func (c *Coordinator) receiveReply(group int, reply *peerpb.ReadReply) {
+// ReceiveReply handles a reply from a node of group.
+func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	pending := c.attempts[reply.Id]
 	if pending == nil {
 		return
