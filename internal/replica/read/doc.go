@@ -34,5 +34,6 @@
 // ends only when the commit is applied, so the sample contains it. Without that wait T could be below its timestamp,
 // which may come from a group that takes no part in the read.
 //
-// Every reply waits until a peer has confirmed the leader's state; see attestation.OutputGate.
+// A clock or a value leaves the Server only once a peer has confirmed the leader's state; see
+// attestation.OutputGate.
 package read

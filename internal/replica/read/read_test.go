@@ -1,0 +1,235 @@
+package read
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+)
+
+const (
+	messageDelay = 10 * time.Millisecond
+	// sampleDelay is after the start of a read has reached the groups, and before its completion does.
+	sampleDelay = 2 * messageDelay
+)
+
+// accounts[g] is owned by group g, and starts at 100.
+var accounts = [][]byte{
+	keyspace.NewAddress(keyspace.Counter, "accounts", "0"), keyspace.NewAddress(keyspace.Counter, "accounts", "1"),
+}
+
+// fakeGroup is the State of a group with one account.
+type fakeGroup struct {
+	server *Server
+	data   *datastore.Store
+	// prepareTimestamp is zero unless a transaction of group 7 is prepared on the account.
+	clock, prepareTimestamp int64
+	hasLeader               bool
+	probeCount              int
+}
+
+func (g *fakeGroup) GetClock() int64                { return g.clock }
+func (g *fakeGroup) GetValue(address []byte) []byte { return slices.Clone(g.data.Get(address)) }
+
+func (g *fakeGroup) FindPrepared(_ []byte, timestamp int64) (int, bool) {
+	return 7, g.prepareTimestamp != 0 && g.prepareTimestamp <= timestamp
+}
+
+func (g *fakeGroup) FindAnyPrepared(_ *memory.Item, timestamp int64) (int, bool) {
+	return g.FindPrepared(nil, timestamp)
+}
+
+func (g *fakeGroup) prepareTransaction() {
+	g.clock++
+	g.prepareTimestamp = g.clock
+}
+
+func (g *fakeGroup) commitChange(delta, timestamp int64) {
+	change := engine.Change{Address: accounts[g.server.config.Self.Group], Delta: delta, Timestamp: timestamp}
+	g.data.Put(change.Address, change.ApplyTo(g.data.Get(change.Address)))
+	g.clock, g.prepareTimestamp = max(g.clock, timestamp), 0
+	g.server.HandleApplied([]engine.Change{change})
+}
+
+// fixture runs a Coordinator and the Servers of two groups, with the clocks 10 and 20, on one simulated loop.
+type fixture struct {
+	*testing.T
+	world       *simulation.World
+	loop        platform.Loop
+	coordinator *Coordinator
+	groups      [2]fakeGroup
+	snapshot    *Snapshot
+	err         *request.Error
+}
+
+func (*fixture) Receive(platform.NodeID, platform.Channel, []byte) {}
+func (*fixture) Flush()                                            {}
+
+// fakePeers is the Peers of a node in group.
+type fakePeers struct {
+	fixture *fixture
+	group   int
+}
+
+func (p fakePeers) Send(_ platform.NodeID, frame *peerpb.Frame) {
+	p.fixture.loop.After(messageDelay, func() { p.fixture.coordinator.ReceiveReply(p.group, frame.ReadReplies[0]) })
+}
+
+func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
+	g := &p.fixture.groups[group]
+	if g.hasLeader {
+		p.fixture.loop.After(messageDelay, func() { g.server.ReceiveRequest(platform.NodeID{}, frame.ReadRequests[0]) })
+	}
+	return g.hasLeader
+}
+
+func (p fakePeers) Probe(group int) { p.fixture.groups[group].probeCount++ }
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, world: simulation.NewWorld(1)}
+	machine := f.world.GetMachine(platform.NodeID{})
+	err := machine.Start(func(loop platform.Loop, _ platform.Network) (simulation.Process, error) {
+		f.loop = loop
+		return f, nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	getOwner := func(address []byte) int { return int(address[len(address)-1] - '0') }
+	f.coordinator = NewCoordinator(f.loop, fakePeers{fixture: f}, getOwner)
+	for index, directory := range []string{"/0", "/1"} {
+		g, files := &f.groups[index], machine.GetFileSystem()
+		g.data, err = datastore.Load(datastore.Config{
+			Loop: f.loop, FileSystem: files, Directory: directory, Engine: memorykv.NewEngine(files),
+		}, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.hasLeader, g.server = true, NewServer(ServerConfig{
+			Self: platform.NodeID{Group: index}, GroupCount: 1, Loop: f.loop, State: g, Data: g.data,
+			Peers:             fakePeers{f, index},
+			ReadIndex:         func(done func(error)) { done(nil) },
+			AwaitConfirmation: func(done func(bool)) { done(true) },
+			ReserveEntry: func(int) *enginepb.Entry {
+				entry := &enginepb.Entry{}
+				f.loop.After(messageDelay, func() {
+					g.clock = max(g.clock, entry.MinimumClock)
+					g.server.HandleApplied(nil)
+				})
+				return entry
+			},
+		})
+		g.commitChange(100, int64(10+10*index))
+	}
+	return f
+}
+
+func (f *fixture) startRead(addresses [][]byte, duration time.Duration) {
+	f.coordinator.Read(addresses, func(snapshot *Snapshot, err *request.Error) { f.snapshot, f.err = snapshot, err })
+	f.world.RunFor(duration)
+}
+
+func (f *fixture) expectSnapshot(timestamp int64, expected ...int64) {
+	f.Helper()
+	f.world.RunFor(time.Second)
+	if f.snapshot == nil {
+		f.Fatalf("the read has no snapshot, and the error %v", f.err)
+	}
+	var amounts []int64
+	for _, value := range f.snapshot.Values {
+		amounts = append(amounts, engine.DecodeCounter(value.Stored))
+	}
+	if f.snapshot.Timestamp != timestamp || !slices.Equal(amounts, expected) {
+		f.Fatalf("the read returns %v at %d, expected %v at %d", amounts, f.snapshot.Timestamp, expected, timestamp)
+	}
+}
+
+func (f *fixture) expectUnavailable(text string) {
+	f.Helper()
+	f.world.RunFor(time.Second)
+	if f.err.GetCode() != request.Unavailable || !strings.Contains(f.err.Message, text) {
+		f.Fatalf("the error is %v, expected Unavailable with %q", f.err, text)
+	}
+}
+
+func TestReadIncludesACommitThatWasPreparedBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.groups[0].prepareTransaction()
+	f.startRead(accounts[:1], time.Second)
+	f.groups[0].commitChange(5, 50)
+	f.expectSnapshot(50, 105)
+}
+
+func TestReadAddsOnlyTheChangesAtOrBelowItsTimestamp(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(accounts, sampleDelay)
+	f.groups[0].prepareTransaction()
+	f.groups[1].commitChange(1, 21)
+	f.world.RunFor(time.Second)
+	f.groups[0].commitChange(-5, 20)
+	f.expectSnapshot(20, 95, 100)
+}
+
+func TestReadRaisesEachClockToItsTimestamp(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(accounts, 0)
+	f.expectSnapshot(20, 100, 100)
+	if f.groups[0].clock != 20 {
+		t.Errorf("the clock of group 0 is %d, expected 20", f.groups[0].clock)
+	}
+}
+
+func TestReadRestartsAfterALeaderChange(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(accounts, sampleDelay)
+	f.groups[0].server.Close()
+	f.groups[0].server = NewServer(f.groups[0].server.config)
+	f.groups[0].commitChange(5, 30)
+	f.expectSnapshot(30, 105, 100)
+}
+
+func TestReadProbesAGroupWithoutLeader(t *testing.T) {
+	f := newFixture(t)
+	f.groups[1].hasLeader = false
+	f.startRead(accounts, readTimeout)
+	f.expectUnavailable("group 1 cannot serve the read: it has no reachable leader")
+	if f.groups[0].probeCount != 0 || f.groups[1].probeCount == 0 {
+		t.Errorf("the groups got %d and %d probes, expected them only for group 1",
+			f.groups[0].probeCount, f.groups[1].probeCount)
+	}
+}
+
+func TestExpiredSessionNamesTheHomeOfThePreparedTransaction(t *testing.T) {
+	f := newFixture(t)
+	f.groups[0].prepareTransaction()
+	f.startRead(accounts, sessionTimeout+sampleDelay)
+	f.groups[0].server.HandleTick(f.loop.Now())
+	f.expectUnavailable("the verdict of group 7")
+}
+
+func TestExportReturnsTheValuesAtItsTimestamp(t *testing.T) {
+	f := newFixture(t)
+	g := &f.groups[0]
+	g.server.OpenExport(1, keyspace.NewAddress(keyspace.Counter, "accounts", ""), func(int64, *request.Error) {})
+	g.commitChange(5, 15)
+	g.commitChange(1000, 16)
+	var page *ExportPage
+	g.server.ReadExport(1, 15, keyspace.GetShard(accounts[0]), func(result *ExportPage, err *request.Error) {
+		page, f.err = result, err
+	})
+	f.world.RunFor(time.Second)
+	if page == nil || page.Changed[string(accounts[0])] != 105 {
+		t.Errorf("the page is %+v and the error %v, expected the amount 105", page, f.err)
+	}
+}
