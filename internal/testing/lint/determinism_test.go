@@ -11,11 +11,7 @@ import (
 
 	"golang.org/x/tools/go/packages"
 	"golang.org/x/tools/go/types/typeutil"
-
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
-
-const internalPrefix = "github.com/gendry-freight/reprise/internal/"
 
 // exemptions maps a PACKAGE or a PACKAGE/FILE to the reason why it is not checked.
 var exemptions = map[string]string{
@@ -50,8 +46,8 @@ var forbiddenFunctions = map[string][]string{
 // TestReplicaIsDeterministic checks package replica and all that it imports from this module. The simulator can
 // reproduce a run only if time, concurrency, randomness and I/O come from package platform.
 func TestReplicaIsDeterministic(t *testing.T) {
-	roots, err := packages.Load(&packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}, internalPrefix+"replica")
-	testkit.RequireNoError(t, err)
+	config := &packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}
+	roots := loadPackages(t, config, internalPrefix+"replica")
 	var paths []string
 	packages.Visit(roots, func(p *packages.Package) bool {
 		name, isInternal := strings.CutPrefix(p.PkgPath, internalPrefix)
@@ -64,26 +60,16 @@ func TestReplicaIsDeterministic(t *testing.T) {
 	if !slices.Contains(paths, internalPrefix+"replica/engine") {
 		t.Fatalf("the checked packages are %q, expected engine among them", paths)
 	}
-	for _, violation := range findViolations(t, paths...) {
-		t.Error(violation)
-	}
+	requireViolations(t, findNondeterminism(t, paths...))
 }
 
-func TestViolationsAreFound(t *testing.T) {
-	expected := []string{"time.Now", "starts a goroutine", "WaitGroup).Go", "rand/v2.IntN", "os.Getpid", "disk.OS", "iterates over a map", "maps.Keys"}
-	violations := findViolations(t, "./testdata/nondeterministic")
-	if !slices.EqualFunc(violations, expected, strings.Contains) {
-		t.Errorf("the violations are %q, expected %q", violations, expected)
-	}
+func TestNondeterminismIsFound(t *testing.T) {
+	requireViolations(t, findNondeterminism(t, "./testdata/nondeterministic"), "time.Now", "starts a goroutine",
+		"WaitGroup).Go", "rand/v2.IntN", "os.Getpid", "disk.OS", "iterates over a map", "maps.Keys")
 }
 
-func findViolations(t *testing.T, patterns ...string) (violations []string) {
-	loaded, err := packages.Load(&packages.Config{Mode: packages.LoadSyntax}, patterns...)
-	testkit.RequireNoError(t, err)
-	if packages.PrintErrors(loaded) > 0 {
-		t.Fatalf("the packages %q do not compile", patterns)
-	}
-	for _, p := range loaded {
+func findNondeterminism(t *testing.T, patterns ...string) (violations []string) {
+	for _, p := range loadPackages(t, &packages.Config{Mode: packages.LoadSyntax}, patterns...) {
 		for _, file := range p.Syntax {
 			if ast.IsGenerated(file) || exemptions[p.Name+"/"+filepath.Base(p.Fset.File(file.Pos()).Name())] != "" {
 				continue

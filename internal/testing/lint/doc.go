@@ -1,2 +1,3 @@
-// Package lint holds the tests that enforce the layers of docs/architecture.md on the source code.
+// Package lint holds the tests that enforce the layers of docs/architecture.md, the determinism of a replica and the
+// conventions of the source code.
 package lint
