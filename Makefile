@@ -42,8 +42,8 @@ promise-check:
 
 # Takes a little over two hours. SOAK_FLAGS='--duration 10m --interval 30s' shortens it. See docs/freight.md.
 soak: build
-	$(GO) build -o bin/freight-next-release ./internal/freight/soak/nextrelease
-	bin/freight soak --deploy bin/freight-next-release --out bin/soak-$$(date +%Y%m%d-%H%M%S) $(SOAK_FLAGS)
+	$(GO) build -o bin/freight-next-version ./internal/freight/soak/nextversion
+	bin/freight soak --deploy bin/freight-next-version --out bin/soak-$$(date +%Y%m%d-%H%M%S) $(SOAK_FLAGS)
 
 lint: lint-go lint-shell lint-typescript
 

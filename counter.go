@@ -17,7 +17,7 @@ type Counter struct {
 
 // NewCounter declares a counter. Call it in the initializer of a package-level variable.
 func NewCounter(name string) Counter {
-	execution.Declare(keyspace.Counter, name)
+	execution.DeclareName(keyspace.Counter, name)
 	return Counter{name: name}
 }
 
@@ -32,7 +32,7 @@ func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error)
 		return nil, err
 	}
 	if amount > 0 {
-		choice := tx.execution.Await(&programpb.Operation{
+		choice := tx.execution.AwaitChoice(&programpb.Operation{
 			Kind: programpb.OperationKind_OPERATION_KIND_RESERVE, Address: address, Amount: amount,
 		})
 		if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
@@ -53,22 +53,22 @@ func (c Counter) Add(tx *Tx, key string, amount int64) error {
 		return err
 	}
 	if key == "" && amount > 0 {
-		tx.execution.Require(Errorf(abortcode.InvalidArgument, "%s: cannot add %d to the empty key", c.name, amount))
+		tx.execution.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot add %d to the empty key", c.name, amount))
 	}
-	return tx.execution.Credit(address, amount)
+	return tx.execution.CreditCounter(address, amount)
 }
 
 // Get returns the committed value at key. It includes neither reservations nor this transaction's
 // changes, and it takes no lock, so the value may change before the commit.
 func (c Counter) Get(tx *Tx, key string) int64 {
-	return tx.execution.Await(&programpb.Operation{
+	return tx.execution.AwaitChoice(&programpb.Operation{
 		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: c.buildAddress(tx, key),
 	}).Number
 }
 
 func (c Counter) buildAddress(tx *Tx, key string) []byte {
 	address, err := execution.BuildAddress(keyspace.Counter, c.name, key)
-	tx.execution.Require(err)
+	tx.execution.RequireNoError(err)
 	return address
 }
 
@@ -110,7 +110,7 @@ func (r *Reservation) Withdraw(amount int64) error {
 	if err := r.checkAmount(amount); err != nil {
 		return err
 	}
-	r.tx.execution.Debit(r.address, amount)
+	r.tx.execution.DebitCounter(r.address, amount)
 	r.remaining -= amount
 	return nil
 }

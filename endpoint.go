@@ -25,7 +25,7 @@ type Endpoint[Request, Reply any] struct {
 
 // NewEndpoint declares an endpoint. Call it in the initializer of a package-level variable.
 func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
-	execution.Declare(execution.EndpointKind, name)
+	execution.DeclareName(execution.EndpointKind, name)
 	return Endpoint[Request, Reply]{name: name}
 }
 
@@ -53,15 +53,15 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 	e := tx.execution
 	body, err := payload.MarshalJSON(request)
 	if err != nil {
-		e.Require(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
-	e.Require(execution.CheckPayloadSize("request", body))
+	e.RequireNoError(execution.CheckPayloadSize("request", body))
 	operation := programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: p.name, Body: body}
 	if p.timeout != 0 {
 		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
-		e.Require(err)
+		e.RequireNoError(err)
 	}
-	choice := e.Await(&operation)
+	choice := e.AwaitChoice(&operation)
 
 	var zero Reply
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {

@@ -30,7 +30,7 @@ type Map[Key MapKey, Value any] struct {
 
 // NewMap declares a map. Call it in the initializer of a package-level variable.
 func NewMap[Key MapKey, Value any](name string) Map[Key, Value] {
-	execution.Declare(keyspace.Map, name)
+	execution.DeclareName(keyspace.Map, name)
 	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout}
 }
 
@@ -58,7 +58,7 @@ func (m Map[Key, Value]) GetForUpdate(tx *Tx, key Key) (value Value, found bool,
 // GetUnlocked returns the committed value at key, without this transaction's own writes. It takes no
 // lock, so the value may change before the commit. It returns [ErrUndecodableValue].
 func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, err error) {
-	choice := tx.execution.Await(&programpb.Operation{
+	choice := tx.execution.AwaitChoice(&programpb.Operation{
 		Kind: programpb.OperationKind_OPERATION_KIND_READ, Address: m.buildAddress(tx, key),
 	})
 	return m.decodeValue(tx, key, choice.Value)
@@ -79,7 +79,7 @@ func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
 	if err != nil {
 		return m.newUndecodableError(key, err)
 	}
-	tx.execution.Require(execution.CheckPayloadSize("map value", data))
+	tx.execution.RequireNoError(execution.CheckPayloadSize("map value", data))
 	tx.execution.Write(m.buildAddress(tx, key), data)
 	return nil
 }
@@ -103,7 +103,7 @@ func (m Map[Key, Value]) getLocked(tx *Tx, key Key, exclusive bool) (value Value
 
 func (m Map[Key, Value]) lockEntry(tx *Tx, key Key, exclusive bool) ([]byte, error) {
 	address := m.buildAddress(tx, key)
-	data, granted, detail := tx.execution.Lock(address, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
+	data, granted, detail := tx.execution.LockEntry(address, exclusive, tx.convertDuration("lock timeout", m.lockTimeout))
 	if detail != "" {
 		return nil, fmt.Errorf("%s: key %q: %w: %s", m.name, formatMapKey(key), ErrLockTimeout, detail)
 	}
@@ -132,7 +132,7 @@ func (m Map[Key, Value]) newUndecodableError(key Key, cause error) error {
 
 func (m Map[Key, Value]) buildAddress(tx *Tx, key Key) []byte {
 	address, err := execution.BuildAddress(keyspace.Map, m.name, formatMapKey(key))
-	tx.execution.Require(err)
+	tx.execution.RequireNoError(err)
 	return address
 }
 

@@ -22,15 +22,15 @@ func (k TopicKey[T]) Publish(tx *Tx, value T, options ...MessageOption) {
 
 func emitMessage[T any](tx *Tx, key execution.Case, value T, options []MessageOption) {
 	e := tx.execution
-	e.Require(key.Err)
+	e.RequireNoError(key.Err)
 	effect := &programpb.Effect{
 		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address,
 		Value: execution.EncodeDecodablePayload(e, "message", value),
 	}
 	for _, option := range options {
-		e.Require(option.apply(effect))
+		e.RequireNoError(option.apply(effect))
 	}
-	e.Emit(effect)
+	e.AddEffect(effect)
 }
 
 // MessageOption configures [ChannelKey.Send] or [TopicKey.Publish].

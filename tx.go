@@ -20,7 +20,7 @@ func (tx *Tx) ID() string { return tx.execution.GetID() }
 // Now returns the cluster's time in UTC, with microsecond resolution. Each call is recorded, and other
 // branches may run meanwhile.
 func (tx *Tx) Now() time.Time {
-	choice := tx.execution.Await(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_NOW})
+	choice := tx.execution.AwaitChoice(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_NOW})
 	return time.UnixMicro(choice.Number).UTC()
 }
 
@@ -67,8 +67,8 @@ type StartRequest struct {
 // input, or to a transaction past the retention period.
 func (tx *Tx) Start(request StartRequest) {
 	e := tx.execution
-	e.Require(execution.CheckRequiredText("transaction ID", request.ID))
-	e.Require(execution.CheckName(request.Program))
+	e.RequireNoError(execution.CheckRequiredText("transaction ID", request.ID))
+	e.RequireNoError(execution.CheckName(request.Program))
 	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program}
 	if request.Input != nil {
 		effect.Value = e.EncodePayload("input", request.Input)
@@ -76,12 +76,12 @@ func (tx *Tx) Start(request StartRequest) {
 	if request.Timeout != 0 {
 		effect.Duration = tx.convertDuration("timeout", request.Timeout)
 	}
-	e.Emit(effect)
+	e.AddEffect(effect)
 }
 
 // convertDuration returns duration in microseconds, or aborts the transaction.
 func (tx *Tx) convertDuration(field string, duration time.Duration) int64 {
 	microseconds, err := execution.ConvertDuration(field, duration)
-	tx.execution.Require(err)
+	tx.execution.RequireNoError(err)
 	return microseconds
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// binaryDirectory holds the freight, reprise and nextrelease executables, which these tests run as a user would.
+// binaryDirectory holds the freight, reprise and nextversion executables, which these tests run as a user would.
 var binaryDirectory string
 
 func TestMain(m *testing.M) {
@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../reprise", "../../internal/freight/soak/nextrelease").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../reprise", "../../internal/freight/soak/nextversion").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v\n%s", err, output))
 	}
 	m.Run()

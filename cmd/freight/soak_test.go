@@ -15,12 +15,12 @@ import (
 
 func listSoakArguments(outputDirectory string, arguments ...string) []string {
 	return slices.Concat([]string{
-		"soak", "--out", outputDirectory, "--deploy", filepath.Join(binaryDirectory, "nextrelease"),
+		"soak", "--out", outputDirectory, "--deploy", filepath.Join(binaryDirectory, "nextversion"),
 		"--interval=2s", "--rate=50", "--suspended=200", "--shippers=20", "--carriers=5", "--proof-delay=200ms",
 	}, arguments)
 }
 
-func TestSoakSettlesSuspendedContractsOnNextRelease(t *testing.T) {
+func TestSoakSettlesSuspendedContractsOnNextVersion(t *testing.T) {
 	directory := t.TempDir()
 	output := runFreight(t, 0, "", listSoakArguments(directory, "--duration=12s", "--fault-gap=500ms")...)
 	assertContains(t, output, "fault: ", "middle third", "200 contracts that were still suspended committed",

@@ -47,7 +47,7 @@ func (f *clusterFlags) registerConnection(flags *pflag.FlagSet) {
 	clientflags.Register(flags, &f.credentials)
 }
 
-func (f clusterFlags) validate() error {
+func (f clusterFlags) validateFlags() error {
 	if f.timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
 	}
@@ -56,7 +56,7 @@ func (f clusterFlags) validate() error {
 
 // runWithClient connects to the cluster and calls action with a context that ends at the timeout.
 func (f clusterFlags) runWithClient(command *cobra.Command, action func(context.Context, *client.Client) error) error {
-	if err := f.validate(); err != nil {
+	if err := f.validateFlags(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), f.timeout)

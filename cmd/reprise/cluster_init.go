@@ -77,7 +77,7 @@ func (o *clusterInitOptions) createCluster(command *cobra.Command, arguments []s
 			return fmt.Errorf("%w; a group needs five machines, or --%s", err, sharedHostsFlag)
 		}
 	}
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // Create reports any other obstacle.
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 { // Create reports any other error.
 		return fmt.Errorf("%s is not empty, expected a new directory", directory)
 	}
 	topologyPath, credentialsDirectory := filepath.Join(directory, "topology.toml"), filepath.Join(directory, defaultCredentialsDirectory)

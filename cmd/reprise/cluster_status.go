@@ -44,7 +44,7 @@ endpoint that is missing, fails or signs with an unknown key are alarms too.`,
 }
 
 func (o *clusterStatusOptions) showStatus(command *cobra.Command) error {
-	if err := o.validate(); err != nil {
+	if err := o.validateFlags(); err != nil {
 		return err
 	}
 	getStatus := o.requestStatus

@@ -31,7 +31,7 @@ Set GOARCH to build for nodes of another architecture.`,
 			if migration.isDryRun && !migrates {
 				return errors.New("--dry-run requires --migrate")
 			}
-			if err := errors.Join(flags.validate(), migration.validate()); err != nil {
+			if err := errors.Join(flags.validateFlags(), migration.validateFlags()); err != nil {
 				return err
 			}
 			executable, err := loadProgram(command, arguments[0])

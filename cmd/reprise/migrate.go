@@ -33,7 +33,7 @@ func newMigrateCommand(flags *clusterFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "migrate ID", Short: "Move every open transaction that replays on a deployment to it", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := migration.validate(); err != nil {
+			if err := migration.validateFlags(); err != nil {
 				return err
 			}
 			return flags.runWithClient(command, func(_ context.Context, cluster *client.Client) error {
@@ -50,7 +50,7 @@ func (f *migrationFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.maxFailures, "max-failures", 20, "list at most `COUNT` transactions that do not replay")
 }
 
-func (f *migrationFlags) validate() error {
+func (f *migrationFlags) validateFlags() error {
 	if f.maxFailures <= 0 {
 		return fmt.Errorf("--max-failures is %d, expected a positive count", f.maxFailures)
 	}

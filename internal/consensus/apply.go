@@ -78,7 +78,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry, budget *applyBudget) {
 			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", entry.GetIndex(), n.applied.index))
 		}
 		isFirstOfTerm := entry.GetTerm() != n.applied.term
-		n.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
+		n.applied = logPosition{term: entry.GetTerm(), index: entry.GetIndex()}
 		budget.entryCount--
 		budget.byteCount -= len(entry.GetData())
 

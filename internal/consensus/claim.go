@@ -77,7 +77,7 @@ func (n *Node) copyForAlias(message *raftpb.Message) *raftpb.Message {
 func (n *Node) learnCommitIndex(reply *consensuspb.ProbeReply) {
 	changeIndex := reply.Membership.GetIndex()
 	if changeIndex <= n.hardState.commit || !n.writer.isIdle() || reply.AppliedIndex < changeIndex ||
-		!containsPosition(n.log, position{term: reply.AppliedTerm, index: reply.AppliedIndex}) {
+		!containsPosition(n.log, logPosition{term: reply.AppliedTerm, index: reply.AppliedIndex}) {
 		return
 	}
 	// Raft accepts a commit index only from a leader or at its start.

@@ -64,7 +64,7 @@ type Application interface {
 	// ChangeRole is called after Role, Term, LeaderSlot or Serving of the Status has changed, and before
 	// any further entry is applied.
 	ChangeRole()
-	// CanLead returns false to make the node campaign only as a last resort, and transfer its leadership
+	// CanLead returns false to make the node campaign only as a fallback, and transfer its leadership
 	// to a peer that can lead.
 	CanLead() bool
 	// CanVote returns false to keep a learner from requesting promotion.
@@ -123,7 +123,7 @@ func (c *Config) applyDefaults() {
 	c.ReadTimeout = cmp.Or(c.ReadTimeout, DefaultReadTimeout)
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateFields() error {
 	switch {
 	case c.MarkerFileSystem == nil || c.MarkerPath == "" || c.BootID == "":
 		return fmt.Errorf("MarkerFileSystem, MarkerPath %q and BootID %q must all be set", c.MarkerPath, c.BootID)

@@ -15,7 +15,7 @@ import (
 )
 
 // Paths in the data directory. The identity file is what makes the other files a replica: without
-// it, Open sets them aside.
+// it, Open quarantines them.
 const (
 	consensusDirectory       = "consensus"
 	identityPath             = consensusDirectory + "/identity"
@@ -62,7 +62,7 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))
 }
 
-// MarkCorrupt durably makes the next Open treat directory as empty and set its data aside. It is for
+// MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data. It is for
 // corruption that the application finds while no Node runs on directory; see also Node.Rebuild.
 func MarkCorrupt(fileSystem platform.FileSystem, directory string, cause error) error {
 	// A rename works on a full disk, and the note for the operator is optional.

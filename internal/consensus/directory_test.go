@@ -70,7 +70,7 @@ func TestQuarantineSurvivesPowerLoss(t *testing.T) {
 		c.startNodes(0)
 		for _, name := range applicationDirectories {
 			if c.hasFile(0, name) || !c.hasFile(0, path.Join(damagedDirectory, name)) {
-				c.failTest("%s is not set aside after a power loss at operation %d", name, operationCount)
+				c.failTest("%s is not quarantined after a power loss at operation %d", name, operationCount)
 			}
 		}
 		if c.getRaftID(0) != 0 || !c.hasFile(0, "notes") || !c.hasFile(0, path.Join(damagedDirectory, logDirectory)) {
@@ -86,7 +86,7 @@ func TestMarkDiskCurrentRefusesEmptyDirectory(t *testing.T) {
 	c.crashNodes(1)
 	for _, slot := range []int{0, 1} {
 		if err := MarkDiskCurrent(c.buildConfig(slot)); err == nil {
-			t.Errorf("Vouch accepted the empty directory of slot %d", slot)
+			t.Errorf("MarkDiskCurrent accepted the empty directory of slot %d", slot)
 		}
 	}
 }

@@ -35,7 +35,7 @@ type markerRecord struct {
 	LastTerm, LastIndex uint64
 }
 
-func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last position) markerRecord {
+func buildMarkerRecord(kind markerKind, raftID uint64, state hardState, last logPosition) markerRecord {
 	if kind == markerAbsent || kind == markerStale {
 		return markerRecord{Kind: kind}
 	}
@@ -124,7 +124,7 @@ func (m *marker) replaceFile(data []byte) error {
 
 // lowerPosition makes the marker name an entry that survives a truncation of the log. Otherwise a
 // crash right after the truncation would make the disk look old.
-func (m *marker) lowerPosition(surviving position) error {
+func (m *marker) lowerPosition(surviving logPosition) error {
 	if m.stored.LastIndex <= surviving.index {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (m *marker) lowerPosition(surviving position) error {
 	return m.writeRecord(record)
 }
 
-func (m *marker) close() error {
+func (m *marker) closeFile() error {
 	if m.file == nil {
 		return nil
 	}

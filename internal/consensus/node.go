@@ -52,7 +52,7 @@ type Node struct {
 
 	// isLoaded means that the application has installed its first snapshot.
 	isLoaded bool
-	applied  position
+	applied  logPosition
 	// membership is the configuration as of applied.
 	membership membership
 
@@ -62,7 +62,7 @@ type Node struct {
 	reads     readQueue
 	lease     leaseState
 	snapshots snapshotState
-	outbox    outbox
+	coalescer messageCoalescer
 	peers     [platform.GroupSize]peerState
 	// changeTerm is the term in which this node proposed a membership change that it has not applied.
 	changeTerm uint64
@@ -75,18 +75,18 @@ type Node struct {
 	damageReason string
 	// haltReason is not empty once the node only waits for Loop.Restart.
 	haltReason string
-	// hasRemovedDamagedCopy means that this process has deleted the data that was set aside, if any.
+	// hasRemovedDamagedCopy means that this process has deleted the data that was quarantined, if any.
 	hasRemovedDamagedCopy bool
 }
 
 // Open opens the replica in config.Directory. It must be called on the loop. If the directory is
-// empty, corrupt or condemned, Open first sets aside all data in it, so the application opens its own
+// empty, corrupt or marked corrupt, Open first quarantines all data in it, so the application opens its own
 // stores afterwards. The first call of the Application comes from a later callback.
 //
 // If the error matches platform.ErrUnsupportedFormat, the data is unchanged and a retry is useless.
 func Open(config Config) (*Node, error) {
 	config.applyDefaults()
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, fmt.Errorf("consensus configuration: %w", err)
 	}
 	state, err := openOrResetDirectory(&config)
@@ -127,7 +127,7 @@ func formatID(raftID uint64) string { return fmt.Sprintf("%x", raftID) }
 
 // Close releases the node's files. It is called after the loop and its jobs have stopped, and does not
 // call the Application.
-func (n *Node) Close() error { return errors.Join(n.log.Close(), n.writer.marker.close()) }
+func (n *Node) Close() error { return errors.Join(n.log.Close(), n.writer.marker.closeFile()) }
 
 // Propose appends data, which it copies, to the log. A nil error does not promise a commit, but the
 // proposals that are accepted in one term are applied in order and without gaps: if one is lost, all
@@ -205,11 +205,11 @@ func (n *Node) handleReady(budget *applyBudget) {
 			// replicate an entry, crash, and win the same term again with a different entry.
 			n.writer.next.responses = append(n.writer.next.responses, message)
 		default:
-			n.outbox.addMessage(message)
+			n.coalescer.addMessage(message)
 		}
 	}
 	n.startWrite()
-	n.sendOutbox()
+	n.sendCoalescedMessages()
 	n.notifyRoleChange()
 	n.confirmReads(ready.ReadStates)
 	n.confirmLease(ready.ReadStates)
@@ -287,7 +287,7 @@ func (n *Node) stopRaft() {
 	if n.raft == nil {
 		return
 	}
-	n.raft, n.softState, n.outbox = nil, raft.SoftState{}, outbox{}
+	n.raft, n.softState, n.coalescer = nil, raft.SoftState{}, messageCoalescer{}
 	n.writer.dropResponses()
 	n.handleLeaderChange()
 }
@@ -332,7 +332,7 @@ func (n *Node) handleTick() {
 	n.cleanUpDamage()
 }
 
-// Rebuild durably condemns this replica's data and restarts it. It comes back empty and rejoins. The
+// Rebuild durably marks this replica's data as corrupt and restarts it. It comes back empty and rejoins. The
 // node applies no further entry and leaves Raft at once.
 func (n *Node) Rebuild(cause error) {
 	if n.haltActivity(fmt.Sprintf("discarding this replica: %v", cause)) {
@@ -384,7 +384,7 @@ func (n *Node) reportDamage(err error) {
 	}
 }
 
-// cleanUpDamage acts on reportDamage, and deletes the data that an earlier rebuild set aside. Both wait
+// cleanUpDamage acts on reportDamage, and deletes the data that an earlier rebuild quarantined. Both wait
 // until this node is a voter that follows a working leader.
 func (n *Node) cleanUpDamage() {
 	voterSlots := n.getVoterSlots()

@@ -15,16 +15,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// position identifies a log entry.
-type position struct{ term, index uint64 }
+// logPosition identifies a log entry.
+type logPosition struct{ term, index uint64 }
 
 // isBefore is Raft's order of logs by their last entries.
-func (p position) isBefore(other position) bool {
+func (p logPosition) isBefore(other logPosition) bool {
 	return p.term < other.term || p.term == other.term && p.index < other.index
 }
 
-func getSnapshotPosition(manifest *snapshot.Manifest) position {
-	return position{term: manifest.GetTerm(), index: manifest.GetIndex()}
+func getSnapshotPosition(manifest *snapshot.Manifest) logPosition {
+	return logPosition{term: manifest.GetTerm(), index: manifest.GetIndex()}
 }
 
 // hardState is raftpb.HardState as a value.
@@ -55,7 +55,7 @@ type durableState struct {
 }
 
 // openOrResetDirectory opens the replica in config.Directory. If there is none or it is corrupt, it
-// sets all data aside and opens an empty one without a Raft ID.
+// quarantines all data and opens an empty one without a Raft ID.
 func openOrResetDirectory(config *Config) (*durableState, error) {
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
 	if err == nil {
@@ -128,13 +128,13 @@ func openDirectory(config *Config, identity *consensuspb.Identity) (*durableStat
 		err = s.writeMarker(s.marker.stored.Kind)
 	}
 	if err != nil {
-		_ = s.close()
+		_ = s.closeFiles()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *durableState) close() error { return errors.Join(s.log.Close(), s.marker.close()) }
+func (s *durableState) closeFiles() error { return errors.Join(s.log.Close(), s.marker.closeFile()) }
 
 func (s *durableState) writeMarker(kind markerKind) error {
 	return s.marker.writeRecord(buildMarkerRecord(kind, s.identity.RaftId, decodeHardState(s.log.GetHardState()), getLastPosition(s.log)))
@@ -143,7 +143,7 @@ func (s *durableState) writeMarker(kind markerKind) error {
 func (s *durableState) compareWithMarker() consensuspb.DiskState {
 	record := s.marker.stored
 	hasVote := s.hardState.term > record.Term || s.hardState.term == record.Term && (record.Vote == raft.None || record.Vote == s.hardState.vote)
-	hasEntry := record.LastIndex <= s.latestSnapshot.GetIndex() || containsPosition(s.log, position{record.LastTerm, record.LastIndex})
+	hasEntry := record.LastIndex <= s.latestSnapshot.GetIndex() || containsPosition(s.log, logPosition{record.LastTerm, record.LastIndex})
 	switch {
 	case s.identity.RaftId == raft.None:
 		return diskEmpty
@@ -201,23 +201,23 @@ func (s *durableState) inferCommitIndex(lastIndex uint64) error {
 	return nil
 }
 
-func containsPosition(log *wal.Log, expected position) bool {
+func containsPosition(log *wal.Log, expected logPosition) bool {
 	term, err := log.GetTerm(expected.index)
 	return err == nil && term == expected.term
 }
 
 // getPosition requires an index from the log's base to its last entry.
-func getPosition(log *wal.Log, index uint64) position {
+func getPosition(log *wal.Log, index uint64) logPosition {
 	term, err := log.GetTerm(index)
 	if err != nil {
 		panic(fmt.Sprintf("consensus: term of index %d: %v", index, err))
 	}
-	return position{term: term, index: index}
+	return logPosition{term: term, index: index}
 }
 
-func getLastPosition(log *wal.Log) position { return getPosition(log, log.GetLastIndex()) }
+func getLastPosition(log *wal.Log) logPosition { return getPosition(log, log.GetLastIndex()) }
 
-func resetLog(log *wal.Log, marker *marker, base position) error {
+func resetLog(log *wal.Log, marker *marker, base logPosition) error {
 	if err := marker.lowerPosition(base); err != nil {
 		return err
 	}
@@ -236,7 +236,7 @@ func MarkDiskCurrent(config Config) (err error) {
 		}
 	}()
 	config.applyDefaults()
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return err
 	}
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
@@ -250,5 +250,5 @@ func MarkDiskCurrent(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(state.writeMarker(markerSetByOperator), state.close())
+	return errors.Join(state.writeMarker(markerSetByOperator), state.closeFiles())
 }

@@ -47,7 +47,7 @@ func TestRandomSchedules(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := runRandomSchedule(t, seed)
-			t.Logf("entries %d, terms %d, vouches %d", s.getCommittedIndex(), len(s.leaders), s.markedDiskCount)
+			t.Logf("entries %d, terms %d, disks marked current %d", s.getCommittedIndex(), len(s.leaders), s.markedDiskCount)
 		})
 	}
 }

@@ -65,12 +65,12 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 			return
 		}
 		n.recordLeaderContact(message.Term)
-		n.outbox.lastAcknowledgment = acknowledgment{}
+		n.coalescer.lastAcknowledgment = acknowledgment{}
 	case raftpb.MsgSnap:
 		n.receiveSnapshotOffer(message)
 		return
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.diskState == diskBelowFloor && (position{term: message.LogTerm, index: message.Index}).isBefore(n.recovery.floor) {
+		if n.diskState == diskBelowFloor && (logPosition{term: message.LogTerm, index: message.Index}).isBefore(n.recovery.floor) {
 			return
 		}
 	case raftpb.MsgVoteResp:
@@ -130,7 +130,7 @@ func (n *Node) checkHeartbeat(heartbeat *consensuspb.RaftMessage) bool {
 	if heartbeat.Term < n.hardState.term || heartbeat.Commit <= n.hardState.commit {
 		return true
 	}
-	if containsPosition(n.log, position{term: heartbeat.LogTerm, index: heartbeat.Commit}) {
+	if containsPosition(n.log, logPosition{term: heartbeat.LogTerm, index: heartbeat.Commit}) {
 		return true
 	}
 	if heartbeat.LogTerm == 0 && heartbeat.Commit <= n.log.GetLastIndex() {

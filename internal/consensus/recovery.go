@@ -20,7 +20,7 @@ package consensus
 //  2. A forgotten vote went to a candidate whose term was durable. Either that candidate reports the term
 //     in the first round, or it has lost its disk state by then. In that case, if it had won, a third
 //     voter reports the term in the second round; if not, the vote can no longer be counted, because it
-//     names the candidate's process. The node adopts the highest term of both rounds, with its vote spent.
+//     names the candidate's process. The node adopts the highest term of both rounds, with sentinelVote as its vote.
 //
 // A peer that is no voter as of its own commit index cannot campaign, so its log is left out of the
 // floor, which might otherwise be unreachable. That is safe: a new ID is needed for a quorum only after
@@ -63,17 +63,17 @@ type recoveryState struct {
 	leaderlessRounds int
 	// highestTerm is the highest term in any reply.
 	highestTerm uint64
-	// adoptedTerm is the term in which this process spent its vote. Its leader, if any, had either
+	// adoptedTerm is the term in which this process stored sentinelVote. Its leader, if any, had either
 	// stepped down or not yet been elected.
 	adoptedTerm uint64
 	// floor applies in diskBelowFloor.
-	floor position
+	floor logPosition
 	// joinID, unless raft.None, is the ID that the leader is asked to add. It is not stored until then,
 	// and is dropped if the old ID becomes usable first.
 	joinID uint64
 	// aliasID is read through getAliasID.
 	aliasID uint64
-	// isMarkedCurrent means that the operator has vouched for this disk.
+	// isMarkedCurrent means that the operator has called MarkDiskCurrent for this disk.
 	isMarkedCurrent bool
 	reason          string
 }
@@ -253,9 +253,9 @@ func (n *Node) finishProbeRound() {
 // have been lost with its disk or may turn out to be a learner's.
 func (n *Node) adoptFloor() {
 	r := &n.recovery
-	r.floor = position{}
+	r.floor = logPosition{}
 	for _, reply := range r.round.replies {
-		last := position{term: reply.GetLastTerm(), index: reply.GetLastIndex()}
+		last := logPosition{term: reply.GetLastTerm(), index: reply.GetLastIndex()}
 		if reply.GetDiskState() >= diskUnverified && reply.MayBeVoter && r.floor.isBefore(last) {
 			r.floor = last
 		}

@@ -43,7 +43,7 @@ func TestTwoLostDisksRejoin(t *testing.T) {
 		},
 		"corrupt identity": func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, identityPath, 20) },
 		"corrupt log":      func(c *testCluster, slot int, _ *simulation.Image) { c.flipByte(slot, logDirectory+"/manifest", 20) },
-		"condemned": func(c *testCluster, slot int, _ *simulation.Image) {
+		"marked corrupt": func(c *testCluster, slot int, _ *simulation.Image) {
 			c.requireNoError(MarkCorrupt(c.getMachine(slot).GetFileSystem(), testDirectory, errors.New("test")))
 		},
 	}
@@ -84,7 +84,7 @@ func TestRebuildQuarantinesDataUntilPromotion(t *testing.T) {
 		c.requireReason(leader, cause.Error())
 		c.waitForRole(leader, RoleLearner)
 		if c.hasFile(leader, "history") || !c.hasFile(leader, "damaged/history") || !c.hasFile(leader, "damaged/"+causePath) {
-			c.failTest("the old data is not set aside")
+			c.failTest("the old data is not quarantined")
 		}
 		c.cannotVote[leader] = false
 		c.requireRecovery()

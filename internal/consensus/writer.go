@@ -12,15 +12,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// faultGraceTicks is how long a leader with a disk fault keeps running Raft to transfer its leadership.
-const faultGraceTicks = 4
+// faultTransferTimeoutTicks is how long a leader with a disk fault keeps running Raft to transfer its leadership.
+const faultTransferTimeoutTicks = 4
 
 // logWrite is everything that one job on platform.QueueLog makes durable, with one sync of the log.
 type logWrite struct {
 	// identity, if not nil, replaces the identity file.
 	identity *consensuspb.Identity
 	// base, if not nil, is a snapshot that replaces the log before entries are appended.
-	base    *position
+	base    *logPosition
 	entries []*raftpb.Entry
 	// isForced makes the write run even if only the marker changes.
 	isForced bool
@@ -46,7 +46,7 @@ type logWriter struct {
 	durations [8]time.Duration
 
 	durableState hardState
-	durableLast  position
+	durableLast  logPosition
 
 	// fault is not empty while current has failed or stalled, which it has since faultTick.
 	fault     string
@@ -66,7 +66,7 @@ func (w *logWriter) dropResponses() {
 func (n *Node) enqueueAppend(message *raftpb.Message) {
 	next := &n.writer.next
 	if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
-		next.base, next.entries = &position{term: metadata.GetTerm(), index: metadata.GetIndex()}, nil
+		next.base, next.entries = &logPosition{term: metadata.GetTerm(), index: metadata.GetIndex()}, nil
 		n.snapshots.incoming.isAccepted = true
 	}
 	if entries := message.GetEntries(); len(entries) > 0 {
@@ -132,7 +132,7 @@ func (n *Node) GetWriteDurations() (shortest, latest time.Duration) {
 }
 
 // storeDurably runs off the loop, and can be repeated after an error. It returns the log's last position.
-func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (last position, err error) {
+func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (last logPosition, err error) {
 	if w.identity != nil {
 		// A marker of another ID would make the disk look old after a crash.
 		if err := marker.writeRecord(markerRecord{}); err != nil {
@@ -157,7 +157,7 @@ func (w *logWrite) storeDurably(config *Config, log *wal.Log, marker *marker) (l
 	return last, marker.writeRecord(buildMarkerRecord(w.markerKind, w.raftID, w.hardState, last))
 }
 
-func (n *Node) finishWrite(last position, duration time.Duration, err error) {
+func (n *Node) finishWrite(last logPosition, duration time.Duration, err error) {
 	w := &n.writer
 	if err != nil {
 		n.setDiskFault(fmt.Sprintf("the log cannot be written: %v", err))
@@ -179,7 +179,7 @@ func (n *Node) finishWrite(last position, duration time.Duration, err error) {
 	// Raft requires responses in the order of their writes, so these precede the next write's.
 	n.deliverResponses(responses)
 	n.startWrite()
-	n.sendOutbox()
+	n.sendCoalescedMessages()
 }
 
 func (n *Node) deliverResponses(responses []*raftpb.Message) {
@@ -190,7 +190,7 @@ func (n *Node) deliverResponses(responses []*raftpb.Message) {
 				n.stepRaft(duplicate)
 			}
 		} else if n.raft != nil {
-			n.outbox.addMessage(response)
+			n.coalescer.addMessage(response)
 		}
 	}
 }
@@ -213,7 +213,7 @@ func (n *Node) checkDisk() {
 	if w.current != nil && w.fault == "" && n.tickCount-w.startTick > n.config.countTicks(n.config.DiskStallTimeout) {
 		n.setDiskFault(fmt.Sprintf("the disk has stalled: a log write has taken more than %v", n.config.DiskStallTimeout))
 	}
-	if w.fault != "" && (!n.isLeader() || n.tickCount-w.faultTick > faultGraceTicks) {
+	if w.fault != "" && (!n.isLeader() || n.tickCount-w.faultTick > faultTransferTimeoutTicks) {
 		n.stopRaft()
 	}
 }

@@ -268,7 +268,7 @@ func TestDescribeShowsEachAttestation(t *testing.T) {
 	h.requireNoError(h.cluster.Resume(follower))
 	h.requireOutcome("undecided", "")
 
-	// A new leader knows the dissent from the history alone.
+	// A new leader knows the mismatch from the history alone.
 	h.requireNoError(h.cluster.Kill(leader))
 	output := h.requireDescription("refused", fmt.Sprintf("replica %v: dissented: every choice matches, but the program commits with other effects", follower))
 	if count := strings.Count(output, ": attested\n"); count != platform.GroupSize-1 {

@@ -157,7 +157,7 @@ func TestKnownIDAfterRetention(t *testing.T) {
 	other := newChildDeposit("deposit-payee", "payee", 700)
 	attemptCount := 0
 	h.waitUntil("the deposit has expired", func() bool {
-		// Retention is judged by the time of the latest outcome.
+		// Retention is determined by the time of the latest outcome.
 		attemptCount++
 		h.depositFunds(fmt.Sprint("account-", attemptCount), 1)
 		result, err := h.client.Start(h.ctx, client.StartRequest{ID: other.ID, Program: other.Program, Input: other.Input})

@@ -133,7 +133,7 @@ func TestMetricsCountEachEventOnce(t *testing.T) {
 	}
 }
 
-func TestDissentIsReportedToAdministratorsOnly(t *testing.T) {
+func TestMismatchIsReportedToAdministratorsOnly(t *testing.T) {
 	h := startReplayCluster(t, 1)
 	leader, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)

@@ -61,7 +61,7 @@ func TestDifferingReplayIsRefusedAndChangesNoBalance(t *testing.T) {
 	}
 }
 
-func TestRepeatedSoleDissenterIsExcludedAndGivesUpLeadership(t *testing.T) {
+func TestSoleMismatchingReplicaIsExcludedAndGivesUpLeadership(t *testing.T) {
 	h := startReplayCluster(t, 1)
 	faulty, err := h.cluster.FindLeader(h.ctx, 0)
 	h.requireNoError(err)

@@ -38,8 +38,8 @@ func main() {
 	}
 }
 
-// judgeRecord prints the report on the events in paths, and fails unless every verdict passes.
-func judgeRecord(paths, optionalClaims []string) error {
+// checkRecord prints the report on the events in paths, and fails unless every evaluation passes.
+func checkRecord(paths, optionalClaims []string) error {
 	history, err := record.Load(paths...)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func newRunCommand() *cobra.Command {
 			fmt.Printf("seed %d, directory %s\n", options.seed, options.directory)
 			optionalClaims, err := runLocalCluster(command.Context(), options, os.Stdout)
 			if err == nil {
-				err = judgeRecord([]string{filepath.Join(options.directory, recordFileName)}, optionalClaims)
+				err = checkRecord([]string{filepath.Join(options.directory, recordFileName)}, optionalClaims)
 			}
 			if err != nil {
 				return fmt.Errorf("%w\nthe record and the nodes' logs and data are in %s", err, options.directory)
@@ -156,7 +156,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "check RECORD [FAULTS...]", Short: "Check a record, together with files of faults that were injected from outside",
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error { return judgeRecord(paths, optionalClaims) },
+		RunE: func(_ *cobra.Command, paths []string) error { return checkRecord(paths, optionalClaims) },
 	}
 	command.Flags().StringSliceVar(&optionalClaims, "optional", nil, "the `CLAIMS` that may lack evidence; * matches any text")
 	return command

@@ -27,7 +27,7 @@ func getShortCheckRate() int {
 	return fullRate
 }
 
-// TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not judge them.
+// TestShortCheck runs the short scenarios at a low rate. It prints the measurements, but does not check them.
 func TestShortCheck(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the check starts ten node processes and takes about two minutes")

@@ -23,7 +23,7 @@ const (
 	previousFormatVersion = 2
 )
 
-// recordCommand records run. The checker judges its result, and the scenario continues.
+// recordCommand records run. The checker checks its result, and the scenario continues.
 func (j *injector) recordCommand(kind record.CommandKind, subject string, expected record.Expectation, run func() error) {
 	_ = j.writer.RecordCommand(kind, j.name+": "+subject, expected, run)
 }
@@ -116,8 +116,8 @@ func upgradeCluster(j *injector) {
 		time.Sleep(time.Second)
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)
-		j.runReleaseCommand(record.Activate, deployment, "deploy", j.programPath)
-		j.runReleaseCommand(record.Migrate, deployment, "deployment", "migrate", deployment)
+		j.runDeploymentCommand(record.Activate, deployment, "deploy", j.programPath)
+		j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment)
 		j.workload.MarkUpgraded()
 
 		node := j.cluster.Groups[j.group][j.getSlots()[1]]

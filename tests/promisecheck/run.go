@@ -48,7 +48,7 @@ func openSession(recordPath, feedAddress string) (*session, error) {
 	return &session{writer: writer, feed: priceFeed, feedServer: server}, nil
 }
 
-func (s *session) close() error { return errors.Join(s.feedServer.Close(), s.writer.Close()) }
+func (s *session) closeResources() error { return errors.Join(s.feedServer.Close(), s.writer.Close()) }
 
 // driveLoad deploys the program, generates load while injectFaults runs, records the final state and verifies
 // audit files. It returns the closed workload.
@@ -125,7 +125,7 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, session.close()) }()
+	defer func() { err = errors.Join(err, session.closeResources()) }()
 	nodes, err := cluster.Create(cluster.Options{
 		Directory: options.directory, Binary: options.binary, NodeBinary: nodeBinary,
 		ID: fmt.Sprintf("promise-check-%x", rand.Uint64()), GroupCount: groupCount, FeedAddress: session.feedServer.Addr,
@@ -206,5 +206,5 @@ func driveExternalCluster(ctx context.Context, options externalOptions, output i
 	if err == nil {
 		session.restoreBackups(ctx, load, clusterOperator, backups, output)
 	}
-	return errors.Join(err, session.close())
+	return errors.Join(err, session.closeResources())
 }

@@ -187,7 +187,7 @@ func rebootWithTwoOldDisks(j *injector) {
 	j.applyToSlots(slots[1:3], restore)
 }
 
-// rebootWithTwoEmptyDisks follows the documented procedure: the operator vouches for the other three.
+// rebootWithTwoEmptyDisks follows the documented procedure: the operator marks the other three as current.
 func rebootWithTwoEmptyDisks(j *injector) {
 	slots := j.getSlots()
 	j.recordFault(record.Crash, allSlots, func() { j.applyToSlots(slots, kill, reboot) }, func() {

@@ -42,8 +42,8 @@ type StoreConfig struct {
 	Logger              *slog.Logger
 }
 
-// state is an immutable version of a Store.
-type state struct {
+// storeVersion is an immutable version of a Store.
+type storeVersion struct {
 	entries map[string]*reprisev1.RegistryEntry
 	sorted  []*reprisev1.RegistryEntry
 	digest  []byte
@@ -58,7 +58,7 @@ type state struct {
 // and before each such report.
 type Store struct {
 	config   StoreConfig
-	state    atomic.Pointer[state]
+	state    atomic.Pointer[storeVersion]
 	isIntact atomic.Bool
 
 	// mutex serializes changes and their writes.
@@ -94,13 +94,13 @@ func OpenStore(config StoreConfig) (*Store, error) {
 
 func (s *Store) getDataPath() string { return filepath.Join(s.config.DataDirectory, FileName) }
 
-func newState(entries map[string]*reprisev1.RegistryEntry) *state {
+func newState(entries map[string]*reprisev1.RegistryEntry) *storeVersion {
 	sorted := slices.SortedFunc(maps.Values(entries), func(a, b *reprisev1.RegistryEntry) int { return strings.Compare(a.Name, b.Name) })
 	hash := sha256.New()
 	for _, entry := range sorted {
 		fmt.Fprintf(hash, "%q %d %q %d\n", entry.Name, entry.Revision, entry.Value, entry.ExpiryTimeMicros)
 	}
-	return &state{entries: entries, sorted: sorted, digest: hash.Sum(nil), replaced: make(chan struct{})}
+	return &storeVersion{entries: entries, sorted: sorted, digest: hash.Sum(nil), replaced: make(chan struct{})}
 }
 
 // compareEntries is a total order of the entries with one name.
@@ -170,7 +170,8 @@ func (s *Store) storeLocked() error {
 	return err
 }
 
-// MarkIntact records that the store has every acknowledged entry: after a synchronization, or because an operator vouches for its disk.
+// MarkIntact records that the store has every acknowledged entry: after a synchronization, or because an operator has
+// marked its disk as current.
 func (s *Store) MarkIntact() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

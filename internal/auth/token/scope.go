@@ -75,13 +75,13 @@ func ParseScope(text string) (Scope, error) {
 			scope.Limits[field] = pattern
 		}
 	}
-	if err := scope.validate(); err != nil {
+	if err := scope.validateFields(); err != nil {
 		return Scope{}, fmt.Errorf("scope %q: %w", text, err)
 	}
 	return scope, nil
 }
 
-func (s Scope) validate() error {
+func (s Scope) validateFields() error {
 	fields, isKnown := fieldsByAction[s.Action]
 	if !isKnown {
 		return fmt.Errorf("the action is %q, expected one of %q", s.Action, slices.Sorted(maps.Keys(fieldsByAction)))

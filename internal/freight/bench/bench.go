@@ -176,7 +176,7 @@ func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
 func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
 	latency := trial.Latency.Settlement
 	if b.Workload.WakeCount > 0 && len(trial.Bursts) > 0 {
-		latency = trial.Latency.Ordinary // A mass wake-up is judged by its effect on the other contracts.
+		latency = trial.Latency.Ordinary // A mass wake-up is measured by its effect on the other contracts.
 	}
 	return Result{
 		Version: resultVersion, Passed: trial.Passed && latency.Count > 0 && latency.P99 <= trace.NewTime(b.MaxP99), CheckPassed: trial.Passed,

@@ -11,7 +11,7 @@ import (
 // account collects everything that concerns one account.
 type account struct {
 	name    string
-	initial total
+	initial int128
 	final   finalBalance
 	// shipped and carried are the contracts with this shipper, and with this carrier and another shipper.
 	shipped, carried []int32
@@ -33,7 +33,7 @@ type posting struct {
 
 // balanceBounds bound a balance by the times that players observed. Debits are positive.
 type balanceBounds struct {
-	initial                                 total
+	initial                                 int128
 	acknowledgedCredits, acknowledgedDebits timeline
 	possibleCredits, possibleDebits         timeline
 }
@@ -106,7 +106,7 @@ func (c *checker) listPostings(account *account) (postings []posting, isComplete
 	return postings, true
 }
 
-func newBalanceBounds(initial total, postings []posting) *balanceBounds {
+func newBalanceBounds(initial int128, postings []posting) *balanceBounds {
 	bounds := &balanceBounds{initial: initial}
 	for _, posting := range postings {
 		if posting.amount > 0 {
@@ -126,7 +126,7 @@ func newBalanceBounds(initial total, postings []posting) *balanceBounds {
 // checkReservations checks that each refused reservation could have lacked funds, and that each
 // granted one could have had them.
 func (c *checker) checkReservations(account *account, bounds *balanceBounds) {
-	var suspendedEscrow total
+	var suspendedEscrow int128
 	var refused []int
 	for _, contractIndex := range account.shipped {
 		terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]

@@ -212,7 +212,7 @@ func TestNonIdempotentFeedAllowsOneRequest(t *testing.T) {
 func TestUnfinishedContractIsNoWrongAnswer(t *testing.T) {
 	decision := checkEditedRun(t, Options{}, true, `"committed","started_ms":5,"finished_ms":420,"payout":340,"timestamp":22`, `"suspended","started_ms":5`)
 	if decision.Passed || decision.HasWrongAnswer() {
-		t.Errorf("the verdict is %+v", decision)
+		t.Errorf("the decision is %+v", decision)
 	}
 }
 

@@ -30,7 +30,7 @@ func (c *checker) checkReadBounds(account *account, bounds *balanceBounds) {
 
 // snapshot is the state of an account after a prefix of its commits in timestamp order.
 type snapshot struct {
-	balance total
+	balance int128
 	// earliestAt is the earliest time at which the whole prefix could have committed.
 	earliestAt trace.Time
 	// supersededAt is the first time that a client knew a commit outside the prefix: by its

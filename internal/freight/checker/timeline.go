@@ -10,30 +10,30 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-// total is a 128-bit integer, because sums of int64 amounts can overflow.
-type total struct {
+// int128 is a 128-bit integer, because sums of int64 amounts can overflow.
+type int128 struct {
 	high int64
 	low  uint64
 }
 
-func newTotal(amount int64) total { return total{amount >> 63, uint64(amount)} }
+func newTotal(amount int64) int128 { return int128{amount >> 63, uint64(amount)} }
 
-func (t total) addTotal(other total) total {
+func (t int128) addTotal(other int128) int128 {
 	low, carry := bits.Add64(t.low, other.low, 0)
-	return total{t.high + other.high + int64(carry), low}
+	return int128{t.high + other.high + int64(carry), low}
 }
 
-func (t total) subtractTotal(other total) total {
+func (t int128) subtractTotal(other int128) int128 {
 	low, borrow := bits.Sub64(t.low, other.low, 0)
-	return total{t.high - other.high - int64(borrow), low}
+	return int128{t.high - other.high - int64(borrow), low}
 }
 
-func (t total) compareTo(amount int64) int {
+func (t int128) compareTo(amount int64) int {
 	other := newTotal(amount)
 	return cmp.Or(cmp.Compare(t.high, other.high), cmp.Compare(t.low, other.low))
 }
 
-func (t total) String() string {
+func (t int128) String() string {
 	value := new(big.Int).Lsh(big.NewInt(t.high), 64)
 	return value.Add(value, new(big.Int).SetUint64(t.low)).String()
 }
@@ -43,7 +43,7 @@ type timeline []timelinePoint
 
 type timelinePoint struct {
 	at     trace.Time
-	amount total
+	amount int128
 }
 
 func (t *timeline) addAmount(at trace.Time, amount int64) {
@@ -58,13 +58,13 @@ func (t timeline) accumulateAmounts() {
 }
 
 // sumBefore returns the sum of the amounts strictly before at.
-func (t timeline) sumBefore(at trace.Time) total {
+func (t timeline) sumBefore(at trace.Time) int128 {
 	count := sort.Search(len(t), func(index int) bool { return t[index].at >= at })
 	if count == 0 {
-		return total{}
+		return int128{}
 	}
 	return t[count-1].amount
 }
 
 // sumUntil also includes the amounts at that very time.
-func (t timeline) sumUntil(at trace.Time) total { return t.sumBefore(at + 1) }
+func (t timeline) sumUntil(at trace.Time) int128 { return t.sumBefore(at + 1) }

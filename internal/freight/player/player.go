@@ -47,7 +47,7 @@ type Player struct {
 	clock    trace.Clock
 	records  *recordTable
 	reads    *reader
-	progress progress
+	progress progressTracker
 
 	sentCount, answeredCount atomic.Int64
 	unansweredWriteCount     int

@@ -17,13 +17,13 @@ type Progress struct {
 	Latencies []trace.Time
 }
 
-type progress struct {
+type progressTracker struct {
 	startedCount atomic.Int64
 	mutex        sync.Mutex
 	current      Progress
 }
 
-func (p *progress) addOutcomes(commitLatencies []trace.Time, abortedCount int) {
+func (p *progressTracker) addOutcomes(commitLatencies []trace.Time, abortedCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.current.CommittedCount += len(commitLatencies)

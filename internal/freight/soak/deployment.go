@@ -48,8 +48,8 @@ func readNextExecutable(path string) ([]byte, error) {
 	return next, err
 }
 
-// deployNextRelease deploys and migrates while the load and the faults continue.
-func (s *soakRun) deployNextRelease(ctx context.Context) error {
+// deployNextVersion deploys and migrates while the load and the faults continue.
+func (s *soakRun) deployNextVersion(ctx context.Context) error {
 	startAt := trace.NewTime(s.Workload.Duration / 2)
 	if !s.clock.SleepUntil(ctx, startAt) {
 		return context.Cause(ctx)
@@ -78,7 +78,7 @@ func (s *soakRun) deployNextRelease(ctx context.Context) error {
 	return nil
 }
 
-// attemptDeployment reports whether every open transaction is on the next release afterwards.
+// attemptDeployment reports whether every open transaction is on the next deployment afterwards.
 func (s *soakRun) attemptDeployment(ctx context.Context, deployment *Deployment) (isComplete bool, err error) {
 	cluster := s.environment.GetClient()
 	if deployment.ID == "" {
@@ -106,7 +106,7 @@ func (s *soakRun) attemptDeployment(ctx context.Context, deployment *Deployment)
 	return err == nil, err
 }
 
-// verifySuspendedSettled requires that the suspended contracts have committed, and the first one on the next release.
+// verifySuspendedSettled requires that the suspended contracts have committed, and the first one on the next deployment.
 // The check of their trace alone would also accept a legitimate abort.
 func (s *soakRun) verifySuspendedSettled(ctx context.Context, index *trace.Index) error {
 	if counts := s.report.SuspendedOutcomeCounts; counts[observation.Committed] != s.Workload.Suspended && len(s.Environment.FeedArguments) == 0 {

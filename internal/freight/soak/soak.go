@@ -83,7 +83,7 @@ func (s *soakRun) runTasks(ctx context.Context) error {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.playIntervals(taskContext) })
 	tasks.Go(func() error { return s.applyFaults(taskContext) })
-	tasks.Go(func() error { return s.deployNextRelease(taskContext) })
+	tasks.Go(func() error { return s.deployNextVersion(taskContext) })
 	err = tasks.Wait()
 	if err != nil {
 		return err

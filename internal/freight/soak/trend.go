@@ -18,7 +18,7 @@ type Trend struct {
 	// Thirds holds the median of the intervals in each third.
 	Thirds        [3]float64 `json:"thirds"`
 	GrowthPercent float64    `json:"growth_percent"`
-	// LimitPercent is absent for a quantity that is not judged.
+	// LimitPercent is absent for a quantity that is not checked.
 	LimitPercent float64 `json:"limit_percent,omitzero"`
 	IsGrowing    bool    `json:"exceeds_limit"`
 }

@@ -33,7 +33,7 @@ func (l *link) raiseGeneration(generation int64) (highest int64) {
 	l.minGeneration = max(l.minGeneration, generation)
 	for _, open := range []*connection{l.dialed, l.accepted} {
 		if open != nil && open.generation < l.minGeneration {
-			open.close()
+			open.closeSocket()
 		}
 	}
 	return l.minGeneration

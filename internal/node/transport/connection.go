@@ -28,8 +28,8 @@ type connection struct {
 	cancel context.CancelFunc
 }
 
-// close closes the socket and not the TLS session, whose closing alert could block.
-func (c *connection) close() {
+// closeSocket closes the socket and not the TLS session, whose closing alert could block.
+func (c *connection) closeSocket() {
 	c.cancel()
 	c.socket.Close()
 }
@@ -46,7 +46,7 @@ func (c *connection) writeWithoutBlocking(buffer []byte) (writtenBytes int) {
 func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(net.Conn) (hello, error)) (*connection, error) {
 	c := &connection{stream: socket, socket: socket}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
-	context.AfterFunc(c.ctx, c.close)
+	context.AfterFunc(c.ctx, c.closeSocket)
 	raw, err := configureSocket(socket)
 	if t.config.TLS == nil {
 		c.raw = raw
@@ -64,7 +64,7 @@ func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, e
 		err = socket.SetDeadline(time.Time{})
 	}
 	if err != nil {
-		c.close()
+		c.closeSocket()
 		return nil, err
 	}
 	return c, nil

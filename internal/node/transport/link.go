@@ -165,11 +165,11 @@ func (l *link) attachAccepted(accepted *connection) {
 // connection, so it has abandoned the one that added replaces.
 func (l *link) attachLocked(field **connection, added *connection) {
 	if added.generation < l.minGeneration {
-		added.close()
+		added.closeSocket()
 		return
 	}
 	if *field != nil {
-		(*field).close()
+		(*field).closeSocket()
 	}
 	*field, l.isDialedNewer = added, field == &l.dialed
 	l.transport.goroutines.Go(func() { l.detachConnection(added, l.readFrames(added)) })
@@ -183,7 +183,7 @@ func (l *link) detachConnection(failed *connection, cause error) {
 		l.accepted = nil
 	}
 	l.mutex.Unlock()
-	failed.close()
+	failed.closeSocket()
 	if errors.Is(cause, errProtocol) {
 		l.transport.logWarning("closed a peer connection", "peer", l.peer.String(), "error", cause)
 	} else {
@@ -209,8 +209,8 @@ func (l *link) readFrames(source *connection) error {
 	return net.ErrClosed
 }
 
-// close keeps flush from starting goroutines. The transport's context closes the connections.
-func (l *link) close() {
+// markClosed keeps flush from starting goroutines. The transport's context closes the connections.
+func (l *link) markClosed() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.isClosed = true

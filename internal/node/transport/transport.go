@@ -171,7 +171,7 @@ func (t *Transport) Close() error {
 	t.cancel()
 	err := t.config.Listener.Close()
 	for index := range t.links {
-		t.links[index].close()
+		t.links[index].markClosed()
 	}
 	t.goroutines.Wait()
 	if errors.Is(err, net.ErrClosed) {

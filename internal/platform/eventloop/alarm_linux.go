@@ -40,4 +40,4 @@ func (a *alarm) setDelay(delay time.Duration) {
 	}
 }
 
-func (a *alarm) close() { a.file.Close() }
+func (a *alarm) closeTimer() { a.file.Close() }

@@ -17,4 +17,4 @@ func newAlarm(onExpiry func()) (*alarm, error) {
 // set replaces the pending expiry.
 func (a *alarm) setDelay(delay time.Duration) { a.timer.Reset(delay) }
 
-func (a *alarm) close() { a.timer.Stop() }
+func (a *alarm) closeTimer() { a.timer.Stop() }

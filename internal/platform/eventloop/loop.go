@@ -101,9 +101,9 @@ func (l *Loop) Run(ctx context.Context, flush func()) error {
 	}
 	l.Restart(l.runBatches(ctx, flush))
 	l.timers = nil
-	l.callbacks.close()
+	l.callbacks.closeQueue()
 	for _, jobs := range l.jobs {
-		jobs.close()
+		jobs.closeQueue()
 	}
 	close(l.done)
 	workers.Wait()
@@ -115,7 +115,7 @@ func (l *Loop) runBatches(ctx context.Context, flush func()) error {
 	if err != nil {
 		return err
 	}
-	defer alarm.close()
+	defer alarm.closeTimer()
 	defer platform.RestartOnDamagedMemory(l)
 	defer context.AfterFunc(ctx, l.callbacks.wakeConsumer)()
 	for !l.IsStopped() && ctx.Err() == nil {

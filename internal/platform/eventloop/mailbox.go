@@ -48,8 +48,8 @@ func (m *mailbox[Item]) takeItems() []Item {
 	return m.batch
 }
 
-// close drops all items and wakes the consumer.
-func (m *mailbox[Item]) close() {
+// closeQueue drops all items and wakes the consumer.
+func (m *mailbox[Item]) closeQueue() {
 	m.mutex.Lock()
 	m.items, m.isClosed = nil, true
 	m.mutex.Unlock()

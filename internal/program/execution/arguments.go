@@ -74,9 +74,9 @@ func ConvertDuration(field string, duration time.Duration) (int64, error) {
 func (e *Execution) EncodePayload(field string, value any) []byte {
 	data, err := payload.Marshal(value)
 	if err != nil {
-		e.Require(Errorf(abortcode.InvalidArgument, "cannot encode the %s: %w", field, err))
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "cannot encode the %s: %w", field, err))
 	}
-	e.Require(CheckPayloadSize(field, data))
+	e.RequireNoError(CheckPayloadSize(field, data))
 	return data
 }
 
@@ -85,7 +85,7 @@ func (e *Execution) EncodePayload(field string, value any) []byte {
 func EncodeDecodablePayload[T any](e *Execution, field string, value T) []byte {
 	data := e.EncodePayload(field, value)
 	if err := payload.Unmarshal(data, new(T)); err != nil {
-		e.Require(Errorf(abortcode.InvalidArgument, "the %s does not decode from its own encoding: %w", field, err))
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "the %s does not decode from its own encoding: %w", field, err))
 	}
 	return data
 }

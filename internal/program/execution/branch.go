@@ -39,12 +39,12 @@ func (b *branch) hasChildren() bool { return b.children != nil && b.children.Len
 
 // Go starts a child of the current branch, unless an earlier child has failed since the last Wait.
 func (e *Execution) Go(body func() error) {
-	e.Require(nil)
+	e.requireActive()
 	parent := e.current
 	if parent.childError != nil {
 		return
 	}
-	e.Require(CheckLimit("number of live branches", e.branchCount+1, "MaxOperations", limits.MaxOperations))
+	e.RequireNoError(CheckLimit("number of live branches", e.branchCount+1, "MaxOperations", limits.MaxOperations))
 	if parent.children == nil {
 		parent.children = list.New()
 	}
@@ -56,7 +56,7 @@ func (e *Execution) Go(body func() error) {
 
 // Wait blocks until the current branch has no children, and returns their first error.
 func (e *Execution) Wait() error {
-	e.Require(nil)
+	e.requireActive()
 	parent := e.current
 	if parent.hasChildren() {
 		parent.waitsForChildren = true

@@ -77,7 +77,7 @@ func (p *coroutinePool) resumeCoroutine(c *coroutine) (ended bool) {
 	return true
 }
 
-func (p *coroutinePool) close() {
+func (p *coroutinePool) stopCoroutines() {
 	for _, c := range p.idle {
 		c.stop()
 	}

@@ -43,16 +43,16 @@ type effectSet struct {
 	lockedEntries map[string]*lockedEntry
 }
 
-// Credit adds amount, which is not negative, to the counter at address at commit.
+// CreditCounter adds amount, which is not negative, to the counter at address at commit.
 // After an error nothing has changed.
-func (e *Execution) Credit(address []byte, amount int64) error {
+func (e *Execution) CreditCounter(address []byte, amount int64) error {
 	return addChecked(&e.getCounterChange(address).credit, amount, address)
 }
 
-// Debit subtracts amount, which a reservation covers, from the counter at address at commit.
+// DebitCounter subtracts amount, which a reservation covers, from the counter at address at commit.
 // The reservations on one address never exceed its value, so an overflow aborts the transaction.
-func (e *Execution) Debit(address []byte, amount int64) {
-	e.Require(addChecked(&e.getCounterChange(address).debit, amount, address))
+func (e *Execution) DebitCounter(address []byte, amount int64) {
+	e.RequireNoError(addChecked(&e.getCounterChange(address).debit, amount, address))
 }
 
 func addChecked(sum *int64, amount int64, address []byte) error {
@@ -65,7 +65,7 @@ func addChecked(sum *int64, amount int64, address []byte) error {
 }
 
 func (e *Execution) getCounterChange(address []byte) *counterChange {
-	e.Require(nil)
+	e.requireActive()
 	set := &e.effects
 	if set.counterIndexes == nil {
 		for index := range set.counters {
@@ -92,8 +92,8 @@ func (e *Execution) getCounterChange(address []byte) *counterChange {
 	return &set.counters[len(set.counters)-1]
 }
 
-// Emit adds a write, a message or a start. A message without an ID gets one at commit.
-func (e *Execution) Emit(effect *programpb.Effect) {
+// AddEffect adds a write, a message or a start. A message without an ID gets one at commit.
+func (e *Execution) AddEffect(effect *programpb.Effect) {
 	e.checkEffectCount()
 	e.addBufferedBytes(effect.SizeVT())
 	e.effects.others = append(e.effects.others, effect)
@@ -102,13 +102,13 @@ func (e *Execution) Emit(effect *programpb.Effect) {
 // checkEffectCount aborts the execution unless there is room for one more effect.
 func (e *Execution) checkEffectCount() {
 	effectCount := len(e.effects.counters) + len(e.effects.others) + 1
-	e.Require(CheckLimit("number of effects", effectCount, "MaxEffects", limits.MaxEffects))
+	e.RequireNoError(CheckLimit("number of effects", effectCount, "MaxEffects", limits.MaxEffects))
 }
 
 func (e *Execution) addBufferedBytes(byteCount int) {
 	e.effects.bufferedBytes += byteCount
 	if e.effects.bufferedBytes > maxBufferedEffectBytes {
-		e.Require(CheckLimit(effectBytesSubject, e.effects.bufferedBytes, "MaxEffectBytes", limits.MaxEffectBytes))
+		e.RequireNoError(CheckLimit(effectBytesSubject, e.effects.bufferedBytes, "MaxEffectBytes", limits.MaxEffectBytes))
 	}
 }
 

@@ -14,16 +14,16 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 )
 
-type state uint8
+type executionState uint8
 
 const (
-	stateDecoding  state = iota // The input is being decoded and validated.
-	stateRunning                // The only state in which a program may call the SDK.
-	stateSuspended              // Every branch is blocked and the record is exhausted.
-	stateCommitted              // The program returned a result.
-	stateAborted                // errorCode is set.
-	stateHeld                   // The program panicked after HoldOnPanic.
-	stateRejected               // The input is invalid; errorMessage says why.
+	stateDecoding  executionState = iota // The input is being decoded and validated.
+	stateRunning                         // The only state in which a program may call the SDK.
+	stateSuspended                       // Every branch is blocked and the record is exhausted.
+	stateCommitted                       // The program returned a result.
+	stateAborted                         // errorCode is set.
+	stateHeld                            // The program panicked after HoldOnPanic.
+	stateRejected                        // The input is invalid; errorMessage says why.
 )
 
 // unwinding is the panic value that unwinds a branch that must not continue. A program sees its text
@@ -35,13 +35,13 @@ func (unwinding) Error() string { return "reprise: the execution of this Tx has 
 // Execution is one run of a program.
 //
 // Invariant: outside stateRunning, and in a cancelled branch, every method that a program can reach
-// calls Require first and therefore panics before it changes anything. That is why deferred calls
+// calls requireActive first and therefore panics before it changes anything. That is why deferred calls
 // and recover cannot emit an operation or an effect while the stack unwinds.
 type Execution struct {
 	workspace *workspace
 	// handle is the program's only pointer to the execution, and also identifies this use of it.
 	handle **Execution
-	state  state
+	state  executionState
 	// transactionID may alias the task until ownsTransactionID is set.
 	transactionID     string
 	ownsTransactionID bool
@@ -110,7 +110,7 @@ func (e *Execution) resetState() {
 // GetID returns the transaction ID.
 func (e *Execution) GetID() string {
 	if !e.ownsTransactionID {
-		e.Require(nil)
+		e.requireActive()
 		e.transactionID, e.ownsTransactionID = strings.Clone(e.transactionID), true
 	}
 	return e.transactionID
@@ -118,22 +118,27 @@ func (e *Execution) GetID() string {
 
 // DisableCancellation makes the engine refuse to cancel the transaction from this step on.
 func (e *Execution) DisableCancellation() {
-	e.Require(nil)
+	e.requireActive()
 	e.cancellationDisabled = true
 }
 
 // HoldOnPanic makes a later panic hold the transaction instead of aborting it.
 func (e *Execution) HoldOnPanic() {
-	e.Require(nil)
+	e.requireActive()
 	e.holdOnPanic = true
 }
 
-// Require returns only if err is nil and the current branch may continue. Otherwise it unwinds the
-// branch, and an err aborts the transaction with its code.
-func (e *Execution) Require(err error) {
+// requireActive unwinds the current branch unless it may continue.
+func (e *Execution) requireActive() {
 	if !e.isActive() {
 		panic(unwinding{})
 	}
+}
+
+// RequireNoError returns only if err is nil and the current branch may continue. Otherwise it unwinds the
+// branch, and an err aborts the transaction with its code.
+func (e *Execution) RequireNoError(err error) {
+	e.requireActive()
 	if err != nil {
 		e.abortWithError(err)
 		panic(unwinding{})

@@ -13,15 +13,15 @@ type lockedEntry struct {
 	write *programpb.Effect
 }
 
-// Lock locks the map entry at address unless the transaction already holds a sufficient lock, and
+// LockEntry locks the map entry at address unless the transaction already holds a sufficient lock, and
 // returns its value including the transaction's own writes. timeout is in microseconds. If the lock is
 // refused, detail is empty for a timeout, and otherwise names the cause.
-func (e *Execution) Lock(address []byte, exclusive bool, timeout int64) (value []byte, granted bool, detail string) {
-	e.Require(nil)
+func (e *Execution) LockEntry(address []byte, exclusive bool, timeout int64) (value []byte, granted bool, detail string) {
+	e.requireActive()
 	if entry := e.effects.lockedEntries[string(address)]; entry != nil && (entry.exclusive || !exclusive) {
 		return entry.value, true, ""
 	}
-	choice := e.Await(&programpb.Operation{
+	choice := e.AwaitChoice(&programpb.Operation{
 		Kind: programpb.OperationKind_OPERATION_KIND_LOCK, Address: address, Exclusive: exclusive, Timeout: timeout,
 	})
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
@@ -42,11 +42,11 @@ func (e *Execution) Lock(address []byte, exclusive bool, timeout int64) (value [
 
 // Write replaces the value of an entry that Lock has granted exclusively. An empty value deletes.
 func (e *Execution) Write(address, value []byte) {
-	e.Require(nil)
+	e.requireActive()
 	entry := e.effects.lockedEntries[string(address)]
 	if entry.write == nil {
 		entry.write = &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_WRITE, Address: address}
-		e.Emit(entry.write)
+		e.AddEffect(entry.write)
 	}
 	e.addBufferedBytes(len(value) - len(entry.write.Value))
 	entry.value, entry.write.Value = value, value

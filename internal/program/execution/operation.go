@@ -27,9 +27,9 @@ type operation struct {
 	cancelled bool
 }
 
-// Await issues request and returns its answer, which is valid until the next call of the execution.
+// AwaitChoice issues request and returns its answer, which is valid until the next call of the execution.
 // Its status is one that the kind of request permits.
-func (e *Execution) Await(request *programpb.Operation) *programpb.Choice {
+func (e *Execution) AwaitChoice(request *programpb.Operation) *programpb.Choice {
 	e.issueOperation(request, e.current)
 	e.blockBranch()
 	return &e.workspace.choice
@@ -37,7 +37,7 @@ func (e *Execution) Await(request *programpb.Operation) *programpb.Choice {
 
 // GetRandom returns the generator that all branches share. The first call issues the RANDOM operation.
 func (e *Execution) GetRandom() *rand.Rand {
-	e.Require(nil)
+	e.requireActive()
 	if e.random == nil {
 		if e.randomWaiters == nil {
 			e.issueOperation(&programpb.Operation{Kind: programpb.OperationKind_OPERATION_KIND_RANDOM}, nil)
@@ -51,7 +51,7 @@ func (e *Execution) GetRandom() *rand.Rand {
 // issueOperation assigns the next ID to request, and adds it to the step unless the engine knows it.
 func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch) {
 	id := len(e.operations)
-	e.Require(CheckLimit("number of operations", id+1, "MaxOperations", limits.MaxOperations))
+	e.RequireNoError(CheckLimit("number of operations", id+1, "MaxOperations", limits.MaxOperations))
 	w := e.workspace
 	// The digest omits ContinuedOperation, which the records of worker protocol 1 do not have.
 	continuedOperation := request.ContinuedOperation

@@ -25,7 +25,7 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 		RecordReading(e, inputValue, "", encodedInput, input, nil)
 		e.state = stateRunning
 		result, err := function(e, input)
-		e.Require(cmp.Or(err, e.main.childError))
+		e.RequireNoError(cmp.Or(err, e.main.childError))
 		e.commitResult(e.EncodePayload("result", result))
 	}}
 }

@@ -29,8 +29,8 @@ var registry = struct {
 	declarations map[declarationKey][]messageType
 }{declarations: map[declarationKey][]messageType{}}
 
-// Declare lists a counter, map or endpoint in the manifest. It panics if name is invalid.
-func Declare(kind keyspace.Kind, name string) {
+// DeclareName lists a counter, map or endpoint in the manifest. It panics if name is invalid.
+func DeclareName(kind keyspace.Kind, name string) {
 	requireName(name)
 	registry.Lock()
 	defer registry.Unlock()

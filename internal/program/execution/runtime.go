@@ -40,7 +40,7 @@ func NewRuntime(programs ...Program) *Runtime {
 		mutex.Lock()
 		defer mutex.Unlock()
 		w.cache.evictEntries(0)
-		w.coroutines.close()
+		w.coroutines.stopCoroutines()
 	}, r.workspace)
 	return r
 }

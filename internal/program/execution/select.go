@@ -63,9 +63,9 @@ func (e *Execution) NewPrivateChannel() *PrivateChannel { return &PrivateChannel
 // Send hands value to the branch that has waited longest, or buffers it. It never blocks.
 func (c *PrivateChannel) Send(value any) {
 	e := *c.owner
-	e.Require(nil)
+	e.requireActive()
 	if c.waiters.Len() == 0 {
-		e.Require(CheckLimit("number of values in a private channel", len(c.values)+1, "MaxOperations", limits.MaxOperations))
+		e.RequireNoError(CheckLimit("number of values in a private channel", len(c.values)+1, "MaxOperations", limits.MaxOperations))
 		c.values = append(c.values, value)
 		return
 	}
@@ -100,7 +100,7 @@ func (e *Execution) Select(cases []Case) int {
 			return timeoutIndex
 		case timedOut || uint(index) >= uint(len(cases)) || cases[index].Address == nil:
 			e.recordMismatch(e.deliveredCount-1, fmt.Errorf("operation %d has no case for status %v and case_index %d", choice.Operation, choice.Status, index))
-			e.Require(nil)
+			e.requireActive()
 		}
 		e.advanceTopicSequence(cases[index].Address, choice.Number)
 		continuedOperation = choice.Operation + 1
@@ -117,14 +117,14 @@ func (e *Execution) Select(cases []Case) int {
 
 func (e *Execution) checkCases(cases []Case) {
 	if len(cases) == 0 {
-		e.Require(Errorf(abortcode.InvalidArgument, "Select has no case"))
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "Select has no case"))
 	}
-	e.Require(CheckLimit("number of Select cases", len(cases), "MaxSelectCases", limits.MaxSelectCases))
+	e.RequireNoError(CheckLimit("number of Select cases", len(cases), "MaxSelectCases", limits.MaxSelectCases))
 	for index := range cases {
 		c := &cases[index]
-		e.Require(c.Err)
+		e.RequireNoError(c.Err)
 		if c.Address == nil && c.Timeout == 0 && (c.Private == nil || c.Private.owner != e.handle) {
-			e.Require(Errorf(abortcode.InvalidArgument, "Select case %d is uninitialized or belongs to another execution", index))
+			e.RequireNoError(Errorf(abortcode.InvalidArgument, "Select case %d is uninitialized or belongs to another execution", index))
 		}
 	}
 }

@@ -67,9 +67,9 @@ func (c Config) applyDefaults() Config {
 }
 
 // getSettings returns the limits of a worker that executes one task alone, or several tasks.
-func (c Config) getSettings(alone bool) protocol.Settings {
+func (c Config) getSettings(isSingleTask bool) protocol.Settings {
 	settings := protocol.Settings{TimeLimit: c.CPULimit, MemoryLimitBytes: c.MemoryLimitBytes, StackLimitBytes: c.StackLimitBytes}
-	if !alone {
+	if !isSingleTask {
 		settings.TimeLimit /= sharedTimeDivisor
 	}
 	return settings

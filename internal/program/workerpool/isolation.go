@@ -10,8 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
 
-// maxAloneAttempts bounds how often a task runs alone while its workers are killed from outside.
-const maxAloneAttempts = 5
+// maxIsolatedAttempts bounds how often a task runs alone while its workers are killed from outside.
+const maxIsolatedAttempts = 5
 
 // unansweredTask is a task of an interrupted job.
 type unansweredTask struct {
@@ -63,7 +63,7 @@ func (p *Pool) classifyIsolatedExitLocked(j *job, exit exitReport) {
 		return
 	}
 	j.attemptCount++
-	if j.attemptCount == maxAloneAttempts {
+	if j.attemptCount == maxIsolatedAttempts {
 		p.failIsolatedJobLocked(j, fmt.Errorf(
 			"%d workers in a row ended for a reason outside their task, the last with: %s",
 			j.attemptCount, exit.description))

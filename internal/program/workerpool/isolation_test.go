@@ -118,7 +118,7 @@ func TestRepeatedKillsFailBatchWithoutFailureCode(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, stableConfig)
 	parts, markerPath, _ := h.startIsolatedTask()
-	for index := range maxAloneAttempts {
+	for index := range maxIsolatedAttempts {
 		h.sendSignal(h.waitForRun(markerPath, 3+index), syscall.SIGKILL)
 	}
 	h.waitUntil("the batch fails", func() bool { return len(*parts) == 2 && strings.Contains((*parts)[1], "signal: killed") })
@@ -137,10 +137,10 @@ func TestStoppedTimeIsNotChargedToTask(t *testing.T) {
 	markerPath := filepath.Join(t.TempDir(), "marker")
 	call := h.submitTasks(h.newTask("compute", faultyInput{Text: "600ms", MarkerPath: markerPath}))
 	// On a very slow machine the task may finish before the signal, which leaves the outcome the same.
-	aloneID := h.waitForRun(markerPath, 2)
-	if syscall.Kill(aloneID, syscall.SIGSTOP) == nil {
+	isolatedID := h.waitForRun(markerPath, 2)
+	if syscall.Kill(isolatedID, syscall.SIGSTOP) == nil {
 		time.Sleep(1500 * time.Millisecond)
-		_ = syscall.Kill(aloneID, syscall.SIGCONT)
+		_ = syscall.Kill(isolatedID, syscall.SIGCONT)
 	}
 	h.requireOutcomes(call, "600ms")
 }

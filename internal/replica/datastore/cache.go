@@ -13,8 +13,8 @@ const maxRecentSlots = 1 << 16
 // slot, its position in the eviction queue and allocation rounding.
 const itemOverheadBytes = 136
 
-// item is the current value of an address. A nil value records that the address is absent.
-type item struct {
+// cacheItem is the current value of an address. A nil value records that the address is absent.
+type cacheItem struct {
 	address string
 	// value is immutable; setValue replaces it.
 	value []byte
@@ -28,20 +28,20 @@ type item struct {
 	isQueued     bool
 }
 
-func (i *item) getSize() int { return itemOverheadBytes + len(i.address) + len(i.value) }
+func (i *cacheItem) getSize() int { return itemOverheadBytes + len(i.address) + len(i.value) }
 
 // cache evicts by the second-chance algorithm. It never iterates over its map.
 type cache struct {
-	items map[string]*item
+	items map[string]*cacheItem
 	// recent is a direct-mapped index of some of the items. Unlike the map, it can be prefetched. Its length is a
 	// power of two.
-	recent []*item
+	recent []*cacheItem
 	// evictionQueue contains the items with isQueued set, which include every item without a batch.
-	evictionQueue []*item
+	evictionQueue []*cacheItem
 	sizeBytes     int
 }
 
-func (c *cache) getItem(address []byte, addressHash uint64) *item {
+func (c *cache) getItem(address []byte, addressHash uint64) *cacheItem {
 	slot := c.getRecentSlot(addressHash)
 	cached := *slot
 	if cached == nil || cached.address != string(address) {
@@ -55,13 +55,13 @@ func (c *cache) getItem(address []byte, addressHash uint64) *item {
 	return cached
 }
 
-func (c *cache) getRecentSlot(addressHash uint64) **item {
+func (c *cache) getRecentSlot(addressHash uint64) **cacheItem {
 	return &c.recent[addressHash&uint64(len(c.recent)-1)]
 }
 
 // Prefetch loads the cached values of addresses into the processor's cache. It affects no result.
 func (s *Store) Prefetch(addresses [][]byte) {
-	var storage [128]**item
+	var storage [128]**cacheItem
 	slots := storage[:min(len(addresses), len(storage))]
 	for i := range slots {
 		slots[i] = s.cache.getRecentSlot(xxh3.Hash(addresses[i]))
@@ -78,18 +78,18 @@ func (s *Store) Prefetch(addresses [][]byte) {
 	}
 }
 
-func (c *cache) addItem(address string, value []byte) *item {
-	added := &item{address: address, value: value, hash: hashItem(xxh3.HashString(address), value)}
+func (c *cache) addItem(address string, value []byte) *cacheItem {
+	added := &cacheItem{address: address, value: value, hash: hashItem(xxh3.HashString(address), value)}
 	c.items[address] = added
 	if 4*len(c.items) > len(c.recent) && len(c.recent) < maxRecentSlots {
-		c.recent = make([]*item, 2*len(c.recent))
+		c.recent = make([]*cacheItem, 2*len(c.recent))
 	}
 	c.sizeBytes += added.getSize()
 	c.enqueueItem(added)
 	return added
 }
 
-func (c *cache) setValue(cached *item, value []byte, hash uint64) {
+func (c *cache) setValue(cached *cacheItem, value []byte, hash uint64) {
 	c.sizeBytes += len(value) - len(cached.value)
 	cached.value, cached.hash = nil, hash
 	if len(value) > 0 {
@@ -98,7 +98,7 @@ func (c *cache) setValue(cached *item, value []byte, hash uint64) {
 	}
 }
 
-func (c *cache) enqueueItem(cached *item) {
+func (c *cache) enqueueItem(cached *cacheItem) {
 	if !cached.isQueued {
 		cached.isQueued = true
 		c.evictionQueue = append(c.evictionQueue, cached)

@@ -29,7 +29,7 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	s := &Store{
 		config:    config,
 		directory: directory,
-		cache:     cache{items: map[string]*item{}, recent: make([]*item, 1)},
+		cache:     cache{items: map[string]*cacheItem{}, recent: make([]*cacheItem, 1)},
 		writeback: writeback{open: &batch{}},
 	}
 	if checkpointDirectory == "" {

@@ -85,7 +85,7 @@ func (s *Store) GetHash() uint64 { return s.hash }
 func (s *Store) Err() error { return s.err }
 
 // getItem returns the cached item of address, reading it if necessary. It returns nil after an error.
-func (s *Store) getItem(address []byte) *item {
+func (s *Store) getItem(address []byte) *cacheItem {
 	addressHash := xxh3.Hash(address)
 	if cached := s.cache.getItem(address, addressHash); cached != nil {
 		cached.verifyValue(addressHash)
@@ -105,7 +105,7 @@ func (s *Store) getItem(address []byte) *item {
 }
 
 // verifyValue panics with platform.ErrDamagedMemory if the value has changed in place.
-func (i *item) verifyValue(addressHash uint64) {
+func (i *cacheItem) verifyValue(addressHash uint64) {
 	if hashItem(addressHash, i.value) != i.hash {
 		panic(newDamageError(i.address))
 	}

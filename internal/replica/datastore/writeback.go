@@ -25,7 +25,7 @@ var ErrClosed = errors.New("data store is closed")
 
 // change is the value that an item had when its batch was sealed.
 type change struct {
-	item  *item
+	item  *cacheItem
 	value []byte
 	hash  uint64
 }
@@ -61,7 +61,7 @@ func (s *Store) Checkpoint(directory string, done func(error)) {
 // only briefly, unless the disk is full or stalled; the caller bounds it by admission control.
 func (s *Store) GetBacklogBytes() int { return s.writeback.sealedBytes }
 
-func (s *Store) markDirty(cached *item, growthBytes int) {
+func (s *Store) markDirty(cached *cacheItem, growthBytes int) {
 	open, latest := s.writeback.open, change{cached, cached.value, cached.hash}
 	if cached.batch == open {
 		open.sizeBytes += growthBytes
@@ -162,7 +162,7 @@ func writeChanges(database kv.Database, changes []change) error {
 	mutations := make([]kv.Mutation, len(changes))
 	for index, change := range changes {
 		address := change.item.address
-		// Once the item is evicted, the database's value would pass for sound.
+		// Once the item is evicted, the database's value would be taken as valid.
 		if hashItem(xxh3.HashString(address), change.value) != change.hash {
 			return newDamageError(address)
 		}

@@ -252,7 +252,7 @@ func (s *Store) serveRequest(from platform.NodeID, request *backfillpb.Request) 
 	})
 }
 
-func encodeBlockList(blocks view, firstSequence, lastSequence uint64) ([]byte, error) {
+func encodeBlockList(blocks blockView, firstSequence, lastSequence uint64) ([]byte, error) {
 	var list backfillpb.BlockList
 	for sequence, sizeBytes := lastSequence, 0; sequence >= firstSequence; sequence-- {
 		encoded, err := blocks.readBlock(sequence, true)

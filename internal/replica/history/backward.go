@@ -15,7 +15,7 @@ func (s *Store) ReadBlocksBackward(lastSequence uint64, needsAudits func(*histor
 	lastSequence = min(lastSequence, s.position)
 	var result []*historypb.Block
 	s.startQuery(s.checkComplete(), query{
-		runStep: func(blocks view) (bool, error) {
+		runStep: func(blocks blockView) (bool, error) {
 			byteCount := 0
 			for sequence := lastSequence; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
 				encoded, err := blocks.readBlock(sequence, false)

@@ -38,7 +38,7 @@ type Receipt struct {
 // query is a call of FindOutcomes or ReadBlocks.
 type query struct {
 	// runStep runs in a job, repeatedly until it is finished or fails.
-	runStep func(view) (isFinished bool, err error)
+	runStep func(blockView) (isFinished bool, err error)
 	done    func(error)
 }
 
@@ -74,7 +74,7 @@ func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry,
 	entries := make([]Entry, len(ids))
 	start := 0
 	s.startQuery(s.checkComplete(), query{
-		runStep: func(blocks view) (bool, error) {
+		runStep: func(blocks blockView) (bool, error) {
 			end := min(start+maxIDsPerStep, len(ids))
 			err := s.reader.querySearcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
 			start = end
@@ -100,7 +100,7 @@ func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool
 	}
 	var result []*historypb.Block
 	s.startQuery(refusal, query{
-		runStep: func(blocks view) (bool, error) {
+		runStep: func(blocks blockView) (bool, error) {
 			for sequence := afterSequence + 1; isFound && sequence <= available.Last && (maxBytes > 0 || result == nil); sequence++ {
 				encoded, err := blocks.readBlock(sequence, includeAudit)
 				if err != nil {

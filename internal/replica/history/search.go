@@ -27,14 +27,14 @@ type searcher struct {
 	matches []hashindex.Match
 }
 
-// candidates are the keys of a query that one block may contain, sorted by hash.
-type candidates struct {
+// candidateKeys are the keys of a query that one block may contain, sorted by hash.
+type candidateKeys struct {
 	hashes  []uint64
 	matches []hashindex.Match
 }
 
 // findHash returns the candidates with the given hash.
-func (c candidates) findHash(hash uint64) []hashindex.Match {
+func (c candidateKeys) findHash(hash uint64) []hashindex.Match {
 	start := sort.Search(len(c.matches), func(index int) bool { return c.hashes[c.matches[index].QueryIndex] >= hash })
 	end := start
 	for end < len(c.matches) && c.hashes[c.matches[end].QueryIndex] == hash {
@@ -43,10 +43,10 @@ func (c candidates) findHash(hash uint64) []hashindex.Match {
 	return c.matches[start:end]
 }
 
-func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte, now int64) ([]bool, []Receipt, error) {
+func (r *searcher) checkExistence(blocks blockView, ids []string, digests [][16]byte, now int64) ([]bool, []Receipt, error) {
 	r.setQuery(ids, digests)
 	exists, receipts := make([]bool, len(ids)), make([]Receipt, len(digests))
-	err := r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
+	err := r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidateKeys) error {
 		_, err := visitBlock(sequence, summary, blockVisitor{
 			visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
 				for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
@@ -74,14 +74,14 @@ func (r *searcher) checkExistence(blocks view, ids []string, digests [][16]byte,
 }
 
 // findOutcomes fills results with copies, so that they do not keep whole blocks in memory.
-func (r *searcher) findOutcomes(blocks view, ids []string, includeAudit bool, results []Entry) error {
+func (r *searcher) findOutcomes(blocks blockView, ids []string, includeAudit bool, results []Entry) error {
 	type location struct {
 		queryIndex, outcomeIndex int
 		encodedOutcome           []byte
 	}
 	var locations []location
 	r.setQuery(ids, nil)
-	return r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidates) error {
+	return r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidateKeys) error {
 		locations = locations[:0]
 		outcomeIndex := 0
 		block, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) bool {
@@ -116,7 +116,7 @@ func (r *searcher) findOutcomes(blocks view, ids []string, includeAudit bool, re
 	})
 }
 
-func readAudits(blocks view, sequence uint64) ([][]byte, error) {
+func readAudits(blocks blockView, sequence uint64) ([][]byte, error) {
 	encoded, err := blocks.readBlock(sequence, true)
 	if err != nil {
 		return nil, err
@@ -140,7 +140,7 @@ func (r *searcher) setQuery(ids []string, digests [][16]byte) {
 }
 
 // visitCandidateBlocks calls visit once for each block that may contain a key of the query.
-func (r *searcher) visitCandidateBlocks(blocks view, visit func(sequence uint64, summary []byte, keys candidates) error) (err error) {
+func (r *searcher) visitCandidateBlocks(blocks blockView, visit func(sequence uint64, summary []byte, keys candidateKeys) error) (err error) {
 	if err := r.updateOverlay(blocks.tailBlocks[blocks.writtenCount:]); err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (r *searcher) visitCandidateBlocks(blocks view, visit func(sequence uint64,
 		if err != nil {
 			return err
 		}
-		if err := visit(sequence, summary, candidates{hashes: r.hashes, matches: remaining[:count]}); err != nil {
+		if err := visit(sequence, summary, candidateKeys{hashes: r.hashes, matches: remaining[:count]}); err != nil {
 			return err
 		}
 		remaining = remaining[count:]

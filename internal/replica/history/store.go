@@ -41,7 +41,7 @@ type Config struct {
 	FileSystem platform.FileSystem
 	Engine     kv.Engine
 	Directory  string
-	// Retention is how long results and audits are kept, judged by the time of the latest block.
+	// Retention is how long results and audits are kept, measured by the time of the latest block.
 	// They disappear up to about a minute later.
 	Retention time.Duration
 	// ScrubInterval is the delay between the end of a scrub and the start of the next.

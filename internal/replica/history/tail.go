@@ -52,8 +52,8 @@ func (t *tail) dropWritten(lastSequence uint64) {
 	}
 }
 
-// view lets a job read every block that was known when the view was created.
-type view struct {
+// blockView lets a job read every block that was known when the view was created.
+type blockView struct {
 	storage      *storage
 	tailBlocks   []encodedBlock
 	writtenCount int
@@ -61,12 +61,12 @@ type view struct {
 	lastSequence uint64
 }
 
-func (s *Store) newView() view {
-	return view{storage: s.storage, tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence()}
+func (s *Store) newView() blockView {
+	return blockView{storage: s.storage, tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence()}
 }
 
 // readBlock returns an encoded block, which must not be modified.
-func (v view) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
+func (v blockView) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
 	index, isFound := slices.BinarySearchFunc(v.tailBlocks, sequence, func(block encodedBlock, sequence uint64) int {
 		return cmp.Compare(block.sequence, sequence)
 	})

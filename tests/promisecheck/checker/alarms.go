@@ -25,7 +25,7 @@ func (x *index) sortStatuses() []*record.Status {
 
 // checkSignatureAlarmRaised requires that a serving leader has the alarm if it has rejected a reply within alarmTimeout.
 // A reply counts as that leader's if it was requested after the leader served, and no later term has been reported.
-func checkSignatureAlarmRaised(x *index, v *Verdict) {
+func checkSignatureAlarmRaised(x *index, e *Evaluation) {
 	rejections := sortByTime(slices.DeleteFunc(slices.Clone(x.transactions), func(t *transaction) bool {
 		return t.getCode() != "invalid_signature" || len(t.fetches) == 0
 	}), func(t *transaction) record.Time { return t.outcome.Received })
@@ -47,7 +47,7 @@ func checkSignatureAlarmRaised(x *index, v *Verdict) {
 		t := latestRejections[group]
 		if t != nil && servingSince[term] < t.fetches[0].Received && t.outcome.Received.Add(reportAge) < status.Sent &&
 			status.Received < t.fetches[0].Received.Add(alarmTimeout-reportAge) {
-			v.require(hasSignatureAlarm(status), "leader %v has the alarms %q at %v, but %s aborted with invalid_signature at %v",
+			e.require(hasSignatureAlarm(status), "leader %v has the alarms %q at %v, but %s aborted with invalid_signature at %v",
 				status.Node, status.Alarms, status.Sent, t.id, t.outcome.Received)
 		}
 	}
@@ -55,8 +55,8 @@ func checkSignatureAlarmRaised(x *index, v *Verdict) {
 
 // checkAlarmsEnd requires that the cluster becomes healthy while the feed signs correctly, and that no node has the alarm
 // signature after its leadership, or without a recent invalid reply to its group. Only the first counts as evidence.
-func checkAlarmsEnd(x *index, v *Verdict) {
-	checkCommands(record.WaitForAlarms)(x, v)
+func checkAlarmsEnd(x *index, e *Evaluation) {
+	checkCommands(record.WaitForAlarms)(x, e)
 	invalidReplies := map[int][]record.Time{}
 	for _, t := range x.transactions {
 		if t.start.Input.Behavior.HasInvalidSignature() && t.outcome != nil {
@@ -82,10 +82,10 @@ func checkAlarmsEnd(x *index, v *Verdict) {
 		times := invalidReplies[status.Node.Group]
 		count, _ := slices.BinarySearch(times, status.Received)
 		if count == 0 || times[count-1].Add(alarmTimeout+SettlingTime) < status.Sent {
-			v.addViolation("node %v has the alarms %q at %v without a recent invalid reply", status.Node, status.Alarms, status.Sent)
+			e.addViolation("node %v has the alarms %q at %v without a recent invalid reply", status.Node, status.Alarms, status.Sent)
 		}
 		if demotion, found := demotions[*status.Node]; found && demotion.Add(reportAge) < status.Sent {
-			v.addViolation("node %v has the alarms %q at %v, but is no leader since %v", status.Node, status.Alarms, status.Sent, demotion)
+			e.addViolation("node %v has the alarms %q at %v, but is no leader since %v", status.Node, status.Alarms, status.Sent, demotion)
 		}
 	}
 }

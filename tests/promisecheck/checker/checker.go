@@ -1,4 +1,4 @@
-// Package checker judges a recorded history against the documented claims. It knows the semantics of
+// Package checker checks a recorded history against the documented claims. It knows the semantics of
 // the deployed programs and nothing about the implementation.
 package checker
 
@@ -17,7 +17,7 @@ const maxExampleCount = 5
 // claim is a statement from the documentation. The number in its name is that of the promise.
 type claim struct {
 	name  string
-	check func(*index, *Verdict)
+	check func(*index, *Evaluation)
 }
 
 var claims = []claim{
@@ -85,7 +85,7 @@ var claims = []claim{
 	{"operations.old-machine-refuses", checkReplacedMachines},
 	{"operations.reload", checkCommands(record.Reload)},
 	{"operations.retired-key-rejected", checkRetiredKeys},
-	{"releases.succeed", checkCommands(record.Activate, record.Migrate, record.PauseDeployment, record.ResumeDeployment, record.OtherRelease)},
+	{"releases.succeed", checkCommands(record.Activate, record.Migrate, record.PauseDeployment, record.ResumeDeployment, record.OtherDeploymentCommand)},
 	{"releases.right-deployment", checkDeployments},
 	{"releases.pause-stops", checkPausedDeployments},
 	{"audit.verifies", checkCommands(record.VerifyAudit)},
@@ -113,8 +113,8 @@ var claims = []claim{
 	{"restore.requests-safe", checkRestorations(checkRestoredRequests)},
 }
 
-// Verdict is the result for one claim or one measurement.
-type Verdict struct {
+// Evaluation is the result for one claim or one measurement.
+type Evaluation struct {
 	Name string
 	// EvidenceCount is the number of cases in which the history could have contradicted the claim.
 	EvidenceCount  int
@@ -126,77 +126,77 @@ type Verdict struct {
 }
 
 // require counts one piece of evidence, and a violation unless condition holds.
-func (v *Verdict) require(condition bool, format string, arguments ...any) {
-	v.EvidenceCount++
+func (e *Evaluation) require(condition bool, format string, arguments ...any) {
+	e.EvidenceCount++
 	if !condition {
-		v.addViolation(format, arguments...)
+		e.addViolation(format, arguments...)
 	}
 }
 
-func (v *Verdict) addViolation(format string, arguments ...any) {
-	v.ViolationCount++
-	if len(v.Examples) < maxExampleCount {
-		v.Examples = append(v.Examples, fmt.Sprintf(format, arguments...))
+func (e *Evaluation) addViolation(format string, arguments ...any) {
+	e.ViolationCount++
+	if len(e.Examples) < maxExampleCount {
+		e.Examples = append(e.Examples, fmt.Sprintf(format, arguments...))
 	}
 }
 
-// Report holds the verdicts on a history. Claims hold on any machine. Measurements have time limits,
+// Report holds the evaluations on a history. Claims hold on any machine. Measurements have time limits,
 // which an overloaded machine can miss.
 type Report struct {
-	Claims       []*Verdict
-	Measurements []*Verdict
+	Claims       []*Evaluation
+	Measurements []*Evaluation
 }
 
-// CheckHistory judges history.
+// CheckHistory checks history.
 func CheckHistory(history *record.History) Report {
 	x := buildIndex(history)
 	return Report{Claims: evaluateClaims(x, claims), Measurements: evaluateClaims(x, measurements)}
 }
 
-func evaluateClaims(x *index, list []claim) []*Verdict {
-	var verdicts []*Verdict
+func evaluateClaims(x *index, list []claim) []*Evaluation {
+	var evaluations []*Evaluation
 	for _, claim := range list {
-		verdict := &Verdict{Name: claim.name}
-		claim.check(x, verdict)
-		verdicts = append(verdicts, verdict)
+		evaluation := &Evaluation{Name: claim.name}
+		claim.check(x, evaluation)
+		evaluations = append(evaluations, evaluation)
 	}
-	return verdicts
+	return evaluations
 }
 
-// GetFailures returns the names of the verdicts that have a violation or, unless their name matches
+// GetFailures returns the names of the evaluations that have a violation or, unless their name matches
 // one of optionalPatterns as in path.Match, no evidence.
-func GetFailures(verdicts []*Verdict, optionalPatterns []string) []string {
+func GetFailures(evaluations []*Evaluation, optionalPatterns []string) []string {
 	var names []string
-	for _, verdict := range verdicts {
+	for _, evaluation := range evaluations {
 		isOptional := slices.ContainsFunc(optionalPatterns, func(pattern string) bool {
-			isMatch, _ := path.Match(pattern, verdict.Name) // A malformed pattern matches nothing.
+			isMatch, _ := path.Match(pattern, evaluation.Name) // A malformed pattern matches nothing.
 			return isMatch
 		})
-		if verdict.ViolationCount > 0 || verdict.EvidenceCount == 0 && !isOptional {
-			names = append(names, verdict.Name)
+		if evaluation.ViolationCount > 0 || evaluation.EvidenceCount == 0 && !isOptional {
+			names = append(names, evaluation.Name)
 		}
 	}
 	return names
 }
 
-// Print writes a table of all verdicts, followed by examples of violations.
+// Print writes a table of all evaluations, followed by examples of violations.
 func (r Report) Print(output io.Writer) {
-	verdicts := slices.Concat(r.Claims, r.Measurements)
+	evaluations := slices.Concat(r.Claims, r.Measurements)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "CLAIM\tEVIDENCE\tVIOLATIONS\tRESULT")
-	for _, verdict := range verdicts {
+	for _, evaluation := range evaluations {
 		result := "ok"
-		if verdict.ViolationCount > 0 {
+		if evaluation.ViolationCount > 0 {
 			result = "VIOLATED"
-		} else if verdict.EvidenceCount == 0 {
+		} else if evaluation.EvidenceCount == 0 {
 			result = "NO EVIDENCE"
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s%s\n", verdict.Name, verdict.EvidenceCount, verdict.ViolationCount, result, verdict.Summary)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s%s\n", evaluation.Name, evaluation.EvidenceCount, evaluation.ViolationCount, result, evaluation.Summary)
 	}
 	table.Flush()
-	for _, verdict := range verdicts {
-		for _, example := range verdict.Examples {
-			fmt.Fprintf(output, "%s: %s\n", verdict.Name, example)
+	for _, evaluation := range evaluations {
+		for _, example := range evaluation.Examples {
+			fmt.Fprintf(output, "%s: %s\n", evaluation.Name, example)
 		}
 	}
 }

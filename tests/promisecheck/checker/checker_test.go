@@ -9,7 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
 
-func checkFixture(f *fixture) (verdicts []*Verdict, table string) {
+func checkFixture(f *fixture) (evaluations []*Evaluation, table string) {
 	report := CheckHistory(&f.History)
 	var text strings.Builder
 	report.Print(&text)
@@ -17,14 +17,14 @@ func checkFixture(f *fixture) (verdicts []*Verdict, table string) {
 }
 
 func TestCorrectHistoryPasses(t *testing.T) {
-	if verdicts, table := checkFixture(newFixture()); len(GetFailures(verdicts, nil)) > 0 {
+	if evaluations, table := checkFixture(newFixture()); len(GetFailures(evaluations, nil)) > 0 {
 		t.Errorf("the correct history fails:\n%s", table)
 	}
 }
 
 func TestEmptyHistoryFailsEveryClaim(t *testing.T) {
-	verdicts, table := checkFixture(&fixture{})
-	if len(GetFailures(verdicts, nil)) != len(verdicts) {
+	evaluations, table := checkFixture(&fixture{})
+	if len(GetFailures(evaluations, nil)) != len(evaluations) {
 		t.Errorf("a claim passes without evidence:\n%s", table)
 	}
 }
@@ -42,8 +42,8 @@ func TestPreviousBehaviorPassesBeforeTheUpgrade(t *testing.T) {
 	f.addCommand(721, 722, record.RaiseVersion, "raise")
 	f.getWriteAt(150).Answer, f.getWrite("forged").Input.FetchTimeoutMillis = record.Duplicate, 0
 	f.addWrite(600, record.Duplicate, record.Write{Kind: record.Cancel, ID: "paid"})
-	verdicts, table := checkFixture(f)
-	if len(GetFailures(verdicts, []string{"1.start-conflicts-refused"})) > 0 {
+	evaluations, table := checkFixture(f)
+	if len(GetFailures(evaluations, []string{"1.start-conflicts-refused"})) > 0 {
 		t.Errorf("the correct history fails:\n%s", table)
 	}
 }
@@ -54,10 +54,10 @@ func TestConflictProvesAMessageOnlyBeforeTheBackup(t *testing.T) {
 		f.addProof(millis-10, record.Unknown, "buffered-proof", "delayed")
 		f.addProof(millis, record.Conflict, "buffered-proof", "delayed").HasOtherPayload = true
 		f.restored.Fetches, f.restored.getObservation("delayed", record.Drained).Status = nil, record.Open
-		var verdict Verdict
-		checkJoinedHistories(checkMessagesSurvive)(buildIndex(&f.History), &verdict)
-		if (verdict.ViolationCount > 0) != isViolation {
-			t.Errorf("a conflict at %d ms gives %q, expected a violation: %t", millis, verdict.Examples, isViolation)
+		var evaluation Evaluation
+		checkJoinedHistories(checkMessagesSurvive)(buildIndex(&f.History), &evaluation)
+		if (evaluation.ViolationCount > 0) != isViolation {
+			t.Errorf("a conflict at %d ms gives %q, expected a violation: %t", millis, evaluation.Examples, isViolation)
 		}
 	}
 }
@@ -139,10 +139,10 @@ var defects = []defect{
 	{"2.reservations-released", "leaked reservation", func(f *fixture) { f.changeOutcome("probe", setStatus(record.Aborted, "insufficient_funds")) }},
 	{"3.majority-attests", "two attesters", func(f *fixture) { f.getObservation("paid", record.Final).Audit.Attesters = []uint32{1, 2, 2} }},
 	{"3.majority-attests", "dead attester", func(f *fixture) { f.getObservation("after-crash", record.Final).Audit.Attesters[0] = 0 }},
-	{"3.divergence-refused", "dissenter's result", func(f *fixture) {
+	{"3.divergence-refused", "mismatching replica's result", func(f *fixture) {
 		f.changeOutcome("diverging", func(o *record.Observation) { o.Result.Choice = schema.DivergentChoice })
 	}},
-	{"3.divergence-refused", "dissenter counted", func(f *fixture) { f.getWrite("diverging").Input.DivergingSlots = []int{2} }},
+	{"3.divergence-refused", "mismatching replica counted", func(f *fixture) { f.getWrite("diverging").Input.DivergingSlots = []int{2} }},
 	{"3.state-hashes-agree", "other hash", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{AppliedIndex: 7, StateHash: "other"}) }},
 	{"3.one-leader-per-term", "two leaders", func(f *fixture) { f.addStatus(11_000, 0, 2, record.Status{Role: "leader", Term: 1}) }},
 	{"4.at-most-once", "resent request", func(f *fixture) { f.addFetch(715, "forged", schema.AtMostOnceFeed, "proof-of-forged", 0) }},
@@ -222,8 +222,8 @@ func TestDefectsAreDetected(t *testing.T) {
 		t.Run(defect.claim+"/"+defect.name, func(t *testing.T) {
 			f := newFixture()
 			defect.apply(f)
-			verdicts, table := checkFixture(f)
-			if findFirst(verdicts, func(v *Verdict) bool { return v.Name == defect.claim }).ViolationCount == 0 {
+			evaluations, table := checkFixture(f)
+			if findFirst(evaluations, func(e *Evaluation) bool { return e.Name == defect.claim }).ViolationCount == 0 {
 				t.Errorf("the claim does not detect the defect:\n%s", table)
 			}
 		})

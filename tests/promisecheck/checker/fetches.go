@@ -12,20 +12,20 @@ import (
 const inFlightTolerance = time.Second
 
 // checkAtMostOnce requires that the endpoint that is not idempotent gets a request again only after 401 or 429.
-func checkAtMostOnce(x *index, v *Verdict) {
+func checkAtMostOnce(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if fetches := t.getFetches(schema.AtMostOnceFeed); len(fetches) > 0 {
 			isRepeated := slices.ContainsFunc(fetches[:len(fetches)-1], func(f *record.Fetch) bool { return !f.IsDeferred() })
-			v.require(!isRepeated, "%s sent %d requests, from %v to %v", t.id, len(fetches), fetches[0].Received, fetches[len(fetches)-1].Received)
+			e.require(!isRepeated, "%s sent %d requests, from %v to %v", t.id, len(fetches), fetches[0].Received, fetches[len(fetches)-1].Received)
 		}
 	}
 }
 
 // checkFailuresCertain requires that a program gets ErrFetchFailed only if the feed declined every attempt.
-func checkFailuresCertain(x *index, v *Verdict) {
+func checkFailuresCertain(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if t.getCode() == "fetch_failed" && x.upgraded < t.getEarliestResumption() {
-			v.require(!slices.ContainsFunc(t.fetches, (*record.Fetch).MayBeProcessed),
+			e.require(!slices.ContainsFunc(t.fetches, (*record.Fetch).MayBeProcessed),
 				"%s aborted with fetch_failed, but one of its %d requests may have been processed", t.id, len(t.fetches))
 		}
 	}
@@ -33,16 +33,16 @@ func checkFailuresCertain(x *index, v *Verdict) {
 
 // checkDeferredFetches requires that 401 and 429 do not fail a fetch before its timeout. Only requests that were sent
 // again to the endpoint that is not idempotent count as evidence.
-func checkDeferredFetches(x *index, v *Verdict) {
+func checkDeferredFetches(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if len(t.fetches) == 0 || !t.fetches[0].IsDeferred() {
 			continue
 		}
 		if len(t.getFetches(schema.AtMostOnceFeed)) > 1 {
-			v.EvidenceCount++
+			e.EvidenceCount++
 		}
 		if t.getCode() == "fetch_failed" && !t.hasRejectedRequest() && !t.mayHaveFetchTimeout() {
-			v.addViolation("%s aborted with fetch_failed after status %d", t.id, t.fetches[0].Status)
+			e.addViolation("%s aborted with fetch_failed after status %d", t.id, t.fetches[0].Status)
 		}
 	}
 }
@@ -70,16 +70,16 @@ func (t *transaction) hasUnusableReply() bool {
 }
 
 // checkIdempotencyKeys requires a one-to-one relation of fetches and keys. Only resent requests count as evidence.
-func checkIdempotencyKeys(x *index, v *Verdict) {
+func checkIdempotencyKeys(x *index, e *Evaluation) {
 	type operation struct{ contract, endpoint string }
 	keys, operations := map[operation]string{}, map[string]operation{}
 	for _, fetch := range x.Fetches {
 		current := operation{fetch.Request.Contract, fetch.Endpoint}
 		if key, found := keys[current]; found {
-			v.require(key == fetch.IdempotencyKey, "%v was sent with the keys %q and %q", current, key, fetch.IdempotencyKey)
+			e.require(key == fetch.IdempotencyKey, "%v was sent with the keys %q and %q", current, key, fetch.IdempotencyKey)
 		}
 		if other, found := operations[fetch.IdempotencyKey]; found && other != current || fetch.IdempotencyKey == "" {
-			v.addViolation("%v and %v share the key %q", other, current, fetch.IdempotencyKey)
+			e.addViolation("%v and %v share the key %q", other, current, fetch.IdempotencyKey)
 		}
 		keys[current], operations[fetch.IdempotencyKey] = fetch.IdempotencyKey, current
 	}
@@ -98,25 +98,25 @@ func (t *transaction) getReceivedQuote() *schema.Quote {
 
 // checkOneReply requires that all confirmations and the result name one reply to the transaction's own
 // request, and that the payout follows from its price.
-func checkOneReply(x *index, v *Verdict) {
+func checkOneReply(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		confirmations := t.getFetches(schema.ConfirmFeed)
 		if t.start.Program != schema.SettleProgram || len(confirmations) == 0 && !t.isCommitted() {
 			continue
 		}
 		quote := t.getReceivedQuote()
-		v.require(quote != nil, "%s used a quote that the feed did not send for it", t.id)
+		e.require(quote != nil, "%s used a quote that the feed did not send for it", t.id)
 		if quote == nil {
 			continue
 		}
 		for _, confirmation := range confirmations {
 			if confirmation.Request.Serial != quote.Serial {
-				v.addViolation("%s confirmed the quotes %d and %d", t.id, quote.Serial, confirmation.Request.Serial)
+				e.addViolation("%s confirmed the quotes %d and %d", t.id, quote.Serial, confirmation.Request.Serial)
 			}
 		}
 		payout := t.start.Input.Litres * quote.Price
 		if t.isCommitted() && (t.outcome.Result.Serial != quote.Serial || t.outcome.Result.Payout != payout || payout > t.start.Input.Amount) {
-			v.addViolation("%s confirmed %+v, and committed %+v for %+v", t.id, *quote, t.outcome.Result, t.start.Input)
+			e.addViolation("%s confirmed %+v, and committed %+v for %+v", t.id, *quote, t.outcome.Result, t.start.Input)
 		}
 	}
 }
@@ -124,12 +124,12 @@ func checkOneReply(x *index, v *Verdict) {
 // checkNoRequestAfterReply requires that a request is not sent again once its reply is known to be
 // committed: a confirmation proves that for the quote, and a commit for the confirmation. A paused or
 // isolated leader may still send a request that it had been cleared to send.
-func checkNoRequestAfterReply(x *index, v *Verdict) {
+func checkNoRequestAfterReply(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		checkFetches := func(fetches []*record.Fetch, replyCommitted record.Time) {
 			for _, fetch := range fetches {
 				isLate := fetch.Received > replyCommitted.Add(inFlightTolerance)
-				v.require(!isLate || slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
+				e.require(!isLate || slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
 					return fault.Kind == record.Silence && x.isHomeGroup(t.id, fault.Group) &&
 						t.start.Sent < fault.From.Add(inFlightTolerance) && fault.Began < fetch.Received && fetch.Received < fault.To.Add(2*inFlightTolerance)
 				}), "%s sent a request to %s at %v, but its reply was committed by %v", t.id, fetch.Endpoint, fetch.Received, replyCommitted)
@@ -144,10 +144,10 @@ func checkNoRequestAfterReply(x *index, v *Verdict) {
 	}
 }
 
-func checkSignatures(x *index, v *Verdict) {
+func checkSignatures(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if behavior := t.start.Input.Behavior; behavior.HasInvalidSignature() && len(t.fetches) > 0 {
-			v.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was %s", t.id, behavior)
+			e.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was %s", t.id, behavior)
 		}
 	}
 }

@@ -150,7 +150,7 @@ func newFixture() *fixture {
 	f.addMaintenance()
 	f.addInspections()
 	f.addMinorFaults()
-	f.addReleases()
+	f.addDeployments()
 	f.addRestoration()
 
 	keys := []schema.Key{accountKey("shipper"), accountKey("carrier"), markKey("paid"), markKey("delayed"), markKey("expired"), markKey("refused"), markKey("elsewhere")}

@@ -291,8 +291,8 @@ func getLastValue(versions []version) int64 {
 
 // countVersions returns the number of commits on key whose timestamp is at or below timestamp.
 func (x *index) countVersions(key schema.Key, timestamp int64) int {
-	count, _ := slices.BinarySearchFunc(x.versions[key], timestamp+1, func(v version, target int64) int {
-		return cmp.Compare(v.commit.outcome.Timestamp, target)
+	count, _ := slices.BinarySearchFunc(x.versions[key], timestamp+1, func(e version, target int64) int {
+		return cmp.Compare(e.commit.outcome.Timestamp, target)
 	})
 	return count
 }

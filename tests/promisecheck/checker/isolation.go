@@ -9,17 +9,17 @@ import (
 
 // checkSnapshots requires that each read returns exactly the effects of the commits whose timestamp is
 // at or below its own.
-func checkSnapshots(x *index, v *Verdict) {
+func checkSnapshots(x *index, e *Evaluation) {
 	for _, read := range x.reads {
-		v.EvidenceCount++
+		e.EvidenceCount++
 		if len(read.Values) != len(read.Keys) {
-			v.addViolation("read %+v has %d values for %d keys", read.Call, len(read.Values), len(read.Keys))
+			e.addViolation("read %+v has %d values for %d keys", read.Call, len(read.Values), len(read.Keys))
 			continue
 		}
 		for position, key := range read.Keys {
 			expected := getLastValue(x.versions[key][:x.countVersions(key, read.Timestamp)])
 			if value := read.Values[position]; value != expected || value < 0 {
-				v.addViolation("read %+v at timestamp %d: %v is %d, expected %d", read.Call, read.Timestamp, key, value, expected)
+				e.addViolation("read %+v at timestamp %d: %v is %d, expected %d", read.Call, read.Timestamp, key, value, expected)
 				break
 			}
 		}
@@ -37,11 +37,11 @@ func (x *index) forEachValue(visit func(read *record.Read, key schema.Key, value
 
 // checkUncommittedInvisible requires, without relying on timestamps, that the mark of a transaction is
 // zero if it aborted, or if it had not yet been sent the message that resumed it.
-func checkUncommittedInvisible(x *index, v *Verdict) {
+func checkUncommittedInvisible(x *index, e *Evaluation) {
 	x.forEachValue(func(read *record.Read, key schema.Key, value int64) {
 		t := x.byID[key.Name]
 		if key.Object == schema.MarksCounter && t != nil && (!t.isCommitted() || read.Received < t.getEarliestResumption()) {
-			v.require(value == 0, "read %+v sees the mark %d of the suspended or aborted %s", read.Call, value, t.id)
+			e.require(value == 0, "read %+v sees the mark %d of the suspended or aborted %s", read.Call, value, t.id)
 		}
 	})
 }
@@ -75,7 +75,7 @@ func (x *index) getDisclosureTimes() map[*transaction]record.Time {
 
 // checkFreshness requires that a read includes every commit on its keys that was disclosed before the
 // read was sent. checkSnapshots has established that a read's timestamp says which commits it includes.
-func checkFreshness(x *index, v *Verdict) {
+func checkFreshness(x *index, e *Evaluation) {
 	disclosures := x.getDisclosureTimes()
 	// firstDisclosed[key][i] is the commit that was disclosed first among versions i and later.
 	firstDisclosed := map[schema.Key][]*transaction{}
@@ -95,16 +95,16 @@ func checkFreshness(x *index, v *Verdict) {
 		if len(commits) == 0 || disclosures[commits[0]] >= read.Sent {
 			return
 		}
-		v.EvidenceCount++
+		e.EvidenceCount++
 		if omitted := commits[x.countVersions(key, read.Timestamp):]; len(omitted) > 0 && disclosures[omitted[0]] < read.Sent {
-			v.addViolation("read %+v of %v at timestamp %d omits %s (timestamp %d), which was disclosed at %v",
+			e.addViolation("read %+v of %v at timestamp %d omits %s (timestamp %d), which was disclosed at %v",
 				read.Call, key, read.Timestamp, omitted[0].id, omitted[0].outcome.Timestamp, disclosures[omitted[0]])
 		}
 	})
 }
 
 // checkConservation requires that the final balances add up to the committed deposits.
-func checkConservation(x *index, v *Verdict) {
+func checkConservation(x *index, e *Evaluation) {
 	var deposited, total int64
 	for _, t := range x.transactions {
 		if t.isCommitted() && t.start.Program == schema.DepositProgram {
@@ -113,17 +113,17 @@ func checkConservation(x *index, v *Verdict) {
 	}
 	x.forEachValue(func(read *record.Read, key schema.Key, value int64) {
 		if read.Final && key.Object == schema.AccountsCounter {
-			v.EvidenceCount++
+			e.EvidenceCount++
 			total += value
 		}
 	})
 	if total != deposited {
-		v.addViolation("the final balances add up to %d, and the deposits to %d", total, deposited)
+		e.addViolation("the final balances add up to %d, and the deposits to %d", total, deposited)
 	}
 }
 
 // checkLocks requires that each increment read the value that its predecessor in timestamp order wrote.
-func checkLocks(x *index, v *Verdict) {
+func checkLocks(x *index, e *Evaluation) {
 	for key, versions := range x.versions {
 		if key.Object != schema.SequencesMap {
 			continue
@@ -131,19 +131,19 @@ func checkLocks(x *index, v *Verdict) {
 		for _, version := range versions {
 			t := version.commit
 			position, previous := slices.Index(t.start.Input.Keys, key.Name), t.outcome.Result.Previous
-			v.require(position < len(previous) && previous[position] == version.value-1,
+			e.require(position < len(previous) && previous[position] == version.value-1,
 				"%s read %v from %v, expected %d for %v", t.id, previous, t.start.Input.Keys, version.value-1, key)
 		}
 	}
 }
 
-// checkReservations judges the transactions that reserve an idle account's balance, or one cent more.
-func checkReservations(x *index, v *Verdict) { checkExpectedCodes(x, v, schema.ReserveProgram) }
+// checkReservations checks the transactions that reserve an idle account's balance, or one cent more.
+func checkReservations(x *index, e *Evaluation) { checkExpectedCodes(x, e, schema.ReserveProgram) }
 
-func checkExpectedCodes(x *index, v *Verdict, program string) {
+func checkExpectedCodes(x *index, e *Evaluation, program string) {
 	for _, t := range x.transactions {
 		if t.start.Program == program && t.outcome != nil {
-			v.require(t.getCode() == t.start.Input.ExpectedCode, "%s with input %+v ended as %+v", t.id, t.start.Input, t.outcome)
+			e.require(t.getCode() == t.start.Input.ExpectedCode, "%s with input %+v ended as %+v", t.id, t.start.Input, t.outcome)
 		}
 	}
 }

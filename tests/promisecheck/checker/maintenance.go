@@ -8,28 +8,28 @@ import (
 )
 
 // checkCommands returns a check that the commands of the given kinds have the prescribed result.
-func checkCommands(kinds ...record.CommandKind) func(*index, *Verdict) {
-	return func(x *index, v *Verdict) {
+func checkCommands(kinds ...record.CommandKind) func(*index, *Evaluation) {
+	return func(x *index, e *Evaluation) {
 		for _, command := range x.Commands {
 			if slices.Contains(kinds, command.Kind) && command.Expected != record.AnyResult {
-				v.require((command.Error == "") == (command.Expected == record.Success), "unexpected result of %+v", command)
+				e.require((command.Error == "") == (command.Expected == record.Success), "unexpected result of %+v", command)
 			}
 		}
 	}
 }
 
-func checkReplacedMachines(x *index, v *Verdict) {
+func checkReplacedMachines(x *index, e *Evaluation) {
 	for _, access := range x.Accesses {
 		if access.Method == record.ReplacedMachineMethod && access.Code != "outcome_unknown" {
-			v.require(access.Code == "unavailable", "a replaced machine answered a read at %v with the code %q: %s", access.Received, access.Code, access.Error)
+			e.require(access.Code == "unavailable", "a replaced machine answered a read at %v with the code %q: %s", access.Received, access.Code, access.Error)
 		}
 	}
 }
 
-func checkRetiredKeys(x *index, v *Verdict) {
+func checkRetiredKeys(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.HasRetiredKey }) {
-			v.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was signed with a retired key", t.id)
+			e.require(!t.isCommitted() && len(t.getFetches(schema.ConfirmFeed)) == 0, "%s received a reply that was signed with a retired key", t.id)
 		}
 	}
 }
@@ -46,7 +46,7 @@ func (x *index) getMaintenance(time record.Time) *record.Fault {
 
 // checkMaintenanceAborts requires that no transaction that ends during maintenance aborts for a reason that
 // checkAborts excuses only because leaders can fail: a lost reply, or a long wait for a lock.
-func checkMaintenanceAborts(x *index, v *Verdict) {
+func checkMaintenanceAborts(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if t.outcome == nil {
 			continue
@@ -56,22 +56,22 @@ func checkMaintenanceAborts(x *index, v *Verdict) {
 			hasLostReply := code == "outcome_unknown" && !t.hasUnusableReply() && !t.mayHaveFetchTimeout()
 			isUnsent := code == "fetch_failed" && len(t.fetches) == 0 && !t.mayHaveFetchTimeout()
 			hasFailed := code == "lock_timeout" || hasLostReply || isUnsent || code != "" && !x.isAbortJustified(t)
-			v.require(!hasFailed, "%s aborted at %v with %s during %s, after %d requests: %s", t.id, t.outcome.Received, code, maintenance.Name, len(t.fetches), t.outcome.Error)
+			e.require(!hasFailed, "%s aborted at %v with %s during %s, after %d requests: %s", t.id, t.outcome.Received, code, maintenance.Name, len(t.fetches), t.outcome.Error)
 		}
 	}
 }
 
 // checkMaintenanceCalls requires that the Go client's valid writes and its reads succeed during maintenance.
-func checkMaintenanceCalls(x *index, v *Verdict) {
+func checkMaintenanceCalls(x *index, e *Evaluation) {
 	for _, write := range x.Writes {
 		isLateCancellation := isRefusedAsTooLate(write) && x.mayBeTooLate(write)
 		if write.OutlastsFaults && !write.Malformed && write.Code != "not_found" && !isLateCancellation && x.getMaintenance(write.Sent) != nil {
-			v.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
+			e.require(write.IsAcknowledged(), "%s %s failed from %v to %v: %s", write.Kind, write.ID, write.Sent, write.Received, write.Error)
 		}
 	}
 	for _, read := range x.Reads {
 		if read.OutlastsFaults && x.getMaintenance(read.Sent) != nil {
-			v.require(read.Error == "", "a read failed from %v to %v: %s", read.Sent, read.Received, read.Error)
+			e.require(read.Error == "", "a read failed from %v to %v: %s", read.Sent, read.Received, read.Error)
 		}
 	}
 }

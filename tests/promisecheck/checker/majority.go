@@ -42,69 +42,69 @@ func (x *index) mayPredate(write *record.Write, time record.Time) bool {
 	return earliestEnd < time
 }
 
-// requireNoAcknowledgment judges the writes for the fault's group that could reach no majority. Only the
+// requireNoAcknowledgment checks the writes for the fault's group that could reach no majority. Only the
 // repetition of a write that was already durable may succeed, as a duplicate.
-func requireNoAcknowledgment(x *index, v *Verdict, fault *record.Fault) {
+func requireNoAcknowledgment(x *index, e *Evaluation, fault *record.Fault) {
 	for _, write := range x.Writes {
 		if isWithoutMajority(write.Call, fault) && x.isWriteForGroup(write, fault.Group) {
 			t := x.byID[write.ID]
 			reportsCommit := isRefusedAsTooLate(write) && t != nil && !t.start.Input.DisablesCancellation
 			isRepetition := (write.IsRepetition() || reportsCommit) && x.mayPredate(write, fault.From)
-			v.require(!write.IsAcknowledged() && !reportsCommit || write.Received > fault.To || isRepetition,
+			e.require(!write.IsAcknowledged() && !reportsCommit || write.Received > fault.To || isRepetition,
 				"%s %s was answered as %s in %+v during %+v", write.Kind, write.ID, write.Answer, write.Call, fault)
 		}
 	}
 }
 
-// requireNoRead judges the reads of the fault's group that could reach no majority.
-func requireNoRead(x *index, v *Verdict, fault *record.Fault) {
+// requireNoRead checks the reads of the fault's group that could reach no majority.
+func requireNoRead(x *index, e *Evaluation, fault *record.Fault) {
 	isOwned := func(key schema.Key) bool {
 		owner, known := x.owners[key]
 		return known && owner == fault.Group
 	}
 	for _, read := range x.Reads {
 		if isWithoutMajority(read.Call, fault) && slices.ContainsFunc(read.Keys, isOwned) {
-			v.require(read.Error != "" || read.Received > fault.To, "read %+v succeeded during %+v", read.Call, fault)
+			e.require(read.Error != "" || read.Received > fault.To, "read %+v succeeded during %+v", read.Call, fault)
 		}
 	}
 }
 
-func checkNoAcknowledgment(x *index, v *Verdict) {
+func checkNoAcknowledgment(x *index, e *Evaluation) {
 	for _, outage := range x.getOutages() {
-		requireNoAcknowledgment(x, v, outage)
+		requireNoAcknowledgment(x, e, outage)
 	}
 }
 
-func checkNoRead(x *index, v *Verdict) {
+func checkNoRead(x *index, e *Evaluation) {
 	for _, outage := range x.getOutages() {
-		requireNoRead(x, v, outage)
+		requireNoRead(x, e, outage)
 	}
 }
 
 // checkMinority requires that a node that is cut off from its group's majority serves no write and no
 // read by itself.
-func checkMinority(x *index, v *Verdict) {
+func checkMinority(x *index, e *Evaluation) {
 	for _, fault := range x.Faults {
 		if fault.Kind == record.Silence && !fault.RemovesMajority() {
-			requireNoAcknowledgment(x, v, fault)
-			requireNoRead(x, v, fault)
+			requireNoAcknowledgment(x, e, fault)
+			requireNoRead(x, e, fault)
 		}
 	}
 }
 
 // checkNoProgress requires that a transaction that became runnable during an outage neither resumes in
 // that group nor commits a change to it before the outage ends.
-func checkNoProgress(x *index, v *Verdict) {
+func checkNoProgress(x *index, e *Evaluation) {
 	for _, outage := range x.getOutages() {
 		for _, t := range x.transactions {
 			if runnable := t.getEarliestResumption(); !outage.Contains(runnable, runnable) {
 				continue
 			}
 			if len(t.fetches) > 0 && x.isHomeGroup(t.id, outage.Group) {
-				v.require(t.fetches[0].Received > outage.To, "%s resumed at %v during %+v", t.id, t.fetches[0].Received, outage)
+				e.require(t.fetches[0].Received > outage.To, "%s resumed at %v during %+v", t.id, t.fetches[0].Received, outage)
 			}
 			if t.isCommitted() && x.involvesGroup(t, outage.Group) {
-				v.require(t.outcome.Received > outage.To, "%s committed at %v during %+v", t.id, t.outcome.Received, outage)
+				e.require(t.outcome.Received > outage.To, "%s committed at %v during %+v", t.id, t.outcome.Received, outage)
 			}
 		}
 	}
@@ -112,7 +112,7 @@ func checkNoProgress(x *index, v *Verdict) {
 
 // checkDeadlinesInOutages requires that a transaction whose deadline passed during an outage of its home
 // group, and that could not have finished before the outage, aborts with deadline.
-func checkDeadlinesInOutages(x *index, v *Verdict) {
+func checkDeadlinesInOutages(x *index, e *Evaluation) {
 	for _, outage := range x.getOutages() {
 		for _, t := range x.transactions {
 			earliest, latest := t.getDeadlineRange()
@@ -120,7 +120,7 @@ func checkDeadlinesInOutages(x *index, v *Verdict) {
 				continue
 			}
 			if t.start.Program == schema.ExpireProgram || t.getCode() == "deadline" || t.getEarliestResumption() > outage.From {
-				v.require(t.getCode() == "deadline" || t.getCode() == "cancelled",
+				e.require(t.getCode() == "deadline" || t.getCode() == "cancelled",
 					"the deadline of %s passed by %v during %+v, and it ended as %+v", t.id, latest, outage, t.outcome)
 			}
 		}
@@ -129,7 +129,7 @@ func checkDeadlinesInOutages(x *index, v *Verdict) {
 
 // requireOtherGroupActivity requires that countSuccesses finds an operation in the second half of each outage that
 // leaves another group undisturbed.
-func requireOtherGroupActivity(x *index, v *Verdict, operation string, countSuccesses func(start, end record.Time) int) {
+func requireOtherGroupActivity(x *index, e *Evaluation, operation string, countSuccesses func(start, end record.Time) int) {
 	for _, outage := range x.getOutages() {
 		hasOtherGroup := slices.ContainsFunc(x.Statuses, func(status *record.Status) bool { return status.Node.Group != outage.Group })
 		if !hasOtherGroup || outage.To <= outage.From || slices.ContainsFunc(x.Faults, func(other *record.Fault) bool {
@@ -138,16 +138,16 @@ func requireOtherGroupActivity(x *index, v *Verdict, operation string, countSucc
 			continue
 		}
 		successCount := countSuccesses((outage.From+outage.To)/2, outage.To)
-		v.EvidenceCount += successCount
+		e.EvidenceCount += successCount
 		if successCount == 0 {
-			v.addViolation("no other group served a %s in the second half of %+v", operation, outage)
+			e.addViolation("no other group served a %s in the second half of %+v", operation, outage)
 		}
 	}
 }
 
 // checkOtherGroups requires that transactions elsewhere start and commit in the second half of an outage.
-func checkOtherGroups(x *index, v *Verdict) {
-	requireOtherGroupActivity(x, v, "commit", func(start, end record.Time) (commitCount int) {
+func checkOtherGroups(x *index, e *Evaluation) {
+	requireOtherGroupActivity(x, e, "commit", func(start, end record.Time) (commitCount int) {
 		for _, t := range x.transactions {
 			if t.isCommitted() && t.start.Sent > start && t.outcome.Received < end {
 				commitCount++
@@ -158,8 +158,8 @@ func checkOtherGroups(x *index, v *Verdict) {
 }
 
 // checkOtherGroupReads requires that reads elsewhere succeed in the second half of an outage.
-func checkOtherGroupReads(x *index, v *Verdict) {
-	requireOtherGroupActivity(x, v, "read", func(start, end record.Time) (readCount int) {
+func checkOtherGroupReads(x *index, e *Evaluation) {
+	requireOtherGroupActivity(x, e, "read", func(start, end record.Time) (readCount int) {
 		for _, read := range x.reads {
 			if read.Sent > start && read.Received < end {
 				readCount++

@@ -17,8 +17,8 @@ const (
 )
 
 var measurements = []claim{
-	{"failover-after-crash", func(x *index, v *Verdict) { measureFailover(x, v, record.Crash, 2*time.Second) }},
-	{"failover-after-silence", func(x *index, v *Verdict) { measureFailover(x, v, record.Silence, 3*time.Second) }},
+	{"failover-after-crash", func(x *index, e *Evaluation) { measureFailover(x, e, record.Crash, 2*time.Second) }},
+	{"failover-after-silence", func(x *index, e *Evaluation) { measureFailover(x, e, record.Silence, 3*time.Second) }},
 	{"p99-one-follower", measureFollowerLatency},
 	{"deadline-lateness", measureDeadlineLateness},
 	// The steps of a graceful stop have time limits, and so have elections and locks.
@@ -32,14 +32,14 @@ type sample struct {
 	description string
 }
 
-func evaluateSamples(v *Verdict, samples []sample, limit time.Duration) {
+func evaluateSamples(e *Evaluation, samples []sample, limit time.Duration) {
 	var durations []time.Duration
 	for _, sample := range samples {
-		v.require(sample.duration <= limit, "%s: %v exceeds the limit of %v", sample.description, sample.duration, limit)
+		e.require(sample.duration <= limit, "%s: %v exceeds the limit of %v", sample.description, sample.duration, limit)
 		durations = append(durations, sample.duration.Round(time.Millisecond))
 	}
 	if len(durations) > 0 {
-		v.Summary = fmt.Sprintf(" (median %v, maximum %v, limit %v)", getPercentile(durations, 50), slices.Max(durations), limit)
+		e.Summary = fmt.Sprintf(" (median %v, maximum %v, limit %v)", getPercentile(durations, 50), slices.Max(durations), limit)
 	}
 }
 
@@ -61,7 +61,7 @@ func (x *index) affectsLeader(fault *record.Fault) bool {
 
 // measureFailover measures from the beginning of a fault that disables the leader and leaves a majority
 // until a client learns of the commit of a transaction that became runnable in that group during the fault.
-func measureFailover(x *index, v *Verdict, kind record.FaultKind, limit time.Duration) {
+func measureFailover(x *index, e *Evaluation, kind record.FaultKind, limit time.Duration) {
 	var samples []sample
 	for _, fault := range x.Faults {
 		if fault.Kind != kind || fault.RemovesMajority() || x.isDisturbed(fault.Began, fault.To, fault) || !x.affectsLeader(fault) {
@@ -75,7 +75,7 @@ func measureFailover(x *index, v *Verdict, kind record.FaultKind, limit time.Dur
 		}
 		samples = append(samples, sample{firstCommit.Sub(fault.Began), fmt.Sprintf("%s at %v", fault.Name, fault.Began)})
 	}
-	evaluateSamples(v, samples, limit)
+	evaluateSamples(e, samples, limit)
 }
 
 // isPlainContract reports whether t is a contract without hazards that was suspended when the Go client
@@ -90,7 +90,7 @@ func (t *transaction) isPlainContract() bool {
 
 // measureFollowerLatency measures, for each fault of a single follower, the p99 from sending a proof
 // until the commit is reported.
-func measureFollowerLatency(x *index, v *Verdict) {
+func measureFollowerLatency(x *index, e *Evaluation) {
 	var samples []sample
 	for _, fault := range x.Faults {
 		if len(fault.Slots) != 1 || !fault.DisablesNodes() && fault.Kind != record.Slowdown ||
@@ -114,12 +114,12 @@ func measureFollowerLatency(x *index, v *Verdict) {
 			samples = append(samples, sample{getPercentile(latencies, 99), fmt.Sprintf("p99 of %d contracts, %s at %v", len(latencies), fault.Name, fault.Began)})
 		}
 	}
-	evaluateSamples(v, samples, 100*time.Millisecond)
+	evaluateSamples(e, samples, 100*time.Millisecond)
 }
 
 // measureDeadlineLateness measures from a deadline until its abort is reported, while no fault other
 // than a clock jump is in effect.
-func measureDeadlineLateness(x *index, v *Verdict) {
+func measureDeadlineLateness(x *index, e *Evaluation) {
 	var samples []sample
 	for _, t := range x.transactions {
 		_, deadline := t.getDeadlineRange()
@@ -128,5 +128,5 @@ func measureDeadlineLateness(x *index, v *Verdict) {
 			samples = append(samples, sample{t.outcome.Received.Sub(deadline), fmt.Sprintf("%s at %v", t.id, deadline)})
 		}
 	}
-	evaluateSamples(v, samples, clockTolerance)
+	evaluateSamples(e, samples, clockTolerance)
 }

@@ -80,8 +80,8 @@ func (f *fixture) addMaintenance() {
 	f.addOutcome(44_300, "maintained", "cancelled", schema.Result{})
 }
 
-// addReleases activates a second deployment at 46 s, migrates to it at 47 s, and pauses it from 48 s to 49 s.
-func (f *fixture) addReleases() {
+// addDeployments activates a second deployment at 46 s, migrates to it at 47 s, and pauses it from 48 s to 49 s.
+func (f *fixture) addDeployments() {
 	f.addCommand(-20, -10, record.Activate, "first")
 	f.addCommand(46_000, 46_100, record.Activate, "second")
 	f.addCommand(47_000, 47_100, record.Migrate, "second")

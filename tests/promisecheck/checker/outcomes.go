@@ -8,13 +8,13 @@ import (
 )
 
 // checkAborts requires a cause in the history for each abort, and that no transaction commits that must abort.
-func checkAborts(x *index, v *Verdict) {
+func checkAborts(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if t.isCommitted() && t.start.Input.ExpectedCode != "" {
-			v.addViolation("%s committed, expected the code %s", t.id, t.start.Input.ExpectedCode)
+			e.addViolation("%s committed, expected the code %s", t.id, t.start.Input.ExpectedCode)
 		}
 		if t.outcome != nil && !t.isCommitted() {
-			v.require(x.isAbortJustified(t), "%s with input %+v aborted without cause: %+v", t.id, t.start.Input, t.outcome)
+			e.require(x.isAbortJustified(t), "%s with input %+v aborted without cause: %+v", t.id, t.start.Input, t.outcome)
 		}
 	}
 }
@@ -64,40 +64,40 @@ func (x *index) mayLackFunds(t *transaction) bool {
 
 // checkTime requires that the recorded time lies between a transaction's resumption and its request, and
 // that no transaction commits that resumed after its deadline.
-func checkTime(x *index, v *Verdict) {
+func checkTime(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		resumed := t.getEarliestResumption()
 		if len(t.fetches) > 0 {
 			now := record.Time(t.fetches[0].Request.NowMicros)
-			v.require(resumed.Add(-clockTolerance) < now && now < t.fetches[0].Received.Add(clockTolerance),
+			e.require(resumed.Add(-clockTolerance) < now && now < t.fetches[0].Received.Add(clockTolerance),
 				"%s got the time %v between %v and %v", t.id, now, resumed, t.fetches[0].Received)
 		}
 		if _, deadline := t.getDeadlineRange(); t.isCommitted() && resumed > deadline.Add(clockTolerance) {
-			v.addViolation("%s committed, but resumed after %v with a deadline before %v", t.id, resumed, deadline)
+			e.addViolation("%s committed, but resumed after %v with a deadline before %v", t.id, resumed, deadline)
 		}
 	}
 }
 
-func checkMalformedMessages(x *index, v *Verdict) {
+func checkMalformedMessages(x *index, e *Evaluation) {
 	for _, write := range x.Writes {
 		if write.Malformed && (write.IsAcknowledged() || write.Code == "invalid_argument") {
-			v.require(!write.IsAcknowledged(), "the malformed %s was acknowledged", write.ID)
+			e.require(!write.IsAcknowledged(), "the malformed %s was acknowledged", write.ID)
 		} else if write.Code == "invalid_argument" {
-			v.addViolation("the valid %s %s was refused at %v: %s", write.Kind, write.ID, write.Received, write.Error)
+			e.addViolation("the valid %s %s was refused at %v: %s", write.Kind, write.ID, write.Received, write.Error)
 		}
 	}
 }
 
 // checkErrorCodes requires that a raw call gets not_leader only if it forbade forwarding, and that a write never gets internal.
-func checkErrorCodes(x *index, v *Verdict) {
+func checkErrorCodes(x *index, e *Evaluation) {
 	x.forEachAttempt(func(a attempt) {
 		if a.Node != nil && a.code != "" {
-			v.require(a.code != "not_leader" || a.NoForward, "%v, although it allowed forwarding", a)
+			e.require(a.code != "not_leader" || a.NoForward, "%v, although it allowed forwarding", a)
 		}
 	})
 	for _, write := range x.Writes {
 		if write.Code == "internal" {
-			v.addViolation("%s %s got the code internal at %v: %s", write.Kind, write.ID, write.Received, write.Error)
+			e.addViolation("%s %s got the code internal at %v: %s", write.Kind, write.ID, write.Received, write.Error)
 		}
 	}
 }
@@ -116,15 +116,15 @@ func (x *index) mayBeTooLate(cancel *record.Write) bool {
 
 // checkDisabledCancellations requires that a contract whose request shows that it has disabled cancellation is not
 // cancelled afterwards, and that no other one is refused before a commit. Only the first counts as evidence.
-func checkDisabledCancellations(x *index, v *Verdict) {
+func checkDisabledCancellations(x *index, e *Evaluation) {
 	for _, write := range x.Writes {
 		if isRefusedAsTooLate(write) && !x.mayBeTooLate(write) {
-			v.addViolation("the cancellation of %s was refused at %v, although its program cannot have disabled it or committed: %s", write.ID, write.Received, write.Error)
+			e.addViolation("the cancellation of %s was refused at %v, although its program cannot have disabled it or committed: %s", write.ID, write.Received, write.Error)
 		}
 	}
 	for _, t := range x.transactions {
 		if t.start.Input.DisablesCancellation && len(t.fetches) > 0 && len(t.cancels) > 0 {
-			v.require(t.getCode() != "cancelled", "%s disabled cancellation before its request at %v, and was cancelled", t.id, t.fetches[0].Received)
+			e.require(t.getCode() != "cancelled", "%s disabled cancellation before its request at %v, and was cancelled", t.id, t.fetches[0].Received)
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (x *index) indexRelayedWrites(start *record.Write) {
 }
 
 // checkRelays requires that a relay's start and message take effect if and only if it commits, and not before its sleep ends.
-func checkRelays(x *index, v *Verdict) {
+func checkRelays(x *index, e *Evaluation) {
 	consumers, hasWaitingReceiver := x.getConsumers(), map[string]bool{}
 	for _, t := range x.transactions {
 		if t.start.Program == schema.ConsumeProgram && t.drained != nil && t.drained.Status == record.Open {
@@ -43,12 +43,12 @@ func checkRelays(x *index, v *Verdict) {
 		earliestCommit := never
 		if relay.isCommitted() {
 			earliestCommit = relay.start.Sent.AddMillis(input.SleepMillis).Add(-clockTolerance)
-			v.require(deposit.isCommitted(), "%s committed, but its start %s ended as %+v", relay.id, deposit.id, deposit.final)
-			v.require(len(receiverIDs) > 0 || !hasWaitingReceiver[input.Keys[0]], "%s committed, but a receiver still waits for its message", relay.id)
+			e.require(deposit.isCommitted(), "%s committed, but its start %s ended as %+v", relay.id, deposit.id, deposit.final)
+			e.require(len(receiverIDs) > 0 || !hasWaitingReceiver[input.Keys[0]], "%s committed, but a receiver still waits for its message", relay.id)
 		}
-		v.require(!slices.ContainsFunc(deposit.observations, func(o *record.Observation) bool { return o.Status != record.NotFound && o.Received < earliestCommit }),
+		e.require(!slices.ContainsFunc(deposit.observations, func(o *record.Observation) bool { return o.Status != record.NotFound && o.Received < earliestCommit }),
 			"%s existed without a commit of %s, which ended as %+v", deposit.id, relay.id, relay.outcome)
-		v.require(!slices.ContainsFunc(receiverIDs, func(id string) bool { return x.byID[id].outcome.Received < earliestCommit }),
+		e.require(!slices.ContainsFunc(receiverIDs, func(id string) bool { return x.byID[id].outcome.Received < earliestCommit }),
 			"%v received the message without a commit of %s, which ended as %+v", receiverIDs, relay.id, relay.outcome)
 	}
 }

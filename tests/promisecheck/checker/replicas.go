@@ -10,27 +10,27 @@ import (
 
 // checkAttesters requires that each commit names a majority of attesters and always the same hash, and
 // that no attester was unreachable for the transaction's whole life.
-func checkAttesters(x *index, v *Verdict) {
+func checkAttesters(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if !t.isCommitted() || t.final == nil {
 			continue
 		}
 		audit := t.final.Audit
 		if audit == nil {
-			v.addViolation("%s has no audit", t.id)
+			e.addViolation("%s has no audit", t.id)
 			continue
 		}
 		attesters := slices.Compact(slices.Sorted(slices.Values(audit.Attesters)))
-		v.require(len(attesters) >= record.Majority && audit.Hash != "", "%s committed with attesters %v and hash %q", t.id, attesters, audit.Hash)
+		e.require(len(attesters) >= record.Majority && audit.Hash != "", "%s committed with attesters %v and hash %q", t.id, attesters, audit.Hash)
 		for _, observation := range t.observations {
 			if observation.IsFinished() && observation.Audit != nil && observation.Audit.Hash != audit.Hash {
-				v.addViolation("%s has the hashes %s and %s", t.id, observation.Audit.Hash, audit.Hash)
+				e.addViolation("%s has the hashes %s and %s", t.id, observation.Audit.Hash, audit.Hash)
 			}
 		}
 		for _, fault := range x.Faults {
 			isAffected := func(slot uint32) bool { return fault.Affects(record.Node{Group: t.outcome.Group, Slot: int(slot)}) }
 			if fault.DisablesNodes() && fault.Contains(t.start.Sent, t.outcome.Received) && slices.ContainsFunc(attesters, isAffected) {
-				v.addViolation("%s has the attesters %v during %+v", t.id, attesters, fault)
+				e.addViolation("%s has the attesters %v during %+v", t.id, attesters, fault)
 			}
 		}
 	}
@@ -38,19 +38,19 @@ func checkAttesters(x *index, v *Verdict) {
 
 // checkDivergence requires that a transaction on which nodes disagree either aborts with replay_mismatch,
 // or commits what a majority computed and attested.
-func checkDivergence(x *index, v *Verdict) {
+func checkDivergence(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		slots := t.start.Input.DivergingSlots
 		if len(slots) == 0 || t.outcome == nil {
 			continue
 		}
 		if !t.isCommitted() {
-			v.require(t.getCode() == "replay_mismatch", "%s diverges on slots %v and ended as %+v", t.id, slots, t.outcome)
+			e.require(t.getCode() == "replay_mismatch", "%s diverges on slots %v and ended as %+v", t.id, slots, t.outcome)
 			continue
 		}
 		hasDivergingAttester := t.final != nil && t.final.Audit != nil &&
 			slices.ContainsFunc(t.final.Audit.Attesters, func(slot uint32) bool { return slices.Contains(slots, int(slot)) })
-		v.require(record.GroupSize-len(slots) >= record.Majority && t.outcome.Result.Choice == "" && !hasDivergingAttester,
+		e.require(record.GroupSize-len(slots) >= record.Majority && t.outcome.Result.Choice == "" && !hasDivergingAttester,
 			"%s diverges on slots %v and committed as %+v", t.id, slots, t.final)
 	}
 }
@@ -62,7 +62,7 @@ type groupPosition struct {
 }
 
 // checkStateHashes requires that nodes report the same state hash for the same applied index.
-func checkStateHashes(x *index, v *Verdict) {
+func checkStateHashes(x *index, e *Evaluation) {
 	firstStatuses := map[groupPosition]*record.Status{}
 	for _, status := range x.Statuses {
 		if status.AppliedIndex == 0 || status.StateHash == "" {
@@ -72,12 +72,12 @@ func checkStateHashes(x *index, v *Verdict) {
 		if first := firstStatuses[position]; first == nil {
 			firstStatuses[position] = status
 		} else if *first.Node != *status.Node || first.StateHash != status.StateHash {
-			v.require(first.StateHash == status.StateHash, "two state hashes at one index: %+v and %+v", first, status)
+			e.require(first.StateHash == status.StateHash, "two state hashes at one index: %+v and %+v", first, status)
 		}
 	}
 }
 
-func checkLeaders(x *index, v *Verdict) {
+func checkLeaders(x *index, e *Evaluation) {
 	leaders := map[groupPosition]record.Node{}
 	for _, status := range x.Statuses {
 		if status.Role != "leader" {
@@ -86,22 +86,22 @@ func checkLeaders(x *index, v *Verdict) {
 		position := groupPosition{status.Node.Group, status.Term}
 		if leader, found := leaders[position]; !found {
 			leaders[position] = *status.Node
-			v.EvidenceCount++
+			e.EvidenceCount++
 		} else if leader != *status.Node {
-			v.addViolation("nodes %v and %v both lead term %d", leader, status.Node, status.Term)
+			e.addViolation("nodes %v and %v both lead term %d", leader, status.Node, status.Term)
 		}
 	}
 }
 
 // checkFullDisks requires that a node whose disk is full names the cause and then is no serving leader.
-func checkFullDisks(x *index, v *Verdict) {
+func checkFullDisks(x *index, e *Evaluation) {
 	for _, fault := range x.Faults {
 		if fault.Kind != record.FullDisk {
 			continue
 		}
 		for _, slot := range fault.Slots {
 			node := record.Node{Group: fault.Group, Slot: slot}
-			v.require(slices.ContainsFunc(x.Statuses, func(status *record.Status) bool {
+			e.require(slices.ContainsFunc(x.Statuses, func(status *record.Status) bool {
 				text := status.Reason + " " + strings.Join(status.Alarms, " ")
 				namesCause := strings.Contains(text, "space") || strings.Contains(text, "full")
 				return *status.Node == node && fault.Contains(status.Sent, status.Received) && namesCause && !status.Serving
@@ -110,6 +110,6 @@ func checkFullDisks(x *index, v *Verdict) {
 	}
 }
 
-func checkMisbehavingPrograms(x *index, v *Verdict) {
-	checkExpectedCodes(x, v, schema.MisbehaveProgram)
+func checkMisbehavingPrograms(x *index, e *Evaluation) {
+	checkExpectedCodes(x, e, schema.MisbehaveProgram)
 }

@@ -84,23 +84,23 @@ func (x *index) indexRestorations() {
 }
 
 // checkRestorations returns a check that applies check to each restoration, and names the backup in the examples.
-func checkRestorations(check func(*restoration, *Verdict)) func(*index, *Verdict) {
-	return func(x *index, v *Verdict) {
+func checkRestorations(check func(*restoration, *Evaluation)) func(*index, *Evaluation) {
+	return func(x *index, e *Evaluation) {
 		for _, r := range x.restorations {
-			exampleCount := len(v.Examples)
-			check(r, v)
-			for position := exampleCount; position < len(v.Examples); position++ {
-				v.Examples[position] = r.backup.Subject + ": " + v.Examples[position]
+			exampleCount := len(e.Examples)
+			check(r, e)
+			for position := exampleCount; position < len(e.Examples); position++ {
+				e.Examples[position] = r.backup.Subject + ": " + e.Examples[position]
 			}
 		}
 	}
 }
 
 // checkJoinedHistories returns a check that applies checks to the joined history of each restoration.
-func checkJoinedHistories(checks ...func(*index, *Verdict)) func(*index, *Verdict) {
-	return checkRestorations(func(r *restoration, v *Verdict) {
+func checkJoinedHistories(checks ...func(*index, *Evaluation)) func(*index, *Evaluation) {
+	return checkRestorations(func(r *restoration, e *Evaluation) {
 		for _, check := range checks {
-			check(r.index, v)
+			check(r.index, e)
 		}
 	})
 }
@@ -118,9 +118,9 @@ func (t *transaction) getPausedState() *record.Observation {
 // checkRestoredMoney requires that the balances add up to the deposits, and that exactly those can be reserved. A probe
 // that was started during the backup may also end with insufficient_funds, because the backup need not have the outcomes
 // that preceded it. Its account must be probed again on the idle cluster.
-func checkRestoredMoney(r *restoration, v *Verdict) {
-	checkConservation(r.index, v)
-	var judged []*transaction
+func checkRestoredMoney(r *restoration, e *Evaluation) {
+	checkConservation(r.index, e)
+	var checked []*transaction
 	for _, t := range r.transactions {
 		input := t.start.Input
 		if t.start.Program != schema.ReserveProgram {
@@ -128,13 +128,13 @@ func checkRestoredMoney(r *restoration, v *Verdict) {
 		}
 		startedInBackup := r.backup.Began <= t.start.Sent && t.start.Sent <= r.backup.Ended
 		if startedInBackup {
-			v.require(r.isProbedAfterResume(input.Payer), "%s probed %s during the backup, and no later probes show its balance", t.id, input.Payer)
+			e.require(r.isProbedAfterResume(input.Payer), "%s probed %s during the backup, and no later probes show its balance", t.id, input.Payer)
 		}
 		if !startedInBackup || t.getCode() != "insufficient_funds" {
-			judged = append(judged, t)
+			checked = append(checked, t)
 		}
 	}
-	checkReservations(&index{transactions: judged}, v)
+	checkReservations(&index{transactions: checked}, e)
 }
 
 // isProbedAfterResume reports whether the restored cluster finished probes of account's final balance and of one cent more.
@@ -151,26 +151,26 @@ func (r *restoration) isProbedAfterResume(account string) bool {
 
 // checkRestoredExecutions requires that no start of a transaction in the backup is accepted again, and that each has
 // one outcome and at most one mark.
-func checkRestoredExecutions(r *restoration, v *Verdict) {
-	checkIDsDeduplicated(r.index, v)
-	checkStartConflicts(r.index, v)
-	checkIdenticalRetries(r.index, v)
-	checkStream(r.index, v)
+func checkRestoredExecutions(r *restoration, e *Evaluation) {
+	checkIDsDeduplicated(r.index, e)
+	checkStartConflicts(r.index, e)
+	checkIdenticalRetries(r.index, e)
+	checkStream(r.index, e)
 	for _, write := range r.own.Writes {
 		if write.Kind == record.Start && r.byID[write.ID].getPausedState() != nil {
-			v.require(write.IsRepetition(), "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
+			e.require(write.IsRepetition(), "%s is in the backup, but its start was answered as %s: %s", write.ID, write.Answer, write.Error)
 		}
 	}
 	r.forEachValue(func(_ *record.Read, key schema.Key, value int64) {
 		if key.Object == schema.MarksCounter && value > 1 {
-			v.addViolation("%s has executed %d times", key.Name, value)
+			e.addViolation("%s has executed %d times", key.Name, value)
 		}
 	})
 }
 
 // checkRestoredSettlements requires that each contract without hazards that is open in the backup commits once it has
 // a proof.
-func checkRestoredSettlements(r *restoration, v *Verdict) {
+func checkRestoredSettlements(r *restoration, e *Evaluation) {
 	for _, t := range r.transactions {
 		input := t.start.Input
 		if paused := t.getPausedState(); paused == nil || paused.Status != record.Open || t.start.Program != schema.SettleProgram {
@@ -180,41 +180,41 @@ func checkRestoredSettlements(r *restoration, v *Verdict) {
 		hasHazard := input.Behavior != "" || input.Endpoint != schema.IdempotentFeed || t.cancels.getEarliestEffect() < r.backup.Ended ||
 			input.Litres*schema.MaxPrice > input.Amount || r.mayLackFunds(t) || t.final != nil && earliestDeadline < t.final.Sent
 		if !hasHazard {
-			v.require(t.isCommitted(), "%s is suspended in the backup, and ended as %+v", t.id, t.outcome)
+			e.require(t.isCommitted(), "%s is suspended in the backup, and ended as %+v", t.id, t.outcome)
 		}
 	}
 }
 
 // checkPause requires that a paused cluster accepts no start, sends no request, and ends no deadline that lies after
 // the backup.
-func checkPause(r *restoration, v *Verdict) {
+func checkPause(r *restoration, e *Evaluation) {
 	for _, write := range r.own.Writes {
 		if write.Kind == record.Start && write.Received < r.resumed {
-			v.require(!write.IsAcknowledged(), "the start of %s was acknowledged during the pause", write.ID)
+			e.require(!write.IsAcknowledged(), "the start of %s was acknowledged during the pause", write.ID)
 		}
 	}
 	for _, fetch := range r.own.Fetches {
-		v.require(fetch.Received > r.resumed, "%s sent a request at %v, during the pause", fetch.Request.Contract, fetch.Received)
+		e.require(fetch.Received > r.resumed, "%s sent a request at %v, during the pause", fetch.Request.Contract, fetch.Received)
 	}
 	for _, t := range r.transactions {
 		earliest, _ := t.getDeadlineRange()
 		if paused := t.getPausedState(); paused != nil && r.backup.Ended.Add(clockTolerance) < earliest && earliest < paused.Sent {
-			v.require(paused.Code != "deadline", "the deadline of %s after %v ended during the pause", t.id, earliest)
+			e.require(paused.Code != "deadline", "the deadline of %s after %v ended during the pause", t.id, earliest)
 		}
 	}
 }
 
 // checkRestoredRequests requires that requests keep the idempotency keys of the source cluster, and that no transaction
 // in the backup sends a request to the endpoint that is not idempotent.
-func checkRestoredRequests(r *restoration, v *Verdict) {
+func checkRestoredRequests(r *restoration, e *Evaluation) {
 	sourceFetches := map[string]*record.Fetch{} // The source's own repetitions are no evidence.
 	for _, fetch := range r.source.Fetches {
 		sourceFetches[fetch.IdempotencyKey] = fetch
 	}
-	checkIdempotencyKeys(&index{History: &record.History{Fetches: append(slices.Collect(maps.Values(sourceFetches)), r.own.Fetches...)}}, v)
+	checkIdempotencyKeys(&index{History: &record.History{Fetches: append(slices.Collect(maps.Values(sourceFetches)), r.own.Fetches...)}}, e)
 	for _, fetch := range r.own.Fetches {
 		if t := r.byID[fetch.Request.Contract]; t == nil || fetch.Endpoint == schema.AtMostOnceFeed && t.getPausedState() != nil {
-			v.addViolation("%s sent a request to %s at %v", fetch.Request.Contract, fetch.Endpoint, fetch.Received)
+			e.addViolation("%s sent a request to %s at %v", fetch.Request.Contract, fetch.Endpoint, fetch.Received)
 		}
 	}
 }

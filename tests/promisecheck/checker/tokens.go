@@ -33,7 +33,7 @@ func (x *index) indexTokens() {
 	}
 }
 
-// hasWrongClock reports whether a clock jump can have affected call. Nodes judge expiry by their own clocks.
+// hasWrongClock reports whether a clock jump can have affected call. Nodes determine expiry by their own clocks.
 func (x *index) hasWrongClock(call record.Call) bool {
 	return slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
 		return fault.Kind == record.ClockJump && fault.Began <= call.Received && call.Sent <= fault.To.Add(SettlingTime)
@@ -79,29 +79,29 @@ func (x *index) forEachAttempt(visit func(attempt)) {
 
 // requireDenials requires that no selected attempt gets further than the check of its token. A node may also be
 // unavailable, and a call without an answer is no evidence.
-func requireDenials(x *index, v *Verdict, isSelected func(attempt) bool) {
+func requireDenials(x *index, e *Evaluation, isSelected func(attempt) bool) {
 	x.forEachAttempt(func(a attempt) {
 		if a.Token != "" && a.code != "outcome_unknown" && isSelected(a) {
-			v.require(a.isDenied() || a.code == "unavailable", "%v", a)
+			e.require(a.isDenied() || a.code == "unavailable", "%v", a)
 		}
 	})
 }
 
-func checkScopes(x *index, v *Verdict) {
-	requireDenials(x, v, func(a attempt) bool { return a.OutOfScope })
+func checkScopes(x *index, e *Evaluation) {
+	requireDenials(x, e, func(a attempt) bool { return a.OutOfScope })
 }
 
-func checkInvalidTokens(x *index, v *Verdict) {
-	requireDenials(x, v, func(a attempt) bool { return x.isInvalid(a.Call, a.Sent) })
+func checkInvalidTokens(x *index, e *Evaluation) {
+	requireDenials(x, e, func(a attempt) bool { return x.isInvalid(a.Call, a.Sent) })
 }
 
-func checkRevokedTokens(x *index, v *Verdict) {
-	requireDenials(x, v, func(a attempt) bool { return x.isRevoked(a.Call, a.Sent) })
+func checkRevokedTokens(x *index, e *Evaluation) {
+	requireDenials(x, e, func(a attempt) bool { return x.isRevoked(a.Call, a.Sent) })
 }
 
-// checkReturningNodes judges the revoked tokens at the nodes that were away for the whole revocation.
-func checkReturningNodes(x *index, v *Verdict) {
-	requireDenials(x, v, func(a attempt) bool {
+// checkReturningNodes determines the revoked tokens at the nodes that were away for the whole revocation.
+func checkReturningNodes(x *index, e *Evaluation) {
+	requireDenials(x, e, func(a attempt) bool {
 		revocation := x.tokens[a.Token].revocation
 		return x.isRevoked(a.Call, a.Sent) && slices.ContainsFunc(x.Faults, func(fault *record.Fault) bool {
 			return fault.DisablesNodes() && fault.Affects(*a.Node) && fault.Contains(revocation.Began, revocation.Ended)
@@ -110,37 +110,37 @@ func checkReturningNodes(x *index, v *Verdict) {
 }
 
 // checkValidTokens requires that no call within the scopes of a valid token is denied.
-func checkValidTokens(x *index, v *Verdict) {
+func checkValidTokens(x *index, e *Evaluation) {
 	x.forEachAttempt(func(a attempt) {
 		token := x.tokens[a.Token]
 		if a.OutOfScope || min(token.revocationBegan, token.expiry.Add(-clockTolerance)) <= a.Received || a.isDenied() && x.hasWrongClock(a.Call) {
 			return
 		}
 		if a.isDenied() || a.Token != "" && a.code == "" {
-			v.require(!a.isDenied(), "%v", a)
+			e.require(!a.isDenied(), "%v", a)
 		}
 	})
 }
 
 // checkForbiddenWrites requires that a write that had to be denied left no trace, whatever its answer was.
-func checkForbiddenWrites(x *index, v *Verdict) {
+func checkForbiddenWrites(x *index, e *Evaluation) {
 	areForbidden := func(all requests) bool {
 		return len(all) > 0 && !slices.ContainsFunc(all, func(write *record.Write) bool { return !x.isForbidden(write.Call) })
 	}
 	for _, t := range x.transactions {
 		if areForbidden(t.starts) {
-			v.require(t.final != nil && t.final.Status == record.NotFound, "%s was started with %s, and its final state is %+v", t.id, t.start.Token, t.final)
+			e.require(t.final != nil && t.final.Status == record.NotFound, "%s was started with %s, and its final state is %+v", t.id, t.start.Token, t.final)
 		}
 		if t.drained == nil {
 			continue
 		}
 		earlyCancels := slices.DeleteFunc(slices.Clone(t.cancels), func(cancel *record.Write) bool { return cancel.Sent > t.drained.Sent })
 		if areForbidden(earlyCancels) {
-			v.require(t.drained.Code != "cancelled", "%s was cancelled with %s", t.id, earlyCancels[0].Token)
+			e.require(t.drained.Code != "cancelled", "%s was cancelled with %s", t.id, earlyCancels[0].Token)
 		}
 		for _, message := range t.messages {
 			if areForbidden(message) {
-				v.require(t.getChoice() != message[0].ID, "%s received %s, which was sent with %s", t.id, message[0].ID, message[0].Token)
+				e.require(t.getChoice() != message[0].ID, "%s received %s, which was sent with %s", t.id, message[0].ID, message[0].Token)
 			}
 		}
 	}
@@ -148,12 +148,12 @@ func checkForbiddenWrites(x *index, v *Verdict) {
 
 // checkStreamsEnd requires that a stream that has delivered outcomes delivers none of a transaction that was
 // started after the stream's token was revoked or had expired.
-func checkStreamsEnd(x *index, v *Verdict) {
+func checkStreamsEnd(x *index, e *Evaluation) {
 	for _, stream := range x.Accesses {
 		if stream.Method != record.StreamMethod || len(stream.LastIDs) == 0 {
 			continue
 		}
-		v.require(!slices.ContainsFunc(stream.LastIDs, func(id string) bool {
+		e.require(!slices.ContainsFunc(stream.LastIDs, func(id string) bool {
 			t := x.byID[id]
 			return t != nil && (x.isRevoked(stream.Call, t.starts[0].Sent) || x.isInvalid(stream.Call, t.starts[0].Sent))
 		}), "the stream with %s at node %v delivered %v, and ended at %v with %q", stream.Token, stream.Node, stream.LastIDs, stream.Received, stream.Code)
@@ -161,14 +161,14 @@ func checkStreamsEnd(x *index, v *Verdict) {
 }
 
 // checkSecrets requires that no record or error has the endpoints' secret, which the feed quotes in its failures.
-func checkSecrets(x *index, v *Verdict) {
+func checkSecrets(x *index, e *Evaluation) {
 	for _, t := range x.transactions {
 		if !slices.ContainsFunc(t.fetches, func(fetch *record.Fetch) bool { return fetch.QuotesSecret }) {
 			continue
 		}
-		v.require(!slices.ContainsFunc(t.observations, func(o *record.Observation) bool {
+		e.require(!slices.ContainsFunc(t.observations, func(o *record.Observation) bool {
 			return strings.Contains(o.Error, schema.FeedSecret) || o.Audit != nil && bytes.Contains(o.Audit.Record, []byte(schema.FeedSecret))
 		}), "the record or the error of %s contains the endpoint's secret", t.id)
 	}
-	checkCommands(record.ScanLogs)(x, v)
+	checkCommands(record.ScanLogs)(x, e)
 }

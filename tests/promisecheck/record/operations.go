@@ -28,8 +28,8 @@ const (
 	// PauseDeployment pauses the active deployment Subject until the next ResumeDeployment.
 	PauseDeployment  CommandKind = "pause_deployment"
 	ResumeDeployment CommandKind = "resume_deployment"
-	// OtherRelease is a command on deployments that changes no transaction's deployment.
-	OtherRelease CommandKind = "other_release"
+	// OtherDeploymentCommand is a command on deployments that changes no transaction's deployment.
+	OtherDeploymentCommand CommandKind = "other_release"
 	// VerifyAudit exports a transaction, or verifies its file.
 	VerifyAudit CommandKind = "verify_audit"
 	// WaitForHealth waits for a health endpoint, or until the cluster is healthy.

@@ -299,7 +299,7 @@ func (w *Workload) RunDivergingPrograms() {
 			slotSets = append(slotSets, []int{second, first})
 		}
 	}
-	// A node that is the only dissenter three times in a row is excluded, which changes the verdict.
+	// A node that is the only mismatching replica three times in a row is excluded, which changes the decision.
 	repeatedSlot := []int{rand.IntN(record.GroupSize)}
 	slotSets = append(slices.Repeat(slotSets, 3), slices.Repeat([][]int{repeatedSlot}, 30)...)
 	for _, slots := range slotSets {

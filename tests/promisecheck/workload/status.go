@@ -71,7 +71,7 @@ func (w *Workload) WaitForRecovery(ctx context.Context) error {
 	}
 }
 
-// checkRecovery judges the statuses that were requested after since. It stores each group's applied
+// checkRecovery checks the statuses that were requested after since. It stores each group's applied
 // index in targetIndexes when it first sees the group's leader.
 func (w *Workload) checkRecovery(since record.Time, targetIndexes map[int]uint64) error {
 	w.mutex.Lock()

@@ -1,5 +1,5 @@
 // Package workload drives a cluster through the Go client and through raw API calls to single nodes,
-// and records every request and answer. It judges nothing.
+// and records every request and answer. It checks nothing.
 package workload
 
 import (
@@ -126,7 +126,7 @@ func (w *Workload) prepareCluster(ctx context.Context, programPath string) error
 	}
 	deployment, err := w.AddDeployment(programPath)
 	if err == nil {
-		err = w.RunReleaseCommand(record.Activate, deployment, "deploy", programPath)
+		err = w.RunDeploymentCommand(record.Activate, deployment, "deploy", programPath)
 	}
 	if err != nil {
 		return fmt.Errorf("deploy: %w", err)

@@ -11,14 +11,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv"
 )
 
-// database passes the result of every operation through monitor.checkResult, because Pebble continues
-// after it has reported a fatal error to the monitor.
+// database passes the result of every operation through tracker.checkResult, because Pebble continues
+// after it has reported a fatal error to the failureTracker.
 type database struct {
 	db      *pebble.DB
 	lock    *pebble.Lock
-	monitor *monitor
+	tracker *failureTracker
 
-	// flushMutex makes each Flush the only receiver of monitor.flushFailures.
+	// flushMutex makes each Flush the only receiver of tracker.flushFailures.
 	flushMutex sync.Mutex
 }
 
@@ -30,7 +30,7 @@ func (d *database) Get(key []byte) ([]byte, error) {
 	} else if errors.Is(err, pebble.ErrNotFound) {
 		err = nil
 	}
-	err = d.monitor.checkResult(err)
+	err = d.tracker.checkResult(err)
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +51,10 @@ func (d *database) Write(mutations []kv.Mutation) error {
 			return err
 		}
 	}
-	if err := d.monitor.admitWrite(batch); err != nil {
+	if err := d.tracker.admitWrite(batch); err != nil {
 		return err
 	}
-	return d.monitor.checkResult(batch.Commit(pebble.NoSync))
+	return d.tracker.checkResult(batch.Commit(pebble.NoSync))
 }
 
 func (d *database) DropRange(start, end []byte) error {
@@ -62,15 +62,15 @@ func (d *database) DropRange(start, end []byte) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
-	d.monitor.exciseCount.Add(1)
-	defer d.monitor.exciseCount.Add(-1)
-	return d.monitor.checkResult(d.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
+	d.tracker.exciseCount.Add(1)
+	defer d.tracker.exciseCount.Add(-1)
+	return d.tracker.checkResult(d.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}))
 }
 
 func (d *database) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
-		return d.monitor.checkResult(err)
+		return d.tracker.checkResult(err)
 	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
@@ -78,37 +78,37 @@ func (d *database) Scan(start, end []byte, visit func(key, value []byte) bool) e
 			break // Close returns the iterator's error.
 		}
 	}
-	return d.monitor.checkResult(iterator.Close())
+	return d.tracker.checkResult(iterator.Close())
 }
 
 func (d *database) Flush() error {
 	d.flushMutex.Lock()
 	defer d.flushMutex.Unlock()
 	select {
-	case <-d.monitor.flushFailures: // checkWritable reports this failure unless it is over.
+	case <-d.tracker.flushFailures: // checkWritable reports this failure unless it is over.
 	default:
 	}
-	if err := d.monitor.checkWritable(); err != nil {
+	if err := d.tracker.checkWritable(); err != nil {
 		return err
 	}
 	flushed, err := d.db.AsyncFlush()
 	if err == nil {
 		select {
 		case <-flushed:
-		case err = <-d.monitor.flushFailures:
+		case err = <-d.tracker.flushFailures:
 		}
 	}
-	return d.monitor.checkResult(err)
+	return d.tracker.checkResult(err)
 }
 
 func (d *database) Checkpoint(directory string) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
-	return d.monitor.checkResult(d.db.Checkpoint(directory))
+	return d.tracker.checkResult(d.db.Checkpoint(directory))
 }
 
 func (d *database) Close() error {
-	d.monitor.isOpen.Store(false)
+	d.tracker.isOpen.Store(false)
 	return errors.Join(d.db.Close(), d.lock.Close())
 }

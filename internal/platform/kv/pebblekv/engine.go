@@ -98,17 +98,17 @@ func (e *engine) openDatabase(directory string, options *pebble.Options) (kv.Dat
 	if err != nil {
 		return nil, err
 	}
-	monitor := newMonitor(e.logger.With("directory", directory))
+	tracker := newFailureTracker(e.logger.With("directory", directory))
 	scheduler := newCompactionScheduler()
 	options.Experimental.CompactionScheduler = scheduler
 	options.Lock = lock
-	options.Logger = monitor
-	options.EventListener = monitor.newEventListener()
-	options.FS = &guardedFileSystem{FS: e.fileSystem, directory: directory, monitor: monitor}
-	monitor.isOpening.Store(true)
+	options.Logger = tracker
+	options.EventListener = tracker.newEventListener()
+	options.FS = &guardedFileSystem{FS: e.fileSystem, directory: directory, tracker: tracker}
+	tracker.isOpening.Store(true)
 	db, err := pebble.Open(directory, options)
-	monitor.isOpening.Store(false)
-	if fatalError := monitor.getFatalError(); fatalError != nil {
+	tracker.isOpening.Store(false)
+	if fatalError := tracker.getFatalError(); fatalError != nil {
 		if err == nil {
 			_ = db.Close() // It can only repeat fatalError.
 		}
@@ -119,9 +119,9 @@ func (e *engine) openDatabase(directory string, options *pebble.Options) (kv.Dat
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %s: %w", directory, err), lock.Close())
 	}
-	monitor.isOpen.Store(true)
+	tracker.isOpen.Store(true)
 	scheduler.startCompactions()
-	return &database{db: db, lock: lock, monitor: monitor}, nil
+	return &database{db: db, lock: lock, tracker: tracker}, nil
 }
 
 // lockDirectory takes Pebble's lock, which excludes this process as well as others.

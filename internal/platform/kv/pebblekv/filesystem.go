@@ -18,7 +18,7 @@ const fullDiskRetryDelay = 100 * time.Millisecond
 type guardedFileSystem struct {
 	vfs.FS
 	directory string
-	monitor   *monitor
+	tracker   *failureTracker
 }
 
 func (g *guardedFileSystem) Unwrap() vfs.FS { return g.FS }
@@ -29,7 +29,7 @@ func (g *guardedFileSystem) Create(path string, category vfs.DiskWriteCategory) 
 		file, err = g.FS.Create(path, category)
 		return err
 	})
-	if err != nil && g.monitor.interceptOpenError(err) == nil {
+	if err != nil && g.tracker.interceptOpenError(err) == nil {
 		return vfs.NewMem().Create("discarded", category)
 	}
 	if err != nil {
@@ -43,7 +43,7 @@ func (g *guardedFileSystem) Open(path string, options ...vfs.OpenOption) (vfs.Fi
 	if err != nil {
 		return nil, err
 	}
-	return &guardedReader{File: file, monitor: g.monitor}, nil
+	return &guardedReader{File: file, tracker: g.tracker}, nil
 }
 
 func (g *guardedFileSystem) OpenDir(path string) (vfs.File, error) {
@@ -51,18 +51,18 @@ func (g *guardedFileSystem) OpenDir(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &guardedDirectory{File: file, monitor: g.monitor}, nil
+	return &guardedDirectory{File: file, tracker: g.tracker}, nil
 }
 
 func (g *guardedFileSystem) Remove(path string) error {
-	if err := g.monitor.getFatalError(); err != nil {
+	if err := g.tracker.getFatalError(); err != nil {
 		return err
 	}
 	return g.FS.Remove(path)
 }
 
 func (g *guardedFileSystem) Rename(oldPath, newPath string) error {
-	if err := g.monitor.getFatalError(); err != nil {
+	if err := g.tracker.getFatalError(); err != nil {
 		return err
 	}
 	return g.FS.Rename(oldPath, newPath)
@@ -71,22 +71,22 @@ func (g *guardedFileSystem) Rename(oldPath, newPath string) error {
 // runWrite runs an operation that needs disk space for the file at path.
 func (g *guardedFileSystem) runWrite(path string, operation func() error) error {
 	for isRetry := false; ; isRetry = true {
-		if err := g.monitor.getFatalError(); err != nil {
+		if err := g.tracker.getFatalError(); err != nil {
 			return err
 		}
 		err := operation()
 		if err == nil && isRetry {
-			g.monitor.setFlushError(nil)
+			g.tracker.setFlushError(nil)
 		}
 		isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if !isDiskFull || !g.monitor.isOpen.Load() || filepath.Dir(path) != g.directory {
+		if !isDiskFull || !g.tracker.isOpen.Load() || filepath.Dir(path) != g.directory {
 			return err
 		}
 		time.Sleep(fullDiskRetryDelay)
 		if strings.HasSuffix(path, tableSuffix) {
 			return err
 		}
-		g.monitor.setFlushError(err)
+		g.tracker.setFlushError(err)
 	}
 }
 
@@ -102,41 +102,41 @@ func (f *guardedFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
-	if err != nil && f.fileSystem.monitor.interceptOpenError(err) == nil {
+	if err != nil && f.fileSystem.tracker.interceptOpenError(err) == nil {
 		return len(data), nil
 	}
 	return writtenCount, err
 }
 
-func (f *guardedFile) Sync() error { return f.fileSystem.monitor.interceptOpenError(f.File.Sync()) }
+func (f *guardedFile) Sync() error { return f.fileSystem.tracker.interceptOpenError(f.File.Sync()) }
 
-func (f *guardedFile) Close() error { return f.fileSystem.monitor.interceptOpenError(f.File.Close()) }
+func (f *guardedFile) Close() error { return f.fileSystem.tracker.interceptOpenError(f.File.Close()) }
 
 // guardedReader makes a failed read during Excise fatal, so that the result does not reach the manifest. Excise
 // takes the failure for the end of a table, and drops the keys on that side of the range too.
 type guardedReader struct {
 	vfs.File
-	monitor *monitor
+	tracker *failureTracker
 }
 
 func (r *guardedReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := r.File.ReadAt(buffer, offset)
-	if byteCount < len(buffer) && r.monitor.exciseCount.Load() > 0 {
-		r.monitor.Fatalf("read %d bytes at offset %d while dropping a range: %v", len(buffer), offset, err)
+	if byteCount < len(buffer) && r.tracker.exciseCount.Load() > 0 {
+		r.tracker.Fatalf("read %d bytes at offset %d while dropping a range: %v", len(buffer), offset, err)
 	}
 	return byteCount, err
 }
 
-// guardedDirectory reports a failed Sync to the monitor instead of Pebble, which would panic, in a
+// guardedDirectory reports a failed Sync to the failureTracker instead of Pebble, which would panic, in a
 // checkpoint's directory too.
 type guardedDirectory struct {
 	vfs.File
-	monitor *monitor
+	tracker *failureTracker
 }
 
 func (d *guardedDirectory) Sync() error {
 	if err := d.File.Sync(); err != nil {
-		d.monitor.Fatalf("sync directory: %v", err)
+		d.tracker.Fatalf("sync directory: %v", err)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func newOptions(profile kv.Profile) *pebble.Options {
 		// The version is fixed so that an upgrade of the library does not change the stored format.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       memtableBytes,
-		// monitor.admitWrite bounds the memtables instead.
+		// tracker.admitWrite bounds the memtables instead.
 		MemTableStopWritesThreshold: unreachableThreshold,
 		L0StopWritesThreshold:       unreachableThreshold,
 		MaxManifestFileSize:         4 << 20,

@@ -39,7 +39,7 @@ func FuzzRun(f *testing.F) {
 		testkit.RequireNoError(t, fileSystem.MakeDirectories(testDirectory))
 		var infos []RunInfo
 		for number := range uint64(smallRunMergeRatio + 1) {
-			r := run{RunInfo: RunInfo{Number: number, EntryCount: entryCount, BucketCount: bucketCount}, pathPrefix: getPathPrefix(testDirectory, number)}
+			r := sortedRun{RunInfo: RunInfo{Number: number, EntryCount: entryCount, BucketCount: bucketCount}, pathPrefix: getPathPrefix(testDirectory, number)}
 			sealed := slices.Clone(buckets)
 			for index := range len(sealed) / bucketBytes {
 				b := sealed[index*bucketBytes:]

@@ -32,9 +32,9 @@ type Index struct {
 	mutex sync.Mutex
 	table Table
 	// runs is ordered from oldest to newest. Only maintenance removes from it.
-	runs []*run
+	runs []*sortedRun
 	// obsoleteRuns were merged, but may be part of the latest commit.
-	obsoleteRuns   []*run
+	obsoleteRuns   []*sortedRun
 	lastRunNumber  uint64
 	maxCachedBytes uint64
 	findBuffers    readBuffers
@@ -74,7 +74,7 @@ func (x *Index) removeUnreferencedFiles() error {
 	}
 	for _, entry := range entries {
 		path := filepath.Join(x.directory, entry.Name)
-		if slices.ContainsFunc(x.runs, func(r *run) bool { return strings.HasPrefix(path, r.pathPrefix) }) {
+		if slices.ContainsFunc(x.runs, func(r *sortedRun) bool { return strings.HasPrefix(path, r.pathPrefix) }) {
 			continue
 		}
 		if err := x.fileSystem.RemoveAll(path); err != nil {
@@ -179,7 +179,7 @@ func (x *Index) assignCacheLocked() {
 	}
 }
 
-func (x *Index) getRuns() []*run {
+func (x *Index) getRuns() []*sortedRun {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return slices.Clone(x.runs)
@@ -189,7 +189,7 @@ func (x *Index) getRuns() []*run {
 // whether it reached the end, after which it starts again.
 func (x *Index) Scrub(maxBytes int) (isFinished bool, err error) {
 	runs := x.getRuns()
-	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(runs, func(a, b *sortedRun) int { return cmp.Compare(a.Number, b.Number) })
 	for _, r := range runs {
 		if r.Number > x.scrubNumber {
 			x.scrubNumber, x.scrubPage = r.Number, 0

@@ -12,7 +12,7 @@ const (
 // merge combines consecutive runs. Index.merges is a stack in which each merge has newer inputs than
 // those below it, so that small runs do not accumulate during a long merge.
 type merge struct {
-	inputs []*run
+	inputs []*sortedRun
 	// cursors has one element per input that is not exhausted.
 	cursors []*cursor
 	output  *runWriter
@@ -20,7 +20,7 @@ type merge struct {
 
 // cursor reads a run in order. Between calls of Merge, remaining is not empty.
 type cursor struct {
-	run       *run
+	run       *sortedRun
 	nextPage  uint64
 	buffers   readBuffers
 	remaining []byte
@@ -89,7 +89,7 @@ func (x *Index) startMerge() error {
 }
 
 // selectMergeInputs returns the longest suffix of runs that is due for a merge.
-func selectMergeInputs(runs []*run) (inputs []*run, entryCount uint64) {
+func selectMergeInputs(runs []*sortedRun) (inputs []*sortedRun, entryCount uint64) {
 	var newerCount uint64
 	for index, r := range slices.Backward(runs) {
 		threshold := r.EntryCount

@@ -25,9 +25,9 @@ type RunInfo struct {
 	BucketCount uint64 `json:"bucket_count"`
 }
 
-// run is a pair of immutable files: entries in hash order, and buckets that divide the hash space evenly.
+// sortedRun is a pair of immutable files: entries in hash order, and buckets that divide the hash space evenly.
 // A hash's bucket is therefore found by arithmetic, and a run needs no memory.
-type run struct {
+type sortedRun struct {
 	RunInfo
 	pathPrefix string
 	bucketFile platform.File
@@ -42,7 +42,7 @@ func getPathPrefix(directory string, number uint64) string {
 }
 
 // openFiles opens or creates both files, or neither.
-func (r *run) openFiles(openFile func(path string) (platform.File, error)) (err error) {
+func (r *sortedRun) openFiles(openFile func(path string) (platform.File, error)) (err error) {
 	r.bucketFile, err = openFile(r.pathPrefix + bucketSuffix)
 	if err != nil {
 		return err
@@ -54,8 +54,8 @@ func (r *run) openFiles(openFile func(path string) (platform.File, error)) (err 
 	return nil
 }
 
-func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*run, error) {
-	opened := &run{RunInfo: info, pathPrefix: getPathPrefix(directory, info.Number)}
+func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*sortedRun, error) {
+	opened := &sortedRun{RunInfo: info, pathPrefix: getPathPrefix(directory, info.Number)}
 	err := opened.openFiles(fileSystem.OpenReadOnly)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
@@ -70,7 +70,7 @@ func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*r
 }
 
 // validateSizes compares the counts, which bound every later read and merge, with the files.
-func (r *run) validateSizes() error {
+func (r *sortedRun) validateSizes() error {
 	bucketFileBytes, bucketError := r.bucketFile.Size()
 	entryFileBytes, entryError := r.entryFile.Size()
 	if err := errors.Join(bucketError, entryError); err != nil {
@@ -83,18 +83,20 @@ func (r *run) validateSizes() error {
 	return nil
 }
 
-func (r *run) closeFiles() error { return errors.Join(r.bucketFile.Close(), r.entryFile.Close()) }
+func (r *sortedRun) closeFiles() error { return errors.Join(r.bucketFile.Close(), r.entryFile.Close()) }
 
 // discardFiles ignores errors, because Open removes files that belong to no committed run.
-func (r *run) discardFiles(fileSystem platform.FileSystem) {
+func (r *sortedRun) discardFiles(fileSystem platform.FileSystem) {
 	_ = r.closeFiles()
 	_ = fileSystem.RemoveAll(r.pathPrefix + bucketSuffix)
 	_ = fileSystem.RemoveAll(r.pathPrefix + entrySuffix)
 }
 
-func (r *run) getPageCount() uint64 { return (r.BucketCount + bucketsPerPage - 1) / bucketsPerPage }
+func (r *sortedRun) getPageCount() uint64 {
+	return (r.BucketCount + bucketsPerPage - 1) / bucketsPerPage
+}
 
-func (r *run) getChecksumSeed(bucketIndex uint64) uint64 { return r.Number<<40 ^ bucketIndex }
+func (r *sortedRun) getChecksumSeed(bucketIndex uint64) uint64 { return r.Number<<40 ^ bucketIndex }
 
 // readBuffers is reusable memory for the reads of one goroutine.
 type readBuffers struct {
@@ -105,7 +107,7 @@ type readBuffers struct {
 }
 
 // findMatches appends the run's matches for hashes.
-func (r *run) findMatches(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
+func (r *sortedRun) findMatches(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
 	r.prefetchBuckets(hashes, buffers)
 	for queryIndex, hash := range hashes {
 		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)
@@ -130,7 +132,7 @@ func (r *run) findMatches(hashes []uint64, matches []Match, buffers *readBuffers
 
 // prefetchBuckets loads both cache lines of each cached bucket. No load depends on another, so the processor
 // overlaps their cache misses.
-func (r *run) prefetchBuckets(hashes []uint64, buffers *readBuffers) {
+func (r *sortedRun) prefetchBuckets(hashes []uint64, buffers *readBuffers) {
 	if r.pages == nil {
 		return
 	}
@@ -145,7 +147,7 @@ func (r *run) prefetchBuckets(hashes []uint64, buffers *readBuffers) {
 	buffers.prefetchSum = sum
 }
 
-func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byte, err error) {
+func (r *sortedRun) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byte, err error) {
 	if r.pages == nil {
 		buffers.buckets, err = r.readBuckets(bucketIndex, 1, buffers.buckets)
 		return buffers.buckets, err
@@ -161,7 +163,7 @@ func (r *run) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byt
 }
 
 // readPage reads and verifies the buckets of a page and their entries.
-func (r *run) readPage(pageIndex uint64, buffers *readBuffers) (err error) {
+func (r *sortedRun) readPage(pageIndex uint64, buffers *readBuffers) (err error) {
 	buffers.buckets, err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, buffers.buckets)
 	if err != nil {
 		return err
@@ -171,7 +173,7 @@ func (r *run) readPage(pageIndex uint64, buffers *readBuffers) (err error) {
 }
 
 // readBuckets returns up to maxCount verified buckets, or nil after an error.
-func (r *run) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, error) {
+func (r *sortedRun) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, error) {
 	count := min(maxCount, r.BucketCount-firstIndex)
 	buffer, err := r.readRange(r.bucketFile, int64(firstIndex*bucketBytes), int64((firstIndex+count)*bucketBytes), buffer)
 	if err != nil {
@@ -186,7 +188,7 @@ func (r *run) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, e
 }
 
 // readEntries returns the verified entries of consecutive buckets.
-func (r *run) readEntries(buckets, buffer []byte) ([]byte, error) {
+func (r *sortedRun) readEntries(buckets, buffer []byte) ([]byte, error) {
 	firstOffset, _ := (*bucket)(buckets).getEntryOffsets()
 	endOffset := firstOffset
 	for remaining := buckets; len(remaining) > 0; remaining = remaining[bucketBytes:] {
@@ -210,7 +212,7 @@ func (r *run) readEntries(buckets, buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
-func (r *run) readRange(file platform.File, start, end int64, buffer []byte) ([]byte, error) {
+func (r *sortedRun) readRange(file platform.File, start, end int64, buffer []byte) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], int(end-start))[:end-start]
 	count, err := file.ReadAt(buffer, start)
 	switch {

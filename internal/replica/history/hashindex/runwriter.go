@@ -11,7 +11,7 @@ import (
 // runWriter creates a run from entries in hash order. Its first error is kept in err.
 type runWriter struct {
 	fileSystem   platform.FileSystem
-	run          *run
+	run          *sortedRun
 	bucketWriter *disk.Writer
 	entryWriter  *disk.Writer
 	err          error
@@ -22,7 +22,7 @@ type runWriter struct {
 }
 
 func newRunWriter(fileSystem platform.FileSystem, directory string, number, maxEntryCount uint64) (*runWriter, error) {
-	created := &run{
+	created := &sortedRun{
 		RunInfo:    RunInfo{Number: number, BucketCount: maxEntryCount/entriesPerBucket + 1},
 		pathPrefix: getPathPrefix(directory, number),
 	}

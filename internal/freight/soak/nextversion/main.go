@@ -1,4 +1,4 @@
-// Nextrelease is the executable that `make soak` deploys in the middle of its run. Contracts of the first release
+// Nextversion is the executable that `make soak` deploys in the middle of its run. Contracts of the first deployment
 // replay on it and pay the same amounts, but their receipts differ.
 package main
 

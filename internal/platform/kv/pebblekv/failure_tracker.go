@@ -25,9 +25,9 @@ const (
 	stallPollInterval  = time.Millisecond
 )
 
-// monitor is Pebble's logger and event listener. It turns the conditions on which Pebble would exit the
+// failureTracker is Pebble's logger and event listener. It turns the conditions on which Pebble would exit the
 // process or retry forever into errors of the database's methods.
-type monitor struct {
+type failureTracker struct {
 	logger *slog.Logger
 	// isOpen is false while the database opens or closes. Nothing waits for disk space then.
 	isOpen atomic.Bool
@@ -46,17 +46,17 @@ type monitor struct {
 	lastLogTime     atomic.Int64
 }
 
-func newMonitor(logger *slog.Logger) *monitor {
-	return &monitor{logger: logger, flushFailures: make(chan error, 1)}
+func newFailureTracker(logger *slog.Logger) *failureTracker {
+	return &failureTracker{logger: logger, flushFailures: make(chan error, 1)}
 }
 
-func (m *monitor) newEventListener() *pebble.EventListener {
+func (t *failureTracker) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			m.setFatalError(fmt.Errorf("%w: %s: %w", platform.ErrCorrupt, info.Path, info.Details))
+			t.setFatalError(fmt.Errorf("%w: %s: %w", platform.ErrCorrupt, info.Path, info.Details))
 		},
 		BackgroundError: func(err error) {
-			m.Errorf("%v", m.checkResult(err))
+			t.Errorf("%v", t.checkResult(err))
 			time.Sleep(backgroundErrorDelay)
 		},
 		FlushEnd: func(info pebble.FlushInfo) {
@@ -64,86 +64,86 @@ func (m *monitor) newEventListener() *pebble.EventListener {
 			if info.Err != nil && info.Err.Error() == "pebble: empty table" {
 				info.Err = nil
 			}
-			m.setFlushError(info.Err)
+			t.setFlushError(info.Err)
 			if info.Err == nil {
-				m.bytesSinceFlush.Store(0)
+				t.bytesSinceFlush.Store(0)
 			}
 		},
 	}
 }
 
 // Infof implements pebble.Logger.
-func (m *monitor) Infof(format string, arguments ...any) {
-	m.logger.Debug("database event", "detail", fmt.Sprintf(format, arguments...))
+func (t *failureTracker) Infof(format string, arguments ...any) {
+	t.logger.Debug("database event", "detail", fmt.Sprintf(format, arguments...))
 }
 
 // Errorf implements pebble.Logger. It logs at most once per errorLogInterval.
-func (m *monitor) Errorf(format string, arguments ...any) {
-	now, last := time.Now().UnixNano(), m.lastLogTime.Load()
-	if time.Duration(now-last).Abs() >= errorLogInterval && m.lastLogTime.CompareAndSwap(last, now) {
-		m.logger.Warn("database background operation failed", "error", fmt.Sprintf(format, arguments...))
+func (t *failureTracker) Errorf(format string, arguments ...any) {
+	now, last := time.Now().UnixNano(), t.lastLogTime.Load()
+	if time.Duration(now-last).Abs() >= errorLogInterval && t.lastLogTime.CompareAndSwap(last, now) {
+		t.logger.Warn("database background operation failed", "error", fmt.Sprintf(format, arguments...))
 	}
 }
 
 // Fatalf implements pebble.Logger. Unlike Pebble's own logger, it returns.
-func (m *monitor) Fatalf(format string, arguments ...any) {
-	m.setFatalError(fmt.Errorf("%w: %s", kv.ErrFailed, fmt.Sprintf(format, arguments...)))
+func (t *failureTracker) Fatalf(format string, arguments ...any) {
+	t.setFatalError(fmt.Errorf("%w: %s", kv.ErrFailed, fmt.Sprintf(format, arguments...)))
 }
 
-func (m *monitor) setFatalError(err error) {
-	if m.fatalError.CompareAndSwap(nil, &err) {
-		m.logger.Error("database failed", "error", err)
-		m.setFlushError(err)
+func (t *failureTracker) setFatalError(err error) {
+	if t.fatalError.CompareAndSwap(nil, &err) {
+		t.logger.Error("database failed", "error", err)
+		t.setFlushError(err)
 	}
 }
 
 // interceptOpenError makes a failed write during pebble.Open the fatal error, and returns nil instead of it.
 // Open flushes, and would repeat a failed flush forever.
-func (m *monitor) interceptOpenError(err error) error {
-	if err == nil || !m.isOpening.Load() {
+func (t *failureTracker) interceptOpenError(err error) error {
+	if err == nil || !t.isOpening.Load() {
 		return err
 	}
-	m.setFatalError(fmt.Errorf("%w: %w", kv.ErrFailed, err))
+	t.setFatalError(fmt.Errorf("%w: %w", kv.ErrFailed, err))
 	return nil
 }
 
-func (m *monitor) getFatalError() error { return loadError(&m.fatalError) }
+func (t *failureTracker) getFatalError() error { return loadError(&t.fatalError) }
 
 // setFlushError records a failure that blocks flushes, or its end if err is nil.
-func (m *monitor) setFlushError(err error) {
-	m.flushError.Store(&err)
+func (t *failureTracker) setFlushError(err error) {
+	t.flushError.Store(&err)
 	if err != nil {
 		select {
-		case m.flushFailures <- err:
+		case t.flushFailures <- err:
 		default:
 		}
 	}
 }
 
 // checkWritable returns an error while further writes would accumulate in memory and then stall.
-func (m *monitor) checkWritable() error { return m.checkResult(loadError(&m.flushError)) }
+func (t *failureTracker) checkWritable() error { return t.checkResult(loadError(&t.flushError)) }
 
 // admitWrite is checkWritable, but first waits for a flush once maxBytesSinceFlush is reached.
 // Pebble's own stall would not end if that flush fails, and would block Close too.
-func (m *monitor) admitWrite(batch *pebble.Batch) error {
-	for m.bytesSinceFlush.Load() >= maxBytesSinceFlush && m.checkWritable() == nil {
+func (t *failureTracker) admitWrite(batch *pebble.Batch) error {
+	for t.bytesSinceFlush.Load() >= maxBytesSinceFlush && t.checkWritable() == nil {
 		time.Sleep(stallPollInterval)
 	}
-	if err := m.checkWritable(); err != nil {
+	if err := t.checkWritable(); err != nil {
 		return err
 	}
 	if !batch.Empty() {
-		m.bytesSinceFlush.Add(int64(batch.Len()))
+		t.bytesSinceFlush.Add(int64(batch.Len()))
 	}
 	return nil
 }
 
 // checkResult returns the fatal error if there is one, and otherwise err.
-func (m *monitor) checkResult(err error) error {
+func (t *failureTracker) checkResult(err error) error {
 	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, platform.ErrCorrupt) {
-		m.setFatalError(fmt.Errorf("%w: %w", platform.ErrCorrupt, err))
+		t.setFatalError(fmt.Errorf("%w: %w", platform.ErrCorrupt, err))
 	}
-	if fatalError := m.getFatalError(); fatalError != nil {
+	if fatalError := t.getFatalError(); fatalError != nil {
 		return fatalError
 	}
 	return err

@@ -16,16 +16,16 @@ const protocolVersion = 1
 // acknowledgment is a successful MsgAppResp.
 type acknowledgment struct{ to, term, index uint64 }
 
-// outbox collects Raft messages, and removes those that a neighbor makes redundant. Raft emits one
+// messageCoalescer collects Raft messages, and removes those that a neighbor makes redundant. Raft emits one
 // append per proposal and one per commit to each follower, and a response to each of them.
-type outbox struct {
+type messageCoalescer struct {
 	messages []*raftpb.Message
 	// lastAcknowledgment is the highest since the last heartbeat or rejection. The leader repeats a
 	// lost append only after a heartbeat, so a lost acknowledgment is still replaced.
 	lastAcknowledgment acknowledgment
 }
 
-func (o *outbox) addMessage(message *raftpb.Message) {
+func (o *messageCoalescer) addMessage(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgApp:
 		if previous := o.findLastMessage(message); previous != nil && mergeAppends(previous, message) {
@@ -48,7 +48,7 @@ func (o *outbox) addMessage(message *raftpb.Message) {
 }
 
 // findLastMessage returns the last message with the type, recipient and term of similar, or nil.
-func (o *outbox) findLastMessage(similar *raftpb.Message) *raftpb.Message {
+func (o *messageCoalescer) findLastMessage(similar *raftpb.Message) *raftpb.Message {
 	for _, message := range slices.Backward(o.messages) {
 		if message.GetType() == similar.GetType() && message.GetTo() == similar.GetTo() && message.GetTerm() == similar.GetTerm() {
 			return message
@@ -88,9 +88,9 @@ func isUrgent(message *raftpb.Message) bool {
 	return message.GetType() != raftpb.MsgApp || len(message.Entries) > 0
 }
 
-// sendOutbox sends the collected messages. An append that goes to several followers is encoded once.
-func (n *Node) sendOutbox() {
-	messages := n.outbox.messages
+// sendCoalescedMessages sends the collected messages. An append that goes to several followers is encoded once.
+func (n *Node) sendCoalescedMessages() {
+	messages := n.coalescer.messages
 	if n.config.ExpectsProposal != nil && !slices.ContainsFunc(messages, isUrgent) && n.config.ExpectsProposal() {
 		return
 	}
@@ -118,7 +118,7 @@ func (n *Node) sendOutbox() {
 		n.sendRaftMessage(message, recipientIDs)
 	}
 	clear(messages)
-	n.outbox.messages = messages[:0]
+	n.coalescer.messages = messages[:0]
 }
 
 func (n *Node) sendRaftMessage(message *raftpb.Message, recipientIDs []uint64) {

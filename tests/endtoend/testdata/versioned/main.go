@@ -1,4 +1,4 @@
-// Command release is a program whose version is chosen at link time.
+// Command versioned is a program whose version is chosen at link time.
 package main
 
 import (

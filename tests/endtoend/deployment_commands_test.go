@@ -27,21 +27,21 @@ import (
 
 var migrationCount = flag.Int("migrations", 3000, "number of suspended transactions in TestMigrationUnderLoad")
 
-type releaseBuild struct{ path, id string }
+type versionedBuild struct{ path, id string }
 
-func buildRelease(t *testing.T, version string) releaseBuild {
+func buildVersion(t *testing.T, version string) versionedBuild {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "release")
-	command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/release")
+	path := filepath.Join(t.TempDir(), "versioned")
+	command := exec.CommandContext(t.Context(), "go", "build", "-ldflags=-s -X main.version="+version, "-o", path, "./testdata/versioned")
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	content, err := os.ReadFile(path)
 	testkit.RequireNoError(t, err)
-	return releaseBuild{path, fmt.Sprintf("%x", sha256.Sum256(content))}
+	return versionedBuild{path, fmt.Sprintf("%x", sha256.Sum256(content))}
 }
 
-func startReleaseCluster(t *testing.T, first releaseBuild) (*harness, *programCluster) {
+func startVersionedCluster(t *testing.T, first versionedBuild) (*harness, *programCluster) {
 	c := startProgramCluster(t, first.path, localcluster.Config{GroupCount: 2})
 	h := &harness{T: t, ctx: c.ctx, cluster: c.nodes, client: c.client}
 	h.depositFunds("account", 1<<40)
@@ -67,7 +67,7 @@ func (h *harness) requireVersion(id, expected string) {
 	}
 }
 
-func (h *harness) requireDeployment(build releaseBuild, expected string) {
+func (h *harness) requireDeployment(build versionedBuild, expected string) {
 	h.Helper()
 	deployments, err := h.client.ListDeployments(h.ctx)
 	h.requireNoError(err)
@@ -82,7 +82,7 @@ func (h *harness) requireDeployment(build releaseBuild, expected string) {
 	}
 }
 
-func (h *harness) countExecutables(build releaseBuild) (fileCount int) {
+func (h *harness) countExecutables(build versionedBuild) (fileCount int) {
 	h.requireNoError(filepath.WalkDir(filepath.Dir(h.cluster.GetTopologyPath()), func(path string, _ os.DirEntry, _ error) error {
 		if filepath.Base(path) == build.id {
 			fileCount++
@@ -92,9 +92,9 @@ func (h *harness) countExecutables(build releaseBuild) (fileCount int) {
 	return fileCount
 }
 
-func TestReleaseCommands(t *testing.T) {
-	first, second := buildRelease(t, "1"), buildRelease(t, "2")
-	h, _ := startReleaseCluster(t, first)
+func TestDeploymentCommands(t *testing.T) {
+	first, second := buildVersion(t, "1"), buildVersion(t, "2")
+	h, _ := startVersionedCluster(t, first)
 	h.requireCommand(false, "no stored deployment precedes", "deployment", "rollback")
 	for _, kind := range []string{"plain", "changed", "faulty"} {
 		h.startTransaction(kind, "order", kind)
@@ -163,7 +163,7 @@ func TestReleaseCommands(t *testing.T) {
 	binary.LittleEndian.PutUint16(foreign[18:], uint16(elf.EM_S390))
 	h.requireNoError(os.WriteFile(second.path, foreign, 0o700))
 	h.requireCommand(false, runtime.GOARCH, "deploy", second.path)
-	h.requireCommand(false, "protocol version 99", "deploy", buildRelease(t, "protocol").path)
+	h.requireCommand(false, "protocol version 99", "deploy", buildVersion(t, "protocol").path)
 	h.requireDeployment(second, "active, 0 open, 0 held")
 }
 
@@ -175,8 +175,8 @@ func (h *harness) activateInGroup(group int, id string) {
 }
 
 func TestMigrationUnderLoad(t *testing.T) {
-	first, second := buildRelease(t, "1"), buildRelease(t, "2")
-	h, c := startReleaseCluster(t, first)
+	first, second := buildVersion(t, "1"), buildVersion(t, "2")
+	h, c := startVersionedCluster(t, first)
 	starts := make([]client.StartRequest, *migrationCount)
 	for index := range starts {
 		starts[index] = client.StartRequest{ID: fmt.Sprint("suspended-", index), Program: "order", Input: "plain"}

@@ -14,7 +14,7 @@ func (x *index) getCommands(kind record.CommandKind) []*record.Command {
 
 // checkDeployments requires that each transaction ends on a deployment that can have been active at its start, or on the
 // target of a migration during its life. A migration for which it was suspended throughout leaves only that target.
-func checkDeployments(x *index, v *Verdict) {
+func checkDeployments(x *index, e *Evaluation) {
 	activations, migrations := x.getCommands(record.Activate), x.getCommands(record.Migrate)
 	for _, t := range x.transactions {
 		if t.outcome == nil || t.final == nil || t.final.Audit == nil {
@@ -39,14 +39,14 @@ func checkDeployments(x *index, v *Verdict) {
 				possible = append(possible, migration.Subject)
 			}
 		}
-		v.require(slices.Contains(possible, t.final.Audit.Deployment), "%s was open from %v to %v and ended on the deployment %q, expected one of %q",
+		e.require(slices.Contains(possible, t.final.Audit.Deployment), "%s was open from %v to %v and ended on the deployment %q, expected one of %q",
 			t.id, earliestStart, t.outcome.Received, t.final.Audit.Deployment, possible)
 	}
 }
 
 // checkPausedDeployments requires that, during a pause, no start is accepted, and that a transaction of the paused
 // deployment that becomes runnable sends no request and does not commit.
-func checkPausedDeployments(x *index, v *Verdict) {
+func checkPausedDeployments(x *index, e *Evaluation) {
 	resumptions := x.getCommands(record.ResumeDeployment)
 	for position, pause := range x.getCommands(record.PauseDeployment) {
 		resumed := never
@@ -55,7 +55,7 @@ func checkPausedDeployments(x *index, v *Verdict) {
 		}
 		for _, write := range x.Writes {
 			if write.Kind == record.Start && pause.Ended < write.Sent && write.Received < resumed {
-				v.require(write.Answer != record.Accepted, "the start of %s was accepted at %v, during the pause", write.ID, write.Received)
+				e.require(write.Answer != record.Accepted, "the start of %s was accepted at %v, during the pause", write.ID, write.Received)
 			}
 		}
 		for _, t := range x.transactions {
@@ -63,7 +63,7 @@ func checkPausedDeployments(x *index, v *Verdict) {
 				continue
 			}
 			hasRun := len(t.fetches) > 0 && t.fetches[0].Received < resumed || t.isCommitted() && t.outcome.Received < resumed
-			v.require(!hasRun, "%s became runnable during the pause, and ran before %v", t.id, resumed)
+			e.require(!hasRun, "%s became runnable during the pause, and ran before %v", t.id, resumed)
 		}
 	}
 }

@@ -20,9 +20,9 @@ func (j *injector) createDeployment() (deployment, path string) {
 	return deployment, path
 }
 
-// runReleaseCommand records a command, and leaves time for transactions to start under its effect. The checker judges its result.
-func (j *injector) runReleaseCommand(kind record.CommandKind, deployment string, arguments ...string) {
-	_ = j.workload.RunReleaseCommand(kind, deployment, arguments...)
+// runDeploymentCommand records a command, and leaves time for transactions to start under its effect. The checker checks its result.
+func (j *injector) runDeploymentCommand(kind record.CommandKind, deployment string, arguments ...string) {
+	_ = j.workload.RunDeploymentCommand(kind, deployment, arguments...)
 	time.Sleep(time.Second)
 }
 
@@ -32,12 +32,12 @@ func deployAndRollBack(j *injector) {
 	j.err = errors.Join(j.err, err)
 	second, path := j.createDeployment()
 	j.recordMaintenance(func() {
-		j.runReleaseCommand(record.OtherRelease, second, "deploy", path, "--migrate", "--dry-run")
-		j.runReleaseCommand(record.Activate, second, "deploy", path)
-		j.runReleaseCommand(record.Migrate, second, "deployment", "migrate", second)
-		j.runReleaseCommand(record.Activate, first, "deployment", "rollback", first)
-		j.runReleaseCommand(record.Migrate, first, "deployment", "migrate", first)
-		j.runReleaseCommand(record.OtherRelease, second, "deployment", "remove", second)
+		j.runDeploymentCommand(record.OtherDeploymentCommand, second, "deploy", path, "--migrate", "--dry-run")
+		j.runDeploymentCommand(record.Activate, second, "deploy", path)
+		j.runDeploymentCommand(record.Migrate, second, "deployment", "migrate", second)
+		j.runDeploymentCommand(record.Activate, first, "deployment", "rollback", first)
+		j.runDeploymentCommand(record.Migrate, first, "deployment", "migrate", first)
+		j.runDeploymentCommand(record.OtherDeploymentCommand, second, "deployment", "remove", second)
 	})
 }
 
@@ -45,15 +45,15 @@ func deployAndRollBack(j *injector) {
 func migrateAndPauseWhileCrashing(j *injector) {
 	deployment, path := j.createDeployment()
 	j.recordFault(record.Other, nil, func() {}, func() {
-		j.runReleaseCommand(record.Activate, deployment, "deploy", path)
+		j.runDeploymentCommand(record.Activate, deployment, "deploy", path)
 		var migration sync.WaitGroup
-		migration.Go(func() { j.runReleaseCommand(record.Migrate, deployment, "deployment", "migrate", deployment) })
+		migration.Go(func() { j.runDeploymentCommand(record.Migrate, deployment, "deployment", "migrate", deployment) })
 		time.Sleep(time.Duration(30+j.random.IntN(100)) * time.Millisecond)
 		j.crashNodes(j.getSlots()[:1], 2*time.Second)
 		migration.Wait()
 
-		j.runReleaseCommand(record.PauseDeployment, deployment, "deployment", "pause", deployment)
+		j.runDeploymentCommand(record.PauseDeployment, deployment, "deployment", "pause", deployment)
 		j.crashNodes(j.getSlots()[:1], faultDuration)
-		j.runReleaseCommand(record.ResumeDeployment, deployment, "deployment", "resume", deployment)
+		j.runDeploymentCommand(record.ResumeDeployment, deployment, "deployment", "resume", deployment)
 	})
 }

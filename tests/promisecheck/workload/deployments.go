@@ -22,7 +22,7 @@ func (w *Workload) AddDeployment(path string) (deployment string, err error) {
 	return deployment, nil
 }
 
-// RunReleaseCommand runs and records a reprise command that concerns deployment and must succeed.
-func (w *Workload) RunReleaseCommand(kind record.CommandKind, deployment string, arguments ...string) error {
+// RunDeploymentCommand runs and records a reprise command that concerns deployment and must succeed.
+func (w *Workload) RunDeploymentCommand(kind record.CommandKind, deployment string, arguments ...string) error {
 	return w.writer.RecordCommand(kind, deployment, record.Success, func() error { return w.operator.RunCommand(arguments...) })
 }
