@@ -28,6 +28,7 @@ var unorderedLoops = map[string]string{
 	"executables.Recheck":        "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
 	"leader.readPage":            "it copies into a map",
+	"read.readPage":              "it copies into a map",
 	"numbermap.growSlots":        "the order decides only where a key is stored",
 	"replica.GetCounts":          "it copies into a map",
 	"transfer.isDownloadingTo":   "it tests whether any value matches",
