@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -85,9 +86,8 @@ func (c *Cluster) admitStart(start *enginepb.Start) error {
 }
 
 // checkStart executes the first step, which validates the input. It returns no transaction for a known ID.
-func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *reprisev1.Error) {
+func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *request.Error) {
 	c.t.Helper()
-	const invalidArgument = reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
 	if existing := c.transactions[start.Id]; existing != nil {
 		task := existing.steps[0].task
 		return nil, deduplication.CompareStart(start, deduplication.Original{Program: task.Name, Input: task.Input})
@@ -96,13 +96,13 @@ func (c *Cluster) checkStart(start *enginepb.Start) (*Transaction, *reprisev1.Er
 		start.Deployment = c.getHome(start.Id).state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
 	if start.Deployment == 0 {
-		return nil, reprisev1.NewError(invalidArgument, "program: no deployment has a program named %q; the latest has %s",
+		return nil, request.NewError(request.InvalidArgument, "program: no deployment has a program named %q; the latest has %s",
 			start.Program, strings.Join(c.runtimes[len(c.runtimes)-1].GetManifest().Programs, ", "))
 	}
 	x := c.newTransaction(start)
 	start.Step = x.executeStep(&programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input})
 	if start.Step.Failure != nil {
-		return nil, reprisev1.NewError(invalidArgument, "%s", start.Step.Failure.Message)
+		return nil, request.NewError(request.InvalidArgument, "%s", start.Step.Failure.Message)
 	}
 	return x, nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -47,11 +48,18 @@ const (
 )
 
 func (b backend) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
-	prepared := leader.NewRequest(request)
+	writes := rpc.FromSubmitRequest(request)
+	prepared := leader.NewRequest(writes)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
 	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
-		r.Submit(prepared, done)
+		r.Submit(prepared, func(results []core.WriteResult, err *reprisev1.Error) {
+			if err != nil {
+				done(nil, err)
+			} else {
+				done(rpc.ToSubmitResponse(writes, results), nil)
+			}
+		})
 	})
 }
 

@@ -7,7 +7,10 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
@@ -131,7 +134,22 @@ func (r *Replica) MigrateTransactions(request *reprisev1.MigrateTransactionsRequ
 		done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
 			"id: deployment %.6x was never activated in group %d", target.Digest, r.config.Self.Group))
 	default:
-		r.leader.MigrateTransactions(target, request, done)
+		migration := leader.MigrationRequest{Cursor: request.Cursor, IsDryRun: request.DryRun}
+		r.leader.MigrateTransactions(target, migration, func(result *leader.MigrationResult, err *core.Error) {
+			if err != nil {
+				done(nil, rpc.ToAPIError(err))
+				return
+			}
+			response := &reprisev1.MigrateTransactionsResponse{
+				Cursor: result.Cursor, MigratedCount: result.MigratedCount, OtherProgramCount: result.OtherProgramCount,
+			}
+			for _, failure := range result.Failures {
+				response.Failures = append(response.Failures, &reprisev1.MigrationFailure{
+					TransactionId: failure.TransactionID, Program: failure.Program, Reason: failure.Reason,
+				})
+			}
+			done(response, nil)
+		})
 	}
 }
 

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 // A look-up polls while an ID is reserved, because the parent's commit may already have been acknowledged.
@@ -18,13 +20,13 @@ const (
 )
 
 // Submit performs validated writes whose home or owner is this group.
-func (r *Replica) Submit(request *leader.Request, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+func (r *Replica) Submit(request *leader.Request, done func([]core.WriteResult, *reprisev1.Error)) {
 	if err := r.checkServingWrites(request); err != nil {
 		done(nil, err)
 		return
 	}
 	done = holdWriteAnswer(r, done)
-	r.leader.Submit(request, func(response *reprisev1.SubmitResponse) {
+	r.leader.Submit(request, func(response []core.WriteResult) {
 		r.recordWriteErrors(response)
 		done(response, nil)
 	})
@@ -89,7 +91,7 @@ func (r *Replica) lookUpTransactions(
 			case r.config.Loop.Now() < deadline:
 				r.config.Loop.After(reservedIDPollInterval, func() { r.lookUpTransactions(request, deadline, done) })
 			default:
-				answer(nil, leader.NewReservedIDError(reserved[index].Id))
+				answer(nil, rpc.ToAPIError(leader.NewReservedIDError(reserved[index].Id)))
 			}
 		})
 	})

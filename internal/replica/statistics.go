@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/activity"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
@@ -142,18 +143,16 @@ func (s *Statistics) countAbortLocked(code string) {
 	*count++
 }
 
-func (r *Replica) recordWriteErrors(response *reprisev1.SubmitResponse) {
+func (r *Replica) recordWriteErrors(results []core.WriteResult) {
 	s := r.config.Statistics
 	if s == nil {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, results := range [...][]*reprisev1.WriteResult{response.Starts, response.Sends, response.Publications, response.Cancellations} {
-		for _, result := range results {
-			if result.Error != nil {
-				s.counts.WriteErrorCounts[result.Error.Code]++
-			}
+	for _, result := range results {
+		if result.Error != nil {
+			s.counts.WriteErrorCounts[reprisev1.ErrorCode(result.Error.Code)]++
 		}
 	}
 	s.counts.Activity.OverloadCount = s.counts.WriteErrorCounts[reprisev1.ErrorCode_ERROR_CODE_OVERLOADED]

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -86,7 +87,7 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 			{Starts: []*reprisev1.StartRequest{{Id: key}}}, {Cancellations: []*reprisev1.CancelRequest{{Id: key}}},
 			{Sends: messages}, {Publications: messages},
 		} {
-			if err := leader.NewRequest(request).CheckOwnership(shardMap, group); (err == nil) != isOwner {
+			if err := leader.NewRequest(rpc.FromSubmitRequest(request)).CheckOwnership(shardMap, group); (err == nil) != isOwner {
 				t.Errorf("group %d has the error %v for %v", group, err, request)
 			}
 		}

@@ -11,12 +11,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
-const conflictCode = reprisev1.ErrorCode_ERROR_CODE_CONFLICT
+const conflictCode = request.Conflict
 
 // Original is the start that has taken or reserved a transaction ID.
 type Original struct {
@@ -26,26 +26,26 @@ type Original struct {
 
 // CompareStart returns the conflict between start and original, or nil. The error repeats nothing of original,
 // which the caller may have no right to read.
-func CompareStart(start *enginepb.Start, original Original) *reprisev1.Error {
+func CompareStart(start *enginepb.Start, original Original) *request.Error {
 	const format = "id: %q belongs to a transaction with another %s"
 	switch {
 	case start.Program != original.Program:
-		return reprisev1.NewError(conflictCode, format, start.Id, "program")
+		return request.NewError(conflictCode, format, start.Id, "program")
 	case !payload.Equal(start.Input, original.Input):
-		return reprisev1.NewError(conflictCode, format, start.Id, "input")
+		return request.NewError(conflictCode, format, start.Id, "input")
 	}
 	return nil
 }
 
 // NewExpiredError returns the conflict of a program's start whose original can no longer be compared. A client is
 // told that with the duplicate, but a parent would commit without knowing whether its child's work was done.
-func NewExpiredError(id string) *reprisev1.Error {
-	return reprisev1.NewError(conflictCode,
+func NewExpiredError(id string) *request.Error {
+	return request.NewError(conflictCode,
 		"id: %q belongs to a transaction whose program and input are past the retention period", id)
 }
 
 // NewFailedCheck returns the StartCheck that aborts the parent of the start with the given id because of cause.
-func NewFailedCheck(sequence uint64, id string, cause *reprisev1.Error) *enginepb.StartCheck {
+func NewFailedCheck(sequence uint64, id string, cause *request.Error) *enginepb.StartCheck {
 	code := abortcode.InvalidArgument
 	if cause.Code == conflictCode {
 		code = abortcode.StartConflict
@@ -76,9 +76,9 @@ func HashMessage(message *enginepb.Message) uint64 {
 
 // CompareMessage returns the conflict between two content digests under one message ID, or nil. originalDigest is
 // zero, and matches everything, if the original was accepted before format version 3.
-func CompareMessage(id string, digest, originalDigest uint64) *reprisev1.Error {
+func CompareMessage(id string, digest, originalDigest uint64) *request.Error {
 	if originalDigest == 0 || digest == originalDigest {
 		return nil
 	}
-	return reprisev1.NewError(conflictCode, "id: %q belongs to a message with another payload, attributes or consumers", id)
+	return request.NewError(conflictCode, "id: %q belongs to a message with another payload, attributes or consumers", id)
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -40,7 +40,7 @@ func (a *admission) attachLeader(l *Leader) {
 }
 
 // Submit performs the validated writes of a request for this group, and calls done once each has a result.
-func (l *Leader) Submit(r *Request, done func(*reprisev1.SubmitResponse)) {
+func (l *Leader) Submit(r *Request, done func([]request.WriteResult)) {
 	a := &l.admission
 	a.lastRequest++
 	r.number, r.done = a.lastRequest, done
@@ -162,14 +162,14 @@ func (a *admission) admitMessage(w *write) {
 		return
 	}
 	a.messageLookups = append(a.messageLookups, w)
-	deployment := a.State.FindRoute(w.validation, w.name)
+	deployment := a.State.FindRoute(w.getValidationKind(), w.source.Name)
 	if deployment == 0 {
-		w.rejectArgument("name: no active deployment declares a %s named %q", w.getObjectKind(), w.name)
+		w.rejectArgument("name: no active deployment declares a %s named %q", w.getObjectKind(), w.source.Name)
 		return
 	}
 	w.checkCount++
 	content := w.message.Content
-	a.Tasks.Add(deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: content.Payload}, func(result *programpb.TaskResult) {
+	a.Tasks.Add(deployment, &programpb.Task{Kind: w.getValidationKind(), Name: w.source.Name, Input: content.Payload}, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
 			w.rejectArgument("%s", result.Rejection)
 		} else if result.FailureCode != "" {
@@ -222,7 +222,7 @@ func (a *admission) completeCheck(w *write) {
 	case w.rejection != nil:
 		a.finishWrite(w)
 	default:
-		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND, "id: no transaction has the ID %q", w.cancelledID)
+		w.rejection = request.NewError(request.NotFound, "id: no transaction has the ID %q", w.cancelledID)
 		a.finishWrite(w)
 	}
 }
@@ -253,7 +253,7 @@ func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
 	w.proposal = nil
 	switch status {
 	case engine.CancelDisabled:
-		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		w.rejection = request.NewError(request.FailedPrecondition,
 			"the program of transaction %q has disabled cancellation", w.cancelledID)
 	case engine.CancelNotOpen:
 		// An aborted transaction stays open until its participants have released.
@@ -326,13 +326,13 @@ func (a *admission) releaseRequest(r *Request) {
 	r.unfinishedCount--
 	if r.unfinishedCount == 0 {
 		delete(a.requests, r.number)
-		r.done(r.response)
+		r.done(r.results)
 	}
 }
 
 func (a *admission) close() {
-	refused := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER, "node %v no longer leads its group", a.Self)
-	unknown := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	refused := request.NewError(request.NotLeader, "node %v no longer leads its group", a.Self)
+	unknown := request.NewError(request.OutcomeUnknown,
 		"group %d lost its leader before the write was committed; retry with the same ID", a.Self.Group)
 	for _, number := range slices.Sorted(maps.Keys(a.requests)) {
 		r := a.requests[number]
@@ -343,6 +343,6 @@ func (a *admission) close() {
 				w.result.Error = refused
 			}
 		}
-		r.done(r.response)
+		r.done(r.results)
 	}
 }

@@ -3,9 +3,9 @@ package leader
 import (
 	"slices"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -54,9 +54,9 @@ func (l *Leader) ResumeRestore(resumption *enginepb.Resumption, done func(isAppl
 	l.proposer.reserveWithCallback(done).entry.Resumption = resumption
 }
 
-func (m *backupManager) checkNotPaused() *reprisev1.Error {
+func (m *backupManager) checkNotPaused() *request.Error {
 	if restoration := m.State.GetRestoration(); restoration.GetIsPaused() {
-		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		return request.NewError(request.FailedPrecondition,
 			"group %d is paused after the restore of backup %s; 'reprise restore resume' ends the pause", m.Self.Group, restoration.BackupId)
 	}
 	return nil

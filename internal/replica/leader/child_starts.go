@@ -3,8 +3,8 @@ package leader
 import (
 	"cmp"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 )
 
@@ -39,9 +39,9 @@ func (a *admission) checkReservation(w *write) {
 }
 
 // NewReservedIDError refuses a request whose answer depends on the outcome of the transaction that has reserved id.
-func NewReservedIDError(id string) *reprisev1.Error {
+func NewReservedIDError(id string) *request.Error {
 	// Unlike UNAVAILABLE, this code does not make a client look for another leader.
-	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
+	return request.NewError(request.Overloaded,
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 

@@ -1,8 +1,8 @@
 package leader
 
 import (
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 )
 
@@ -44,11 +44,11 @@ func (c *congestionControl) isCongested(group int) bool {
 }
 
 // checkOutbox returns an error if the outbox to group has factor times its limit.
-func (c *congestionControl) checkOutbox(group, factor int) *reprisev1.Error {
+func (c *congestionControl) checkOutbox(group, factor int) *request.Error {
 	if c.getOutboxBytes(group)/factor < c.Settings.MaxOutboxBytes {
 		return nil
 	}
-	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
+	return request.NewError(request.Overloaded,
 		"group %d is overloaded: it has %d bytes of messages that group %d has not acknowledged, and the limit is %d",
 		c.Self.Group, c.getOutboxBytes(group), group, factor*c.Settings.MaxOutboxBytes)
 }
@@ -67,7 +67,7 @@ func (c *congestionControl) findCongestedGroup(step *enginepb.Step) (group int, 
 }
 
 // checkStart returns the refusal of a start with the given first step, or nil.
-func (c *congestionControl) checkStart(step *enginepb.Step) *reprisev1.Error {
+func (c *congestionControl) checkStart(step *enginepb.Step) *request.Error {
 	if group, exists := c.findCongestedGroup(step); exists {
 		return c.checkOutbox(group, 1)
 	}

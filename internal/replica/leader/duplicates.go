@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/history"
@@ -112,7 +112,7 @@ func listTransactionIDs(writes []*write) []string {
 }
 
 func (a *admission) failLookups(writes []*write, err error) {
-	refusal := reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	refusal := request.NewError(request.Unavailable,
 		"group %d cannot read its history: %v", a.Self.Group, err)
 	for _, w := range writes {
 		w.refusal = refusal
@@ -169,7 +169,7 @@ func (a *admission) compareWithOutcome(w *write, entry history.Entry) {
 	}
 	w.isDuplicate = entry.Outcome.ErrorCode != ""
 	if !w.isDuplicate {
-		w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+		w.rejection = request.NewError(request.FailedPrecondition,
 			"transaction %q has already committed", w.cancelledID)
 	}
 	a.completeCheck(w)

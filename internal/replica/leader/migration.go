@@ -7,12 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 const (
@@ -25,34 +24,53 @@ const (
 	maxMigrationAttempts = 8
 )
 
+// MigrationRequest asks for the next chunk of a migration.
+type MigrationRequest struct {
+	// Cursor is empty, or the Cursor of the previous MigrationResult.
+	Cursor   string
+	IsDryRun bool
+}
+
+// MigrationResult is the result of one chunk of a migration.
+type MigrationResult struct {
+	// Cursor is empty after the last chunk.
+	Cursor string
+	// OtherProgramCount counts the transactions whose program the target does not declare.
+	MigratedCount, OtherProgramCount uint64
+	Failures                         []MigrationFailure
+}
+
+// MigrationFailure is a transaction that stays on its deployment.
+type MigrationFailure struct{ TransactionID, Program, Reason string }
+
 // migrationChunk is one request of a migration. The client holds the cursor and asks for one chunk at a time, so
 // a migration has no replicated state of its own, and any leader continues it.
 type migrationChunk struct {
 	*releaseManager
 	target   *enginepb.Deployment
 	isDryRun bool
-	response reprisev1.MigrateTransactionsResponse
+	response MigrationResult
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount int
-	done            func(*reprisev1.MigrateTransactionsResponse, *reprisev1.Error)
+	done            func(*MigrationResult, *request.Error)
 }
 
 // MigrateTransactions moves the next chunk of open transactions to target or, in a dry run, only replays them.
-func (l *Leader) MigrateTransactions(target *enginepb.Deployment, request *reprisev1.MigrateTransactionsRequest,
-	done func(*reprisev1.MigrateTransactionsResponse, *reprisev1.Error)) {
+func (l *Leader) MigrateTransactions(target *enginepb.Deployment, migration MigrationRequest,
+	done func(*MigrationResult, *request.Error)) {
 	cursor := l.State.BeginScan()
-	if request.Cursor != "" {
-		encoded, err := hex.DecodeString(request.Cursor)
+	if migration.Cursor != "" {
+		encoded, err := hex.DecodeString(migration.Cursor)
 		if _, decodeErr := binary.Decode(encoded, binary.BigEndian, &cursor); err != nil || decodeErr != nil || len(encoded) != binary.Size(cursor) {
-			done(nil, validation.NewError("cursor", "it is not from a response of MigrateTransactions"))
+			done(nil, request.NewError(request.InvalidArgument, "cursor: it is not from a response of MigrateTransactions"))
 			return
 		}
 	}
-	if err := l.releases.checkCapacity(request); err != nil {
+	if err := l.releases.checkCapacity(migration); err != nil {
 		done(nil, err)
 		return
 	}
-	chunk := &migrationChunk{releaseManager: &l.releases, target: target, isDryRun: request.DryRun, unfinishedCount: 1, done: done}
+	chunk := &migrationChunk{releaseManager: &l.releases, target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
 	l.releases.chunks = append(l.releases.chunks, chunk)
 	hasSources := slices.ContainsFunc(l.State.GetDeployments(), func(source *enginepb.Deployment) bool {
 		return source != target && source.OpenTransactionCount > 0
@@ -65,12 +83,12 @@ func (l *Leader) MigrateTransactions(target *enginepb.Deployment, request *repri
 }
 
 // checkCapacity makes a migration yield to other work before starts are refused.
-func (m *releaseManager) checkCapacity(request *reprisev1.MigrateTransactionsRequest) *reprisev1.Error {
+func (m *releaseManager) checkCapacity(migration MigrationRequest) *request.Error {
 	// The scan would miss a start that was admitted before the activation and is applied after the scan began.
-	if request.Cursor == "" && m.admission.hasStart(func(start *enginepb.Start) bool {
+	if migration.Cursor == "" && m.admission.hasStart(func(start *enginepb.Start) bool {
 		return start.Deployment != 0 && start.Deployment != m.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}) {
-		return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "group %d still has starts in flight for the previous deployment", m.Self.Group)
+		return request.NewError(request.Unavailable, "group %d still has starts in flight for the previous deployment", m.Self.Group)
 	}
 	return m.findExceeded(1,
 		gauge{"migration requests", len(m.chunks), maxConcurrentChunks},
@@ -167,8 +185,8 @@ func (c *migrationChunk) proposeMigration(t *engine.Transaction, migration *engi
 }
 
 func (c *migrationChunk) reportFailure(t *engine.Transaction, reason string) {
-	c.response.Failures = append(c.response.Failures, &reprisev1.MigrationFailure{
-		TransactionId: strings.Clone(t.Id), Program: strings.Clone(t.Program), Reason: strings.ToValidUTF8(reason, "\ufffd"),
+	c.response.Failures = append(c.response.Failures, MigrationFailure{
+		TransactionID: strings.Clone(t.Id), Program: strings.Clone(t.Program), Reason: strings.ToValidUTF8(reason, "\ufffd"),
 	})
 	c.finishTransaction()
 }
@@ -183,7 +201,7 @@ func (c *migrationChunk) finishTransaction() {
 
 func (m *releaseManager) close() {
 	for _, chunk := range m.chunks {
-		chunk.done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		chunk.done(nil, request.NewError(request.OutcomeUnknown,
 			"group %d lost its leader during the migration; repeat the call with the same cursor", m.Self.Group))
 	}
 }

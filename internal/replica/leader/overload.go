@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -27,9 +26,9 @@ const (
 // load holds the reasons for refusing each kind of write at one moment. A nil error admits.
 type load struct {
 	state                                                *engine.State
-	start, resumption, publication, messageWithoutWaiter *reprisev1.Error
+	start, resumption, publication, messageWithoutWaiter *request.Error
 	// message also applies to a key with a waiter, whose filter may match none of the messages.
-	message *reprisev1.Error
+	message *request.Error
 }
 
 // gauge is a quantity with a limit.
@@ -63,7 +62,7 @@ func (l *Leader) measureLoad() load {
 	return measured
 }
 
-func (l *Leader) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *reprisev1.Error) {
+func (l *Leader) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
 	buffer := gauge{"MiB of buffered messages", byteCount >> 20, maxBufferedMessageMiB}
 	return l.findExceeded(1, buffer), l.findExceeded(resumptionFactor, buffer)
 }
@@ -77,21 +76,21 @@ func (l *Leader) GetBacklog() (writeCount, transactionCount int) {
 // GetCommitDelay returns the time since the proposal of the oldest entry that HandleApplied has not been given.
 func (l *Leader) GetCommitDelay() time.Duration { return l.proposer.getCommitDelay() }
 
-func (l *Leader) findExceeded(factor int, gauges ...gauge) *reprisev1.Error {
+func (l *Leader) findExceeded(factor int, gauges ...gauge) *request.Error {
 	for _, g := range gauges {
 		if g.value >= g.limit*factor {
-			return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OVERLOADED,
+			return request.NewError(request.Overloaded,
 				"group %d is overloaded: it has %d %s, and the limit is %d", l.Self.Group, g.value, g.name, g.limit*factor)
 		}
 	}
 	return nil
 }
 
-func (l load) checkWrite(w *write) *reprisev1.Error {
+func (l load) checkWrite(w *write) *request.Error {
 	switch {
 	case w.start != nil:
 		return l.start
-	case w.validation == programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION && l.publication != nil:
+	case w.source.Kind == request.Publication && l.publication != nil:
 		return l.publication
 	case w.message != nil && l.messageWithoutWaiter != nil && !l.state.HasWaiter(w.message.Content.Address):
 		return l.messageWithoutWaiter

@@ -3,17 +3,18 @@ package leader
 import (
 	"testing"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
-	writes := NewRequest(&reprisev1.SubmitRequest{Publications: []*reprisev1.MessageRequest{
-		{Id: "m", Name: "subscribed", Key: []string{"key"}}, {Id: "m", Name: "unsubscribed", Key: []string{"key"}},
-	}}).writes
+	writes := NewRequest([]request.Write{
+		{Kind: request.Publication, ID: "m", Name: "subscribed", Key: []string{"key"}},
+		{Kind: request.Publication, ID: "m", Name: "unsubscribed", Key: []string{"key"}},
+	}).writes
 	address := writes[0].message.Content.Address
 	owner := keyspace.GetOwner(address, 2)
 	subscription := wire.Encode(&enginepb.ChunkContent{Messages: []*enginepb.GroupMessage{{
@@ -23,10 +24,10 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 	state := engine.New(owner, 2)
 	state.Apply(&enginepb.Entry{Chunks: []*enginepb.Chunk{{Group: uint32(1 - owner), Sequence: 1, Content: subscription}}})
 
-	full := load{state: state, messageWithoutWaiter: &reprisev1.Error{Code: reprisev1.ErrorCode_ERROR_CODE_OVERLOADED}}
-	for index, expected := range []*reprisev1.Error{nil, full.messageWithoutWaiter} {
+	full := load{state: state, messageWithoutWaiter: &request.Error{Code: request.Overloaded}}
+	for index, expected := range []*request.Error{nil, full.messageWithoutWaiter} {
 		if refusal := full.checkWrite(&writes[index]); refusal != expected {
-			t.Errorf("the publication on %q has the refusal %v, expected %v", writes[index].name, refusal, expected)
+			t.Errorf("the publication on %q has the refusal %v, expected %v", writes[index].source.Name, refusal, expected)
 		}
 	}
 

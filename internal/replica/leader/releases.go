@@ -3,9 +3,9 @@ package leader
 import (
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -85,20 +85,20 @@ func (a *admission) hasStart(matches func(*enginepb.Start) bool) bool {
 	return false
 }
 
-func (a *admission) newPausedError(start *enginepb.Start) *reprisev1.Error {
-	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+func (a *admission) newPausedError(start *enginepb.Start) *request.Error {
+	return request.NewError(request.FailedPrecondition,
 		"program: %q is paused with its deployment %.6x; resume it or activate another deployment", start.Program, a.State.GetDeployment(start.Deployment).Digest)
 }
 
 // validateForReceiver refuses a channel message that its probable receiver, which runs on another deployment than
 // the channel's route, would consume and skip.
 func (a *admission) validateForReceiver(w *write, receiver *engine.Transaction) {
-	if w.validation != programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE {
+	if w.source.Kind != request.Send {
 		return
 	}
 	w.checkCount++
 	digest := a.State.GetDeployment(receiver.Deployment).Digest
-	a.Tasks.Add(receiver.Deployment, &programpb.Task{Kind: w.validation, Name: w.name, Input: w.message.Content.Payload}, func(result *programpb.TaskResult) {
+	a.Tasks.Add(receiver.Deployment, &programpb.Task{Kind: w.getValidationKind(), Name: w.source.Name, Input: w.message.Content.Payload}, func(result *programpb.TaskResult) {
 		if result.Rejection != "" && w.rejection == nil {
 			// The sender may have no right to know the receiver's ID.
 			w.rejectArgument("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)

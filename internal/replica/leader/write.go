@@ -7,13 +7,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
-	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
 // messageDigest identifies a message by its address, sender and ID.
@@ -21,31 +19,28 @@ type messageDigest = [16]byte
 
 // Request is a client's batch of writes. It is used once.
 type Request struct {
-	number   uint64
-	writes   []write
-	response *reprisev1.SubmitResponse
+	number  uint64
+	writes  []write
+	results []request.WriteResult
 	// unfinishedCount counts the unfinished writes, plus one while they are being admitted.
 	unfinishedCount int
-	done            func(*reprisev1.SubmitResponse)
+	done            func([]request.WriteResult)
 }
 
 // write is a start, a message or a cancellation in flight into the log.
 type write struct {
-	// request and result are nil for a start that a program requests, which has one of the two sequences.
+	// request, source and result are nil for a start that a program requests, which has one of the two sequences.
 	request                          *Request
-	result                           *reprisev1.WriteResult
+	source                           *request.Write
+	result                           *request.WriteResult
 	checkSequence, scheduledSequence uint64
 
 	// Exactly one of start, message and cancelledID is set.
 	start       *enginepb.Start
 	message     *enginepb.Message
 	cancelledID string
-	// payload is the input or the message payload as the client sent it.
-	payload *reprisev1.Payload
 
 	// The remaining properties of a message.
-	name          string
-	validation    programpb.TaskKind
 	digest        messageDigest
 	contentDigest uint64
 	prediction    *stepRun
@@ -59,78 +54,61 @@ type write struct {
 	// ownsID is set while admission lists the write under its ID.
 	ownsID, isDuplicate, isFinished bool
 	// refusal may be retried. rejection is final, unless the write turns out to be a duplicate.
-	refusal, rejection *reprisev1.Error
+	refusal, rejection *request.Error
 	// original is set once the ID is known to be taken. conflict is final, and set if the write differs from
 	// original or from the reservation of its ID.
 	original *original
-	conflict *reprisev1.Error
+	conflict *request.Error
 	proposal *proposal
 	// successors have the same ID and wait for this write's result.
 	successors []*write
 }
 
-// NewRequest prepares validated writes for Submit. It may run on any goroutine, which relieves the loop.
-func NewRequest(submitted *reprisev1.SubmitRequest) *Request {
-	count := len(submitted.Starts) + len(submitted.Sends) + len(submitted.Publications) + len(submitted.Cancellations)
-	r := &Request{writes: make([]write, 0, count), unfinishedCount: count + 1}
-	starts, steps := make([]enginepb.Start, len(submitted.Starts)), make([]enginepb.Step, len(submitted.Starts))
-	for i, source := range submitted.Starts {
-		start := &starts[i]
-		start.Id, start.Program, start.Duration = source.Id, source.Program, source.DeadlineMs*1000
-		start.Step = &steps[i]
-		r.writes = append(r.writes, write{start: start, payload: source.Input})
-	}
-	for _, send := range submitted.Sends {
-		r.writes = append(r.writes, newMessageWrite(send, keyspace.Channel, programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE))
-	}
-	for _, publication := range submitted.Publications {
-		r.writes = append(r.writes, newMessageWrite(publication, keyspace.Topic, programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION))
-	}
-	for _, cancellation := range submitted.Cancellations {
-		r.writes = append(r.writes, write{cancelledID: cancellation.Id})
-	}
-
-	storage, results := make([]reprisev1.WriteResult, count), make([]*reprisev1.WriteResult, count)
-	for i := range r.writes {
-		w := &r.writes[i]
-		w.request, w.result, results[i] = r, &storage[i], &storage[i]
-		w.encodePayload(formatversion.Latest)
-		if w.message != nil {
-			w.message.Digest, w.contentDigest = w.digest[:], deduplication.HashMessage(w.message)
+// NewRequest prepares validated writes for Submit. It may run on any goroutine, which keeps the encoding and the
+// hashing off the loop. The caller must not modify writes afterwards.
+func NewRequest(writes []request.Write) *Request {
+	count, startCount := len(writes), 0
+	for i := range writes {
+		if writes[i].Kind == request.Start {
+			startCount++
 		}
 	}
-	takeResults := func(resultCount int) []*reprisev1.WriteResult {
-		taken := results[:resultCount:resultCount]
-		results = results[resultCount:]
-		return taken
-	}
-	r.response = &reprisev1.SubmitResponse{
-		Starts:        takeResults(len(submitted.Starts)),
-		Sends:         takeResults(len(submitted.Sends)),
-		Publications:  takeResults(len(submitted.Publications)),
-		Cancellations: takeResults(len(submitted.Cancellations)),
+	r := &Request{writes: make([]write, count), results: make([]request.WriteResult, count), unfinishedCount: count + 1}
+	starts, steps := make([]enginepb.Start, startCount), make([]enginepb.Step, startCount)
+	for i := range writes {
+		w, source := &r.writes[i], &writes[i]
+		w.request, w.source, w.result = r, source, &r.results[i]
+		switch source.Kind {
+		case request.Start:
+			start := &starts[0]
+			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
+			start.Input, start.Step = source.EncodePayload(formatversion.Latest), &steps[0]
+			w.start, starts, steps = start, starts[1:], steps[1:]
+		case request.Send, request.Publication:
+			w.message = newMessage(source)
+			w.digest, w.contentDigest = hashMessageID(w.message.Content), deduplication.HashMessage(w.message)
+			w.message.Digest = w.digest[:]
+		case request.Cancellation:
+			w.cancelledID = source.ID
+		}
 	}
 	return r
 }
 
-func newMessageWrite(message *reprisev1.MessageRequest, kind keyspace.Kind, validation programpb.TaskKind) write {
+func newMessage(source *request.Write) *enginepb.Message {
 	content := &enginepb.MessageContent{
-		Address: keyspace.NewAddress(kind, message.Name, message.Key...),
-		Id:      message.Id,
-		Sender:  message.Sender,
+		Address: source.NewAddress(),
+		Id:      source.ID,
+		Sender:  source.Sender,
+		Payload: source.EncodePayload(formatversion.Latest),
 	}
-	if len(message.Attributes) > 0 {
-		for _, name := range slices.Sorted(maps.Keys(message.Attributes)) {
-			content.Attributes = append(content.Attributes, &programpb.Attribute{Name: name, Value: message.Attributes[name]})
+	if len(source.Attributes) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
+			attribute := &programpb.Attribute{Name: name, Value: source.Attributes[name]}
+			content.Attributes = append(content.Attributes, attribute)
 		}
 	}
-	return write{
-		message:    &enginepb.Message{Content: content, Ttl: message.TtlMs * 1000, Consumers: message.Consumers},
-		payload:    message.Payload,
-		name:       message.Name,
-		validation: validation,
-		digest:     hashMessageID(content),
-	}
+	return &enginepb.Message{Content: content, Ttl: source.DurationMs * 1000, Consumers: source.Consumers}
 }
 
 // hashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.
@@ -145,9 +123,9 @@ func hashMessageID(content *enginepb.MessageContent) messageDigest {
 // encodePayload sets the payload in the form that the log has under formatVersion.
 func (w *write) encodePayload(formatVersion uint32) {
 	if w.start != nil {
-		w.start.Input = apipayload.GetLogBytes(w.payload, formatVersion)
+		w.start.Input = w.source.EncodePayload(formatVersion)
 	} else if w.message != nil {
-		w.message.Content.Payload = apipayload.GetLogBytes(w.payload, formatVersion)
+		w.message.Content.Payload = w.source.EncodePayload(formatVersion)
 	}
 }
 
@@ -158,8 +136,15 @@ func (w *write) getTransactionID() string {
 	return w.cancelledID
 }
 
+func (w *write) getValidationKind() programpb.TaskKind {
+	if w.source.Kind == request.Publication {
+		return programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION
+	}
+	return programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE
+}
+
 func (w *write) getObjectKind() string {
-	if w.validation == programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION {
+	if w.source.Kind == request.Publication {
 		return "topic"
 	}
 	return "channel"
@@ -181,7 +166,7 @@ func (w *write) countBytes() int {
 func (w *write) addSuccessor(successor *write) { w.successors = append(w.successors, successor) }
 
 func (w *write) rejectArgument(format string, arguments ...any) {
-	w.rejection = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+	w.rejection = request.NewError(request.InvalidArgument, format, arguments...)
 }
 
 func (w *write) setResult() {
