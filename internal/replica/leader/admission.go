@@ -1,25 +1,72 @@
 package leader
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// admission decides which writes enter the log. Apply does not read the history, so admission alone keeps
-// an ID from executing twice. That holds because every earlier entry was applied before this Leader began,
-// and an ID is always in one of three places: in starts or messages from its admission until its entry is
-// applied, then in the open transactions, and then in the history.
+// historyReader answers the look-ups of admission, on the loop. *history.Store implements it.
+type historyReader interface {
+	Lookup(transactionIDs []string, messageDigests []messageDigest, now int64,
+		done func(transactionExists []bool, receipts []history.Receipt, err error))
+	FindOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error))
+}
+
+// stepPredictor executes a step before the message that enables it is committed. *stepScheduler implements it.
+type stepPredictor interface {
+	predictMatch(*enginepb.MessageContent) (receiver *engine.Transaction, run *stepRun)
+	confirmRun(*stepRun)
+	discardRun(*stepRun)
+}
+
+type admissionConfig struct {
+	self      platform.NodeID
+	term      *term
+	loop      platform.Loop
+	state     *engine.State
+	history   historyReader
+	tasks     *taskqueue.Queue
+	outputs   *attestation.OutputGate
+	proposals *proposalQueue
+	steps     stepPredictor
+
+	measureLoad func(writeBacklog) overloadStatus
+	// checkCongestion returns the refusal of a start with the given first step, or nil.
+	checkCongestion func(firstStep *enginepb.Step) *request.Error
+}
+
+// admission decides which writes enter the log, and answers them. This file follows a message through the stages:
+//
+//  1. Ownership and load check
+//  2. Deduplication against the writes in flight
+//  3. History look-up
+//  4. Validation by a worker
+//  5. Prediction of the receiver's next step
+//  6. Proposal
+//  7. Acknowledgment
+//
+// Stages 3 to 5 run concurrently, and stage 6 begins when write.checkCount reaches zero. starts.go, child_starts.go and
+// cancellations.go have the parts in which the other kinds of writes differ.
+//
+// Apply does not read the history, so admission alone keeps an ID from executing twice. That holds because every
+// earlier entry was applied before this Leader began, and an ID is always in one of three sets: in starts or messages
+// from its admission until its entry is applied, then in the open transactions, and then in the history.
 type admission struct {
-	*Leader
+	admissionConfig
 	starts   map[string]*write
 	messages map[messageDigest]*write
 	// requests holds the unanswered requests by their number.
@@ -27,37 +74,62 @@ type admission struct {
 	lastRequest uint64
 	// writeCount and byteCount cover the unfinished writes.
 	writeCount, byteCount int
-	// These wait for the next batch of history look-ups.
+	// transactionLookups and messageLookups wait for the next call of flushLookups.
 	transactionLookups, messageLookups []*write
+	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
+	batches   fifo.Queue[*proposedWrites]
+	lastBatch *proposedWrites
 }
 
-func (a *admission) attachLeader(l *Leader) {
-	a.Leader = l
-	a.starts, a.messages, a.requests = map[string]*write{}, map[messageDigest]*write{}, map[uint64]*Request{}
-	for _, sequence := range l.State.ListStartChecks() {
-		a.admitStartCheck(sequence)
+// proposedWrites holds the writes of one entry. Each list is parallel to the entry's field of the same name.
+type proposedWrites struct {
+	entry                           *enginepb.Entry
+	starts, messages, cancellations []*write
+}
+
+func newAdmission(config admissionConfig) *admission {
+	return &admission{
+		admissionConfig: config,
+		starts:          map[string]*write{}, messages: map[messageDigest]*write{}, requests: map[uint64]*Request{},
 	}
 }
 
-// Submit performs the validated writes of a request for this group, and calls done once each has a result.
-func (l *Leader) Submit(r *Request, done func([]request.WriteResult)) {
-	a := &l.admission
+func (a *admission) getBacklog() writeBacklog {
+	return writeBacklog{writeCount: a.writeCount, byteCount: a.byteCount, startCount: len(a.starts)}
+}
+
+// Stage 1: ownership and load check.
+
+// CheckOwnership returns an error unless shardMap assigns the ID or the key of every write to group. The caller of
+// Submit checks this first.
+func (r *Request) CheckOwnership(shardMap *keyspace.ShardMap, group int) (err error) {
+	for i := 0; i < len(r.writes) && err == nil; i++ {
+		if w := &r.writes[i]; w.message != nil {
+			err = shardMap.CheckOwner(w.message.Content.Address, group)
+		} else {
+			err = shardMap.CheckHome(w.getTransactionID(), group)
+		}
+	}
+	return err
+}
+
+func (a *admission) admitRequest(r *Request, done func([]request.WriteResult)) {
 	a.lastRequest++
 	r.number, r.done = a.lastRequest, done
 	a.requests[r.number] = r
-	load := l.measureLoad()
+	overload := a.measureLoad(a.getBacklog())
 	for i := range r.writes {
 		if i%engine.PrefetchBatchSize == 0 {
 			a.prefetchWrites(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
 		}
 		w := &r.writes[i]
-		if version := l.State.GetFormatVersion(); version < formatversion.Latest {
+		if version := a.state.GetFormatVersion(); version < formatversion.Latest {
 			w.encodePayload(version)
 		}
-		w.refusal = load.checkWrite(w)
+		w.refusal = a.checkLoad(w, &overload)
 		a.addWrite(w)
 	}
-	a.releaseRequest(r)
+	a.completeRequestPart(r)
 }
 
 func (a *admission) prefetchWrites(writes []write) {
@@ -70,13 +142,42 @@ func (a *admission) prefetchWrites(writes []write) {
 			messages = append(messages, w.message)
 		}
 	}
-	a.State.PrefetchStarts(starts)
-	a.State.PrefetchMatches(messages)
+	a.state.PrefetchStarts(starts)
+	a.state.PrefetchMatches(messages)
 }
 
+// encodePayload replaces the payload that NewRequest has encoded by its form under an earlier formatVersion.
+func (w *write) encodePayload(formatVersion uint32) {
+	if w.start != nil {
+		w.start.Input = w.source.EncodePayload(formatVersion)
+	} else if w.message != nil {
+		w.message.Content.Payload = w.source.EncodePayload(formatVersion)
+	}
+}
+
+func (a *admission) checkLoad(w *write, overload *overloadStatus) *request.Error {
+	switch {
+	case w.start != nil:
+		return overload.start
+	case overload.publication != nil && w.source.Kind == request.Publication:
+		return overload.publication
+	case w.message != nil && overload.messageWithoutWaiter != nil && !a.state.HasWaiter(w.message.Content.Address):
+		return overload.messageWithoutWaiter
+	case w.message != nil && overload.message != nil:
+		return overload.message
+	default:
+		return overload.resumption
+	}
+}
+
+// addWrite counts w as unfinished until finishWrite.
 func (a *admission) addWrite(w *write) {
+	if w.message != nil {
+		w.byteCount = w.message.SizeVT()
+	} else {
+		w.byteCount = len(w.cancelledID) + len(w.start.GetId()) + len(w.start.GetInput())
+	}
 	a.writeCount++
-	w.byteCount = w.countBytes()
 	a.byteCount += w.byteCount
 	if w.refusal != nil {
 		a.finishWrite(w)
@@ -85,91 +186,113 @@ func (a *admission) addWrite(w *write) {
 	}
 }
 
+// Stage 2: deduplication against the writes in flight.
+
 func (a *admission) admitWrite(w *write) {
 	switch {
-	case w.start != nil:
-		a.admitStart(w)
 	case w.message != nil:
 		a.admitMessage(w)
-	case a.starts[w.cancelledID] != nil:
-		a.starts[w.cancelledID].addSuccessor(w)
+	case w.start != nil:
+		a.admitStart(w)
 	default:
-		w.proposal = a.proposer.reserveBytes(len(w.cancelledID))
-		w.proposal.entry.Cancellations = append(w.proposal.entry.Cancellations, w.cancelledID)
-		w.proposal.cancellations = append(w.proposal.cancellations, w)
+		a.admitCancellation(w)
 	}
 }
 
-// admitStart runs the history look-up and the first step concurrently. The step validates the input.
-func (a *admission) admitStart(w *write) {
-	start := w.start
-	if earlier := a.starts[start.Id]; earlier != nil {
-		earlier.addSuccessor(w)
-		return
-	}
-	a.starts[start.Id], w.ownsID = w, true
-	w.checkCount = 1
-	if known := cmp.Or(w.original, a.findOpenOriginal(start.Id)); known != nil {
-		a.State.IncludeInFullAudit(start.Id)
-		w.needsAudit = a.outputs.isEnabled
-		a.compareWithOriginal(w, known)
-		return
-	}
-	a.transactionLookups = append(a.transactionLookups, w)
-	if !engine.HasReservation(start) {
-		a.checkReservation(w)
-		start.Deployment = a.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
-	}
-	if w.refusal == nil {
-		a.executeFirstStep(w)
-	}
-}
-
-func (a *admission) executeFirstStep(w *write) {
-	start := w.start
-	if start.Deployment == 0 {
-		w.rejectArgument("program: no active deployment has a program named %q", start.Program)
-		return
-	}
-	if w.request != nil && a.State.IsPaused(start.Deployment) {
-		w.rejection = cmp.Or(a.backups.checkNotPaused(), a.newPausedError(start))
-		return
-	}
-	w.checkCount++
-	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
-	a.Tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
-		if result.Rejection != "" {
-			w.rejectArgument("%s", result.Rejection)
-		}
-		fillStep(start.Step, result)
-		if w.request != nil && w.refusal == nil {
-			w.refusal = a.congestion.checkStart(start.Step)
-		}
-		a.completeCheck(w)
-	})
-}
-
-// admitMessage checks the payload against the declared type, so that no receiver gets a malformed one.
+// admitMessage lets w wait for an earlier write with the same ID, or makes it the ID's owner and begins its checks.
 func (a *admission) admitMessage(w *write) {
 	if earlier := a.messages[w.digest]; earlier != nil {
-		earlier.addSuccessor(w)
+		earlier.successors = append(earlier.successors, w)
 		return
 	}
 	a.messages[w.digest], w.ownsID = w, true
 	w.checkCount = 1
 	if w.original != nil {
-		a.compareWithOriginal(w, w.original)
+		a.handleDuplicateMessage(w, w.original)
 		return
 	}
 	a.messageLookups = append(a.messageLookups, w)
-	deployment := a.State.FindRoute(w.getValidationKind(), w.source.Name)
-	if deployment == 0 {
-		w.rejectArgument("name: no active deployment declares a %s named %q", w.getObjectKind(), w.source.Name)
+	deployment := a.validateMessage(w)
+	if deployment != 0 {
+		a.predictReceiver(w, deployment)
+	}
+}
+
+// handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
+func (a *admission) handleDuplicateMessage(w *write, original *originalWrite) {
+	w.isDuplicate, w.original = true, original
+	w.conflict = deduplication.CompareMessage(w.message.Content.Id, w.contentDigest, original.contentDigest)
+	a.completeCheck(w)
+}
+
+// Stage 3: history look-up.
+
+// flushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
+func (a *admission) flushLookups() {
+	transactions, messages := a.transactionLookups, a.messageLookups
+	if len(transactions)+len(messages) == 0 {
 		return
 	}
+	a.transactionLookups, a.messageLookups = nil, nil
+	ids, digests := make([]string, len(transactions)), make([]messageDigest, len(messages))
+	for i, w := range messages {
+		digests[i] = w.digest
+	}
+	for i, w := range transactions {
+		ids[i] = w.getTransactionID()
+		if w.start == nil {
+			a.checkCancelledID(w)
+		}
+	}
+	now := min(a.state.GetTime(), a.state.GetDeduplicationTimeLimit())
+	a.history.Lookup(ids, digests, now, func(exists []bool, receipts []history.Receipt, err error) {
+		switch {
+		case a.term.hasEnded():
+		case err != nil:
+			a.failLookups(slices.Concat(transactions, messages), err)
+		default:
+			a.completeTransactionLookups(transactions, exists)
+			a.completeMessageLookups(messages, receipts)
+		}
+	})
+}
+
+func (a *admission) completeMessageLookups(writes []*write, receipts []history.Receipt) {
+	for i, w := range writes {
+		if receipts[i].Exists {
+			a.handleDuplicateMessage(w, &originalWrite{contentDigest: receipts[i].ContentDigest})
+		} else {
+			a.completeCheck(w)
+		}
+	}
+}
+
+func (a *admission) failLookups(writes []*write, err error) {
+	refusal := request.NewError(request.Unavailable,
+		"group %d cannot read its history: %v", a.self.Group, err)
+	for _, w := range writes {
+		w.refusal = refusal
+		a.completeCheck(w)
+	}
+}
+
+// Stage 4: validation.
+
+// validateMessage adds a check of the payload against the declared type, so that no receiver gets a malformed one.
+// It returns the deployment that declares the type, or rejects w and returns zero.
+func (a *admission) validateMessage(w *write) (deployment uint32) {
+	kind, objectKind := programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, "channel"
+	if w.source.Kind == request.Publication {
+		kind, objectKind = programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, "topic"
+	}
+	deployment = a.state.FindRoute(kind, w.source.Name)
+	if deployment == 0 {
+		w.rejectArgument("name: no active deployment declares a %s named %q", objectKind, w.source.Name)
+		return 0
+	}
 	w.checkCount++
-	content := w.message.Content
-	a.Tasks.Add(deployment, &programpb.Task{Kind: w.getValidationKind(), Name: w.source.Name, Input: content.Payload}, func(result *programpb.TaskResult) {
+	task := &programpb.Task{Kind: kind, Name: w.source.Name, Input: w.message.Content.Payload}
+	a.tasks.Add(deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
 			w.rejectArgument("%s", result.Rejection)
 		} else if result.FailureCode != "" {
@@ -177,69 +300,107 @@ func (a *admission) admitMessage(w *write) {
 		}
 		a.completeCheck(w)
 	})
-	if t, record := a.State.PredictMatch(content); t != nil {
-		w.prediction = a.steps.predictStep(t, record, false)
-		if t.Deployment != deployment {
-			a.validateForReceiver(w, t)
-		}
+	return deployment
+}
+
+func (w *write) rejectArgument(format string, arguments ...any) {
+	w.rejection = request.NewError(request.InvalidArgument, format, arguments...)
+}
+
+// Stage 5: prediction.
+
+// predictReceiver executes the next step of the probable receiver of w, so that the step can follow w into the log.
+// deployment is the one that validates w.
+func (a *admission) predictReceiver(w *write, deployment uint32) {
+	var receiver *engine.Transaction
+	receiver, w.prediction = a.steps.predictMatch(w.message.Content)
+	if receiver != nil && receiver.Deployment != deployment && w.source.Kind == request.Send {
+		a.validateForReceiver(w, receiver.Deployment)
 	}
 }
 
+// validateForReceiver rejects a channel message that its probable receiver, which runs on deployment instead of the
+// channel's route, would consume and skip.
+func (a *admission) validateForReceiver(w *write, deployment uint32) {
+	w.checkCount++
+	digest := a.state.GetDeployment(deployment).Digest
+	task := &programpb.Task{
+		Kind: programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, Name: w.source.Name, Input: w.message.Content.Payload,
+	}
+	a.tasks.Add(deployment, task, func(result *programpb.TaskResult) {
+		if result.Rejection != "" && w.rejection == nil {
+			// The sender may have no right to know the receiver's ID.
+			w.rejectArgument("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)
+		}
+		a.completeCheck(w)
+	})
+}
+
+// Stage 6: proposal.
+
+// completeCheck is called for each finished look-up or task of w, and continues after the last.
 func (a *admission) completeCheck(w *write) {
 	w.checkCount--
 	switch {
 	case w.checkCount < 0 || w.isFinished:
 		panic(fmt.Sprintf("leader: %v completes a check that it did not wait for", w))
 	case w.checkCount > 0:
-	case w.conflict != nil && w.needsAudit:
-		// A damaged input must not turn a retry into a conflict, which is final.
-		w.needsAudit, w.checkCount = false, 1
-		a.runAfterFullAudit(func() { a.completeCheck(w) })
-	case w.checkSequence != 0 && w.refusal == nil:
-		a.proposeStartCheck(w)
-	case w.isDuplicate || w.refusal != nil:
-		a.finishWrite(w)
+	case w.message != nil:
+		a.proposeMessage(w)
 	case w.start != nil:
-		if w.rejection != nil && w.request != nil {
-			a.finishWrite(w)
-			return
-		}
-		if w.rejection != nil {
-			// The parent has committed without a check, before format version 3. The outcome reports the rejection.
-			w.start.Step = &enginepb.Step{Failure: &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}}
-		}
-		w.proposal = a.proposer.reserveBytes(w.byteCount + len(w.start.Step.Progress))
-		w.proposal.entry.Starts = append(w.proposal.entry.Starts, w.start)
-		w.proposal.starts = append(w.proposal.starts, w)
-	case w.message != nil && w.rejection == nil:
-		if a.FormatVersion >= formatversion.StartReservations {
-			w.message.ContentDigest = w.contentDigest
-		}
-		w.proposal = a.proposer.reserveBytes(w.byteCount)
-		w.proposal.entry.Messages = append(w.proposal.entry.Messages, w.message)
-		w.proposal.messages = append(w.proposal.messages, w)
-		a.steps.confirmRun(w.prediction)
-	case w.rejection != nil:
-		a.finishWrite(w)
+		a.proposeStart(w)
 	default:
-		w.rejection = request.NewError(request.NotFound, "id: no transaction has the ID %q", w.cancelledID)
-		a.finishWrite(w)
+		a.finishCancellation(w)
 	}
 }
 
-func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
-	if len(result.Cancellations) != len(applied.cancellations) {
+// proposeMessage finishes a message that must not enter the log, and queues any other.
+func (a *admission) proposeMessage(w *write) {
+	if w.isDuplicate || w.refusal != nil || w.rejection != nil {
+		a.finishWrite(w)
+		return
+	}
+	if a.term.getFormatVersion() >= formatversion.StartReservations {
+		w.message.ContentDigest = w.contentDigest
+	}
+	batch := a.reserveCommand(w, w.byteCount)
+	batch.entry.Messages, batch.messages = append(batch.entry.Messages, w.message), append(batch.messages, w)
+	// Apply would void the predicted step if it preceded the message in the log.
+	a.steps.confirmRun(w.prediction)
+}
+
+// reserveCommand returns the batch to which the caller adds w and its command of about byteCount bytes.
+func (a *admission) reserveCommand(w *write, byteCount int) *proposedWrites {
+	entry := a.proposals.reserveEntry(byteCount)
+	if a.lastBatch == nil || a.lastBatch.entry != entry {
+		a.lastBatch = &proposedWrites{entry: entry}
+		a.batches.Push(a.lastBatch)
+	}
+	w.isProposed = true
+	return a.lastBatch
+}
+
+// Stage 7: acknowledgment.
+
+// handleApplied finishes the writes of an applied entry, and admits the starts that its transactions have requested.
+// proposed is that entry as proposalQueue.reserveEntry returned it.
+func (a *admission) handleApplied(proposed *enginepb.Entry, result *engine.Result) {
+	var batch proposedWrites
+	if a.batches.Len() > 0 && a.batches.Peek().entry == proposed {
+		batch = *a.batches.Pop()
+	}
+	if len(result.Cancellations) != len(batch.cancellations) {
 		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
-			len(applied.cancellations), len(result.Cancellations)))
+			len(batch.cancellations), len(result.Cancellations)))
 	}
-	for _, w := range applied.starts {
+	for _, w := range batch.starts {
 		a.finishWrite(w)
 	}
-	for _, w := range applied.messages {
+	for _, w := range batch.messages {
 		a.finishWrite(w)
 	}
-	for i, w := range applied.cancellations {
-		a.finishCancellation(w, result.Cancellations[i])
+	for i, w := range batch.cancellations {
+		a.handleAppliedCancellation(w, result.Cancellations[i])
 	}
 	for _, sequence := range result.ScheduledStarts {
 		a.admitScheduledStart(sequence)
@@ -247,25 +408,6 @@ func (a *admission) handleApplied(applied *proposal, result *engine.Result) {
 	for _, sequence := range result.StartChecks {
 		a.admitStartCheck(sequence)
 	}
-}
-
-func (a *admission) finishCancellation(w *write, status engine.CancelStatus) {
-	w.proposal = nil
-	switch status {
-	case engine.CancelDisabled:
-		w.rejection = request.NewError(request.FailedPrecondition,
-			"the program of transaction %q has disabled cancellation", w.cancelledID)
-	case engine.CancelNotOpen:
-		// An aborted transaction stays open until its participants have released.
-		_, w.isDuplicate = a.State.FindTransactionNumber(w.cancelledID)
-		if !w.isDuplicate {
-			w.checkCount = 1
-			a.transactionLookups = append(a.transactionLookups, w)
-			return
-		}
-	case engine.CancelAccepted:
-	}
-	a.finishWrite(w)
 }
 
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.
@@ -277,17 +419,17 @@ func (a *admission) finishWrite(w *write) {
 	}
 	w.isFinished = true
 	if w.ownsID && w.start != nil {
-		releaseID(a.starts, w.start.Id, w)
+		freeID(a.starts, w.start.Id, w)
 	} else if w.ownsID {
-		releaseID(a.messages, w.digest, w)
+		freeID(a.messages, w.digest, w)
 	}
-	if w.proposal == nil {
+	if !w.isProposed {
 		a.steps.discardRun(w.prediction)
 	}
 	switch {
 	case w.request != nil:
 		w.setResult()
-		a.releaseRequest(w.request)
+		a.completeRequestPart(w.request)
 	case w.checkSequence != 0:
 		a.finishStartCheck(w)
 	default:
@@ -298,22 +440,45 @@ func (a *admission) finishWrite(w *write) {
 	}
 }
 
-func releaseID[ID comparable](owners map[ID]*write, id ID, w *write) {
+func freeID[ID comparable](owners map[ID]*write, id ID, w *write) {
 	if owners[id] != w {
-		panic(fmt.Sprintf("leader: %v releases an ID that belongs to %v", w, owners[id]))
+		panic(fmt.Sprintf("leader: %v frees an ID that belongs to %v", w, owners[id]))
 	}
 	delete(owners, id)
 	w.ownsID = false
 }
 
+func (w *write) setResult() {
+	switch {
+	case w.conflict != nil:
+		w.result.Error = w.conflict
+	case w.isDuplicate:
+		w.result.Duplicate, w.result.Expired = true, w.start != nil && w.original.isExpired
+	case w.refusal != nil:
+		w.result.Error = w.refusal
+	default:
+		w.result.Error = w.rejection
+	}
+}
+
+// completeRequestPart decrements r.unfinishedCount, and answers r at zero.
+func (a *admission) completeRequestPart(r *Request) {
+	r.unfinishedCount--
+	if r.unfinishedCount == 0 {
+		delete(a.requests, r.number)
+		r.done(r.results)
+	}
+}
+
 // admitSuccessors admits the writes that waited for w, until one owns the ID. The others then wait for that one.
 func (a *admission) admitSuccessors(w *write) {
-	known := w.original
-	if w.proposal != nil && w.checkSequence == 0 {
-		known = w.newOriginal()
+	original := w.original
+	if w.isProposed && w.checkSequence == 0 {
+		start := deduplication.Original{Program: w.start.GetProgram(), Input: w.start.GetInput()}
+		original = &originalWrite{start: start, contentDigest: w.contentDigest}
 	}
 	for i, successor := range w.successors {
-		successor.original = known
+		successor.original = original
 		a.admitWrite(successor)
 		if successor.ownsID {
 			successor.successors = w.successors[i+1:]
@@ -322,22 +487,15 @@ func (a *admission) admitSuccessors(w *write) {
 	}
 }
 
-func (a *admission) releaseRequest(r *Request) {
-	r.unfinishedCount--
-	if r.unfinishedCount == 0 {
-		delete(a.requests, r.number)
-		r.done(r.results)
-	}
-}
-
-func (a *admission) close() {
-	refused := request.NewError(request.NotLeader, "node %v no longer leads its group", a.Self)
+// failRequests answers the unfinished requests at the end of the term.
+func (a *admission) failRequests() {
+	refused := request.NewError(request.NotLeader, "node %v no longer leads its group", a.self)
 	unknown := request.NewError(request.OutcomeUnknown,
-		"group %d lost its leader before the write was committed; retry with the same ID", a.Self.Group)
+		"group %d lost its leader before the write was committed; retry with the same ID", a.self.Group)
 	for _, number := range slices.Sorted(maps.Keys(a.requests)) {
 		r := a.requests[number]
 		for i := range r.writes {
-			if w := &r.writes[i]; !w.isFinished && w.proposal != nil {
+			if w := &r.writes[i]; !w.isFinished && w.isProposed {
 				w.result.Error = unknown
 			} else if !w.isFinished {
 				w.result.Error = refused

@@ -42,8 +42,8 @@ type backgroundBudget struct {
 	clearTime, backlogAge time.Duration
 }
 
-func newBackgroundBudget(now time.Duration) backgroundBudget {
-	return backgroundBudget{itemCount: minBackgroundItems, baseCommitDelay: time.Second, clearTime: now}
+func newBackgroundBudget(now time.Duration) *backgroundBudget {
+	return &backgroundBudget{itemCount: minBackgroundItems, baseCommitDelay: time.Second, clearTime: now}
 }
 
 // adaptToDelay is called for each applied entry. hasBacklog covers timers and fetches.

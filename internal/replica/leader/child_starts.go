@@ -13,23 +13,23 @@ import (
 // write of that ID. In between, the state's reservation keeps it.
 
 func (a *admission) admitStartCheck(sequence uint64) {
-	if start := a.State.GetUncheckedStart(sequence); start != nil {
+	if start := a.state.GetUncheckedStart(sequence); start != nil {
 		start.Step = &enginepb.Step{}
-		a.runIfConfirmed(func() { a.addWrite(&write{start: start, checkSequence: sequence}) })
+		a.outputs.RunIfConfirmed(func() { a.addWrite(&write{start: start, checkSequence: sequence}) })
 	}
 }
 
 func (a *admission) admitScheduledStart(sequence uint64) {
-	start := a.State.GetScheduledStart(sequence)
+	start := a.state.GetScheduledStart(sequence)
 	start.Step = &enginepb.Step{}
-	a.runIfConfirmed(func() { a.addWrite(&write{start: start, scheduledSequence: sequence}) })
+	a.outputs.RunIfConfirmed(func() { a.addWrite(&write{start: start, scheduledSequence: sequence}) })
 }
 
 // checkReservation handles a start whose ID another transaction may have reserved. An identical check shares the
 // reservation. A different one conflicts instead of waiting, because two parents could wait for each other. Any other
 // start is retried, because its answer depends on the parent's outcome.
 func (a *admission) checkReservation(w *write) {
-	switch reservation := a.State.FindIDReservation(w.start.Id); {
+	switch reservation := a.state.FindIDReservation(w.start.Id); {
 	case reservation == nil:
 	case w.checkSequence != 0:
 		a.compareStart(w, deduplication.Original{Program: reservation.Program, Input: reservation.Input})
@@ -45,15 +45,6 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
-// checkCancelledID has a cancellation that found no open transaction retried if its ID is reserved, or has started
-// since. It runs when the history look-up begins, which covers a transaction that has finished since.
-func (a *admission) checkCancelledID(w *write) {
-	_, isOpen := a.State.FindTransactionNumber(w.cancelledID)
-	if isOpen || a.State.FindIDReservation(w.cancelledID) != nil {
-		w.refusal = NewReservedIDError(w.cancelledID)
-	}
-}
-
 func (a *admission) proposeStartCheck(w *write) {
 	check := &enginepb.StartCheck{Sequence: w.checkSequence}
 	switch {
@@ -62,26 +53,25 @@ func (a *admission) proposeStartCheck(w *write) {
 	case !w.isDuplicate:
 		check.Deployment = w.start.Deployment
 	}
-	w.proposal = a.proposer.reserveBytes(check.SizeVT())
-	w.proposal.entry.StartChecks = append(w.proposal.entry.StartChecks, check)
-	w.proposal.callbacks = append(w.proposal.callbacks, func(isApplied bool) {
+	entry := a.proposals.reserveEntryWithCallback(check.SizeVT(), func(isApplied bool) {
 		if isApplied {
 			a.finishWrite(w)
 		}
 	})
+	entry.StartChecks, w.isProposed = append(entry.StartChecks, check), true
 }
 
 func (a *admission) finishStartCheck(w *write) {
-	if w.proposal == nil {
-		a.scheduleCallback(idleEntryInterval, func() { a.admitStartCheck(w.checkSequence) })
+	if !w.isProposed {
+		a.term.scheduleCallback(idleEntryInterval, func() { a.admitStartCheck(w.checkSequence) })
 	}
 }
 
 func (a *admission) finishScheduledStart(w *write) {
 	if w.refusal != nil {
-		a.scheduleCallback(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
+		a.term.scheduleCallback(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
 		return
 	}
-	entry := &a.proposer.reserveBytes(0).entry
+	entry := a.proposals.reserveEntry(0)
 	entry.ResolvedScheduledStarts = append(entry.ResolvedScheduledStarts, w.scheduledSequence)
 }

@@ -3,32 +3,28 @@ package leader
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
-
-// blockedChecksPerTick is the number of blocked transactions that one tick looks at.
-const blockedChecksPerTick = 256
 
 // congestionControl bounds the outbox to a group that acknowledges nothing, without affecting the transactions
 // that do not involve it. A group is congested while its outbox has Settings.MaxOutboxBytes. A start whose first
-// step names a key of such a group is refused. A later step that does is not proposed: its transaction is
-// blocked, and is executed again once the congestion has ended, unless its deadline comes first.
+// step names a key of such a group is refused. A later step that does is not proposed: stepScheduler blocks
+// its transaction, and executes it again once the congestion has ended, unless its deadline comes first.
 type congestionControl struct {
-	*Leader
+	state                             *engine.State
+	group, groupCount, maxOutboxBytes int
 	// largestGroup has the largest outbox.
 	largestGroup int
-	// blockingGroups holds, for each transaction in blocked, the group that it waits for.
-	blocked        fifo.Queue[uint64]
-	blockingGroups map[uint64]int
 }
 
-func (c *congestionControl) attachLeader(l *Leader) {
-	c.Leader, c.blockingGroups = l, map[uint64]int{}
+func newCongestionControl(state *engine.State, group, groupCount, maxOutboxBytes int) *congestionControl {
+	c := &congestionControl{state: state, group: group, groupCount: groupCount, maxOutboxBytes: maxOutboxBytes}
 	c.handleApplied()
+	return c
 }
 
 func (c *congestionControl) handleApplied() {
-	for group := range c.GroupCount {
+	for group := range c.groupCount {
 		if c.getOutboxBytes(group) > c.getOutboxBytes(c.largestGroup) {
 			c.largestGroup = group
 		}
@@ -36,21 +32,26 @@ func (c *congestionControl) handleApplied() {
 }
 
 func (c *congestionControl) getOutboxBytes(group int) int {
-	return int(c.State.GetStream(group).UnacknowledgedBytes)
+	return int(c.state.GetStream(group).UnacknowledgedBytes)
 }
 
 func (c *congestionControl) isCongested(group int) bool {
-	return c.getOutboxBytes(group) >= c.Settings.MaxOutboxBytes
+	return c.getOutboxBytes(group) >= c.maxOutboxBytes
 }
 
 // checkOutbox returns an error if the outbox to group has factor times its limit.
 func (c *congestionControl) checkOutbox(group, factor int) *request.Error {
-	if c.getOutboxBytes(group)/factor < c.Settings.MaxOutboxBytes {
+	if c.getOutboxBytes(group)/factor < c.maxOutboxBytes {
 		return nil
 	}
 	return request.NewError(request.Overloaded,
 		"group %d is overloaded: it has %d bytes of messages that group %d has not acknowledged, and the limit is %d",
-		c.Self.Group, c.getOutboxBytes(group), group, factor*c.Settings.MaxOutboxBytes)
+		c.group, c.getOutboxBytes(group), group, factor*c.maxOutboxBytes)
+}
+
+// checkLargestOutbox is checkOutbox for the group with the largest outbox.
+func (c *congestionControl) checkLargestOutbox(factor int) *request.Error {
+	return c.checkOutbox(c.largestGroup, factor)
 }
 
 // findCongestedGroup returns a congested group that owns a key of one of the step's operations or effects.
@@ -58,7 +59,7 @@ func (c *congestionControl) findCongestedGroup(step *enginepb.Step) (group int, 
 	if !c.isCongested(c.largestGroup) {
 		return 0, false
 	}
-	for _, group := range c.State.ListInvolvedGroups(step.Progress) {
+	for _, group := range c.state.ListInvolvedGroups(step.Progress) {
 		if c.isCongested(group) {
 			return group, true
 		}
@@ -72,32 +73,4 @@ func (c *congestionControl) checkStart(step *enginepb.Step) *request.Error {
 		return c.checkOutbox(group, 1)
 	}
 	return nil
-}
-
-// tryBlock blocks the step's transaction if the step involves a congested group, and reports whether it does.
-func (c *congestionControl) tryBlock(step *enginepb.Step) bool {
-	group, exists := c.findCongestedGroup(step)
-	if exists && !c.isBlocked(step.Transaction) {
-		c.blocked.Push(step.Transaction)
-		c.blockingGroups[step.Transaction] = group
-	}
-	return exists
-}
-
-func (c *congestionControl) isBlocked(transaction uint64) bool {
-	_, isBlocked := c.blockingGroups[transaction]
-	return isBlocked
-}
-
-// handleTick rotates the queue, so that it drops ended transactions and resumes the others at a bounded rate.
-func (c *congestionControl) handleTick() {
-	for range min(c.blocked.Len(), blockedChecksPerTick) {
-		number := c.blocked.Pop()
-		if t := c.State.FindTransaction(number); t != nil && c.isCongested(c.blockingGroups[number]) {
-			c.blocked.Push(number)
-		} else {
-			delete(c.blockingGroups, number)
-			c.steps.scheduleStep(t)
-		}
-	}
 }

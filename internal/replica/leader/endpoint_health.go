@@ -55,7 +55,7 @@ func (f *fetchScheduler) recordResult(queue *endpointQueue, result platform.Fetc
 }
 
 func (f *fetchScheduler) recordFault(queue *endpointQueue, fault EndpointFault, cause string) {
-	series, now := &queue.faults[fault], f.Loop.Now()
+	series, now := &queue.faults[fault], f.loop.Now()
 	if series.count == 0 || now-series.lastTime >= faultTimeout {
 		series.count, series.firstTime = 0, now
 	}
@@ -64,20 +64,20 @@ func (f *fetchScheduler) recordFault(queue *endpointQueue, fault EndpointFault, 
 }
 
 func (f *fetchScheduler) logFault(queue *endpointQueue, fault EndpointFault) {
-	series, now := &queue.faults[fault], f.Loop.Now()
+	series, now := &queue.faults[fault], f.loop.Now()
 	if now < series.nextLogTime {
 		return
 	}
 	if text := f.describeFault(queue, fault); text != "" {
 		series.nextLogTime = now + faultLogInterval
-		f.Logger.Warn("endpoint fault", "endpoint", queue.name, "cause", text)
+		f.logger.Warn("endpoint fault", "endpoint", queue.name, "cause", text)
 	}
 }
 
 // describeFault returns "" unless the endpoint has the fault at present.
 func (f *fetchScheduler) describeFault(queue *endpointQueue, fault EndpointFault) string {
 	series := &queue.faults[fault]
-	isRecent := series.count > 0 && f.Loop.Now()-series.lastTime < faultTimeout
+	isRecent := series.count > 0 && f.loop.Now()-series.lastTime < faultTimeout
 	isUsable := f.getEndpoint(queue.name).Problem == ""
 	switch duration := series.lastTime - series.firstTime; {
 	case fault == EndpointMissing && isRecent && !isUsable:
@@ -95,10 +95,9 @@ func (f *fetchScheduler) describeFault(queue *endpointQueue, fault EndpointFault
 	return ""
 }
 
-// DescribeEndpointFaults returns one text for each endpoint that has the fault at present.
-func (l *Leader) DescribeEndpointFaults(fault EndpointFault) (texts []string) {
-	for _, queue := range l.fetches.endpoints {
-		if text := l.fetches.describeFault(queue, fault); text != "" {
+func (f *fetchScheduler) describeFaults(fault EndpointFault) (texts []string) {
+	for _, queue := range f.endpoints {
+		if text := f.describeFault(queue, fault); text != "" {
 			texts = append(texts, text)
 		}
 	}

@@ -16,10 +16,10 @@ type fetchAttempt struct {
 	// sendTime is a log time before the call, and publicKeys the endpoint's value at the call.
 	sendTime   int64
 	publicKeys string
-	// Only these two are read off the loop. isRevoked is set once the operation has ended.
+	// Only isRevoked and configurationCount are read off the loop. isRevoked is set once the operation has ended.
 	isRevoked          atomic.Bool
 	configurationCount uint64
-	// These closures are reused with the attempt.
+	// maySend and done are reused with the attempt.
 	maySend func() bool
 	done    func(platform.FetchResult)
 }
@@ -48,20 +48,20 @@ func (f *fetchScheduler) newRequest(
 	}
 	return platform.FetchRequest{
 		Endpoint:       job.queue.name,
-		IdempotencyKey: signing.NewIdempotencyKey(f.ClusterID, t.Id, job.operation),
+		IdempotencyKey: signing.NewIdempotencyKey(f.clusterID, t.Id, job.operation),
 		Body:           f.bodies.Clone(operation.Body),
 	}
 }
 
 func (f *fetchScheduler) sendAttempt(job fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
 	attempt := f.takeAttempt()
-	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.State.GetTime(), endpoint.PublicKeys
+	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.state.GetTime(), endpoint.PublicKeys
 	attempt.isRevoked.Store(false)
 	attempt.configurationCount = f.attempts.configurationCount.Load()
 	f.attempts.inFlight[job.fetchKey] = attempt
 	job.queue.usedSlotCount++
 	request.MaySend = attempt.maySend
-	f.Fetcher.Fetch(request, attempt.done)
+	f.fetcher.Fetch(request, attempt.done)
 }
 
 func (f *fetchScheduler) takeAttempt() (attempt *fetchAttempt) {
@@ -80,7 +80,7 @@ func (f *fetchScheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 		return isCurrent && !attempt.isRevoked.Load() && lease.IsValid()
 	}
 	attempt.done = func(result platform.FetchResult) {
-		if f.closed {
+		if f.term.hasEnded() {
 			return
 		}
 		delete(f.attempts.inFlight, attempt.job.fetchKey)
@@ -90,4 +90,18 @@ func (f *fetchScheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 		f.attempts.idle = append(f.attempts.idle, attempt)
 	}
 	return attempt
+}
+
+// confirmedFetcher sends a request once the state that it was built from is confirmed.
+type confirmedFetcher struct {
+	platform.Fetcher
+	awaitConfirmation func(done func(isConfirmed bool))
+}
+
+func (f confirmedFetcher) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
+	f.awaitConfirmation(func(isConfirmed bool) {
+		if isConfirmed {
+			f.Fetcher.Fetch(request, done)
+		}
+	})
 }

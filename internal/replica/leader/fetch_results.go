@@ -73,7 +73,7 @@ func (f *fetchScheduler) hasConflictPeriodEnded(job fetchJob) bool {
 		return false
 	}
 	period := max(minConflictPeriod, conflictTimeoutFactor*f.getEndpoint(job.queue.name).Timeout)
-	return f.Loop.Now()-job.retry.firstConflictTime >= period
+	return f.loop.Now()-job.retry.firstConflictTime >= period
 }
 
 func (f *fetchScheduler) proposeUnknownOutcome(job fetchJob, detail string) {
@@ -90,10 +90,10 @@ func (f *fetchScheduler) proposeResult(job fetchJob, status programpb.ChoiceStat
 	choice := f.newChoices.New()
 	choice.Operation, choice.Status, choice.Number = job.operation, status, int64(result.HTTPStatus)
 	choice.Value, choice.Signature, choice.Detail = result.Body, result.Signature, result.Detail
-	f.State.SetBodyRule(t, choice)
-	entry := &f.proposer.reserveBytes(len(choice.Value) + len(choice.Signature) + len(choice.Detail)).entry
+	f.state.SetBodyRule(t, choice)
+	entry := f.proposals.reserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.Detail))
 	reply := f.newReplies.New()
 	reply.Transaction, reply.Choice = job.transaction, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)
-	f.steps.predictStep(t, f.State.PredictRecord(t, operation, choice), true)
+	f.predictReply(t, operation, choice)
 }

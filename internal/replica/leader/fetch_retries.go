@@ -48,11 +48,10 @@ type FetchProgress struct {
 	InFlightCount, QueuedCount int
 }
 
-// GetFetchProgress returns the progress of a pending fetch of the transaction with the given number.
-func (l *Leader) GetFetchProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
-	queue := l.fetches.getQueue(operation.Endpoint)
+func (f *fetchScheduler) getProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
+	queue := f.ensureQueue(operation.Endpoint)
 	progress := FetchProgress{InFlightCount: queue.usedSlotCount, QueuedCount: queue.fresh.Len() + queue.backlog.Len()}
-	if retry := l.fetches.retries[fetchKey{transaction, operation.Id}]; retry != nil {
+	if retry := f.retries[fetchKey{transaction, operation.Id}]; retry != nil {
 		progress.Failure = retry.failure
 	}
 	return progress
@@ -63,7 +62,7 @@ func (f *fetchScheduler) ensureRetry(job *fetchJob) *fetchRetry {
 		if f.retries == nil {
 			f.retries = map[fetchKey]*fetchRetry{}
 		}
-		job.retry = &fetchRetry{delay: firstRetryDelay, startTime: f.Loop.Now()}
+		job.retry = &fetchRetry{delay: firstRetryDelay, startTime: f.loop.Now()}
 		f.retries[job.fetchKey] = job.retry
 	}
 	return job.retry
@@ -101,14 +100,14 @@ func (f *fetchScheduler) takeOverRetry(job *fetchJob, state *enginepb.FetchState
 		}, "")
 	}
 	if retryTime := state.GetRetryTime(); retryTime != 0 {
-		f.ensureRetry(job).earliestTime = f.Loop.Now() + time.Duration(retryTime-f.Clock.GetTime())*time.Microsecond
+		f.ensureRetry(job).earliestTime = f.loop.Now() + time.Duration(retryTime-f.clock.GetTime())*time.Microsecond
 	}
 }
 
 func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResult) {
-	retry, now := f.ensureRetry(job), f.Loop.Now()
+	retry, now := f.ensureRetry(job), f.loop.Now()
 	attemptCount := retry.failure.AttemptCount + 1
-	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.State.GetTime()}
+	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.state.GetTime()}
 	if result.Status == platform.FetchReplied {
 		retry.failure.HTTPStatus = int32(result.HTTPStatus)
 	}
@@ -125,24 +124,24 @@ func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResul
 func (f *fetchScheduler) retryFetch(job fetchJob, operation *enginepb.PendingOperation, result platform.FetchResult) {
 	f.recordFailure(&job, result)
 	releasesClaim := f.shouldReleaseClaim(job, operation, result.RetryAfter)
-	if f.FormatVersion < formatversion.FetchStates || (!releasesClaim && result.RetryAfter == 0) {
+	if f.term.getFormatVersion() < formatversion.FetchStates || (!releasesClaim && result.RetryAfter == 0) {
 		f.postponeJob(job)
 		return
 	}
-	update := &enginepb.FetchUpdate{ReleasesClaim: releasesClaim}
+	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation, ReleasesClaim: releasesClaim}
 	if result.RetryAfter != 0 {
-		update.RetryTime = f.Clock.GetTime() + result.RetryAfter.Microseconds()
+		update.RetryTime = f.clock.GetTime() + result.RetryAfter.Microseconds()
 	}
 	if releasesClaim {
 		f.disownClaim(&job)
 	}
 	// An attempt that started before the release is applied would be in flight without a claim.
-	next := f.proposeUpdate(job.fetchKey, update)
-	next.callbacks = append(next.callbacks, func(isApplied bool) {
+	entry := f.proposals.reserveEntryWithCallback(update.SizeVT(), func(isApplied bool) {
 		if isApplied {
 			f.postponeJob(job)
 		}
 	})
+	entry.FetchUpdates = append(entry.FetchUpdates, update)
 }
 
 // shouldReleaseClaim requires that no attempt was processed. A request to an idempotent endpoint is released only if
@@ -160,28 +159,21 @@ func (f *fetchScheduler) shouldReleaseClaim(
 		return false
 	}
 	keyRetention := f.getEndpoint(job.queue.name).KeyRetention
-	claimAge := time.Duration(f.State.GetTime()-claimTime)*time.Microsecond + retryAfter
+	claimAge := time.Duration(f.state.GetTime()-claimTime)*time.Microsecond + retryAfter
 	return operation.TimeoutTime != 0 || (keyRetention != 0 && claimAge > keyRetention/4)
-}
-
-func (f *fetchScheduler) proposeUpdate(key fetchKey, update *enginepb.FetchUpdate) *proposal {
-	update.Transaction, update.Operation = key.transaction, key.operation
-	next := f.proposer.reserveBytes(update.SizeVT())
-	next.entry.FetchUpdates = append(next.entry.FetchUpdates, update)
-	return next
 }
 
 // postponeJob returns job to the backlog after a growing delay. It does so within maxRetryDelay even if no attempt is
 // due by then, so that the job notices new keys and the end of its operation.
 func (f *fetchScheduler) postponeJob(job fetchJob) {
-	retry, now := job.retry, f.Loop.Now()
+	retry, now := job.retry, f.loop.Now()
 	isRefused := httpstatus.IsTemporaryRefusal(int(retry.failure.HTTPStatus)) || now < retry.earliestTime
 	job.setStalled(isRefused && !job.hasUnverifiedReply() && now-retry.startTime >= minOutageDuration)
 	if retry.isStalled {
 		f.logFault(job.queue, EndpointFailing)
 	}
-	jitter := time.Duration(f.Loop.Random().Int64N(int64(retry.delay / 2)))
+	jitter := time.Duration(f.loop.Random().Int64N(int64(retry.delay / 2)))
 	delay := min(max(retry.delay/2, retry.earliestTime-now)+jitter, maxRetryDelay)
 	retry.delay = min(2*retry.delay, maxRetryDelay)
-	f.scheduleCallback(delay, func() { job.queue.backlog.Push(job) })
+	f.term.scheduleCallback(delay, func() { job.queue.backlog.Push(job) })
 }

@@ -21,21 +21,24 @@ func (f *fetchScheduler) keepReply(job *fetchJob, reply platform.FetchResult, ch
 
 // proposeUnverifiedReply passes the kept reply on to later leaders, so that a handover need not wait for job.
 func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
-	if f.FormatVersion < formatversion.FetchStates {
+	if f.term.getFormatVersion() < formatversion.FetchStates {
 		return
 	}
 	reply := job.retry.unverifiedReply
 	f.disownClaim(job)
-	f.proposeUpdate(job.fetchKey, &enginepb.FetchUpdate{UnverifiedReply: &enginepb.UnverifiedReply{
+	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation}
+	update.UnverifiedReply = &enginepb.UnverifiedReply{
 		HttpStatus: uint32(reply.HTTPStatus), Body: reply.Body, Signature: reply.Signature,
-	}})
+	}
+	entry := f.proposals.reserveEntry(update.SizeVT())
+	entry.FetchUpdates = append(entry.FetchUpdates, update)
 }
 
 func (f *fetchScheduler) verifyReply(job fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
 	job.retry.checkedKeys = endpoint.PublicKeys
 	job.queue.usedSlotCount++
-	f.Fetcher.VerifyReply(request, *job.retry.unverifiedReply, func(result platform.FetchResult) {
-		if f.closed {
+	f.fetcher.VerifyReply(request, *job.retry.unverifiedReply, func(result platform.FetchResult) {
+		if f.term.hasEnded() {
 			return
 		}
 		job.queue.usedSlotCount--

@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -11,9 +12,27 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 )
+
+type fetchConfig struct {
+	clusterID string
+	term      *term
+	loop      platform.Loop
+	logger    *slog.Logger
+	clock     *groupclock.Clock
+	lease     *platform.Lease
+	fetcher   platform.Fetcher
+	state     *engine.State
+	proposals *proposalQueue
+	// getBacklogBudget returns how many jobs of an endpoint's backlog may start before the next entry or tick.
+	getBacklogBudget func() int
+	// predictReply is called for each reply that is queued for the log.
+	predictReply func(*engine.Transaction, *enginepb.PendingOperation, *programpb.Choice)
+}
 
 // fetchScheduler sends the requests of committed fetch operations and proposes their replies.
 //
@@ -23,7 +42,8 @@ import (
 // released while a request that was certainly not processed waits for its next attempt.
 // A request to an endpoint that is not configured is retried, unclaimed, like one that could not be sent.
 type fetchScheduler struct {
-	*Leader
+	fetchConfig
+	gate      *attestation.FetchGate[fetchJob]
 	endpoints []*endpointQueue
 	// claims holds the job of each proposed claim, in the order of the log. Each occupies a slot.
 	claims     fifo.Queue[fetchJob]
@@ -35,7 +55,8 @@ type fetchScheduler struct {
 	attempts attemptSet
 	// configuration is the one that the Fetcher has.
 	configuration *enginepb.Configuration
-	lease         *platform.Lease
+	// pausedTransactions had a fetch when the term began in a paused group. No fetch is added during a pause.
+	pausedTransactions []uint64
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
@@ -59,11 +80,11 @@ type endpointQueue struct {
 	backlogCredit int
 	usedSlotCount int
 	faults        [EndpointFaultCount]faultSeries
-	// These count the jobs whose fetchRetry has isStalled, and an unverifiedReply.
+	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
 }
 
-// fetchJob is one pending fetch. It is in the fetchGate, or in exactly one queue, timer, claim or attempt.
+// fetchJob is one pending fetch. It is in the gate, or in exactly one queue, timer, claim or attempt.
 type fetchJob struct {
 	fetchKey
 	queue *endpointQueue
@@ -79,30 +100,35 @@ type fetchJob struct {
 	retry *fetchRetry
 }
 
-func (f *fetchScheduler) attachLeader(l *Leader) {
-	f.Leader, f.lease = l, l.Log.GetLease()
-	f.attempts.inFlight = map[fetchKey]*fetchAttempt{}
+// newFetchScheduler creates its FetchGate from gate, whose StartJob and EndJob it sets.
+func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[fetchJob]) *fetchScheduler {
+	f := &fetchScheduler{fetchConfig: config}
+	gate.StartJob, gate.EndJob = func(job fetchJob) { job.queue.fresh.Push(job) }, f.endJob
+	f.gate, f.attempts.inFlight = attestation.NewFetchGate(gate), map[fetchKey]*fetchAttempt{}
 	f.updateConfiguration()
+	return f
 }
 
+func (f *fetchScheduler) getGate() *attestation.FetchGate[fetchJob] { return f.gate }
+
 func (f *fetchScheduler) updateConfiguration() {
-	if configuration := f.State.GetConfiguration(); configuration != f.configuration {
+	if configuration := f.state.GetConfiguration(); configuration != f.configuration {
 		f.configuration = configuration
 		f.attempts.configurationCount.Add(1)
-		f.Fetcher.SetConfiguration(configuration)
+		f.fetcher.SetConfiguration(configuration)
 	}
 }
 
 // getEndpoint returns an endpoint with a Problem if name is not configured.
 func (f *fetchScheduler) getEndpoint(name string) platform.Endpoint {
-	endpoint, isConfigured := f.Fetcher.GetEndpoint(name)
+	endpoint, isConfigured := f.fetcher.GetEndpoint(name)
 	if !isConfigured {
 		endpoint.Problem = fmt.Sprintf("the topology has no endpoint named %q", name)
 	}
 	return endpoint
 }
 
-func (f *fetchScheduler) getQueue(name string) *endpointQueue {
+func (f *fetchScheduler) ensureQueue(name string) *endpointQueue {
 	for _, queue := range f.endpoints {
 		if queue.name == name {
 			return queue
@@ -117,12 +143,35 @@ func getFetchKey(fetch engine.Fetch) fetchKey {
 }
 
 func (f *fetchScheduler) newJob(fetch engine.Fetch) fetchJob {
-	queue := f.getQueue(fetch.Operation.Endpoint)
+	queue := f.ensureQueue(fetch.Operation.Endpoint)
 	return fetchJob{fetchKey: getFetchKey(fetch), queue: queue, requestHash: fetch.HashRequest()}
 }
 
-// takeOverFetches takes over the fetches of a transaction from the previous leader.
+func (j *fetchJob) describeFetch() attestation.Fetch {
+	return attestation.Fetch{
+		Transaction: j.transaction, Operation: j.operation, Endpoint: j.queue.name, RequestHash: j.requestHash,
+	}
+}
+
+// takeOverFetches takes over the fetches of t from the previous leader, at once or after the pause of a restore.
 func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
+	if !f.state.GetRestoration().GetIsPaused() {
+		f.addInheritedJobs(t)
+	} else if slices.ContainsFunc(t.Pending, engine.IsFetch) {
+		f.pausedTransactions = append(f.pausedTransactions, t.Number)
+	}
+}
+
+func (f *fetchScheduler) resumePausedFetches() {
+	for _, number := range f.pausedTransactions {
+		if t := f.state.FindTransaction(number); t != nil {
+			f.addInheritedJobs(t)
+		}
+	}
+	f.pausedTransactions = nil
+}
+
+func (f *fetchScheduler) addInheritedJobs(t *engine.Transaction) {
 	for _, operation := range t.Pending {
 		if !engine.IsFetch(operation) {
 			continue
@@ -133,23 +182,34 @@ func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
 		if operation.Claimed {
 			job.queue.fresh.Push(job) // This Leader never sends it.
 		} else {
-			f.fetchGate.holdInheritedJob(job)
+			f.gate.HoldInheritedFetch(job.describeFetch(), job)
 		}
 	}
 }
 
-func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
-	// Apply has judged the entry's claims by the entry's configuration.
+func (f *fetchScheduler) handleApplied(index uint64, entry *enginepb.Entry, result *engine.Result) {
+	if entry.Resumption != nil {
+		f.resumePausedFetches()
+	}
+	// Apply has checked the entry's claims against the entry's configuration.
 	f.updateConfiguration()
 	f.renewCredit()
 	for _, fetch := range result.EndedFetches {
 		f.attempts.revokeAttempt(getFetchKey(fetch))
 	}
+	f.gate.BeginEntry(index)
 	for _, fetch := range result.Fetches {
-		f.fetchGate.holdNewJob(f.newJob(fetch), slotSet(entry.FetchAttesters))
+		job := f.newJob(fetch)
+		f.gate.HoldNewFetch(job.describeFetch(), job, entry.FetchAttesters)
 	}
-	claimed := result.Claimed
-	for _, claim := range entry.FetchClaims {
+	f.startClaimedFetches(entry.FetchClaims, result.Claimed)
+	// The gate drops the attestations of a fetch that it does not hold, so this follows HoldNewFetch.
+	f.gate.ReviewBufferedAttestations()
+}
+
+// startClaimedFetches handles the claims of an applied entry. claimed lists those that Apply has granted, in order.
+func (f *fetchScheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed []engine.Fetch) {
+	for _, claim := range claims {
 		job := f.claims.Pop()
 		if key := (fetchKey{claim.Transaction, claim.Operation}); key != job.fetchKey {
 			panic(fmt.Sprintf("leader: the claim %+v is applied, expected %+v", key, job.fetchKey))
@@ -171,7 +231,7 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, result *engine.Res
 // renewCredit is called for each applied entry, and for each tick without entries.
 func (f *fetchScheduler) renewCredit() {
 	for _, queue := range f.endpoints {
-		queue.backlogCredit = f.proposer.background.getFetchBudget()
+		queue.backlogCredit = f.getBacklogBudget()
 	}
 }
 
@@ -208,7 +268,7 @@ func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 
 // findFetch returns the job's operation, or nil if it was answered or its transaction has ended.
 func (f *fetchScheduler) findFetch(job fetchJob) (*engine.Transaction, *enginepb.PendingOperation) {
-	t := f.State.FindTransaction(job.transaction)
+	t := f.state.FindTransaction(job.transaction)
 	if t == nil {
 		return nil, nil
 	}
@@ -232,7 +292,7 @@ func (f *fetchScheduler) startFetch(job fetchJob, endpoint *platform.Endpoint) {
 	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
 		f.verifyReply(job, f.newRequest(t, operation, job), endpoint)
 	case hasReply && (operation.Claimed || !endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
-		job.retry != nil && f.Loop.Now() < job.retry.earliestTime:
+		job.retry != nil && f.loop.Now() < job.retry.earliestTime:
 		f.postponeJob(job)
 	case job.firstSendTime != 0 && !endpoint.Idempotent:
 		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
@@ -250,9 +310,9 @@ func (f *fetchScheduler) startFetch(job fetchJob, endpoint *platform.Endpoint) {
 // addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
 func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 	if job.hasUnknownHistory {
-		job.firstSendTime = cmp.Or(job.firstSendTime, f.State.GetTime())
+		job.firstSendTime = cmp.Or(job.firstSendTime, f.state.GetTime())
 	}
-	if sourceTime := f.State.GetSourceSendTime(job.transaction); sourceTime != 0 {
+	if sourceTime := f.state.GetSourceSendTime(job.transaction); sourceTime != 0 {
 		job.firstSendTime = min(cmp.Or(job.firstSendTime, sourceTime), sourceTime)
 	}
 }
@@ -262,8 +322,8 @@ func (f *fetchScheduler) mayForgetKey(job fetchJob, endpoint *platform.Endpoint)
 	if endpoint.KeyRetention == 0 || job.firstSendTime == 0 {
 		return false
 	}
-	now := f.Clock.GetTime()
-	age := max(now, f.Clock.GetLatestTime(now)) - job.firstSendTime
+	now := f.clock.GetTime()
+	age := max(now, f.clock.GetLatestTime(now)) - job.firstSendTime
 	return age > (endpoint.KeyRetention - endpoint.Timeout).Microseconds()
 }
 
@@ -274,7 +334,7 @@ func (f *fetchScheduler) proposeClaim(job fetchJob) {
 	}
 	job.queue.usedSlotCount++
 	f.claims.Push(job)
-	entry := &f.proposer.reserveBytes(0).entry
+	entry := f.proposals.reserveEntry(0)
 	claim := &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation}
 	entry.FetchClaims = append(entry.FetchClaims, claim)
 }
@@ -283,7 +343,7 @@ func (f *fetchScheduler) disownClaim(job *fetchJob) {
 	if job.ownsClaim {
 		job.ownsClaim = false
 		f.ownedClaimCount--
-		f.lastClaimEndTime = f.Loop.Now()
+		f.lastClaimEndTime = f.loop.Now()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 const (
@@ -46,65 +47,88 @@ type MigrationFailure struct{ TransactionID, Program, Reason string }
 // migrationChunk is one request of a migration. The client holds the cursor and asks for one chunk at a time, so
 // a migration has no replicated state of its own, and any leader continues it.
 type migrationChunk struct {
-	*releaseManager
 	target   *enginepb.Deployment
 	isDryRun bool
-	response MigrationResult
+	result   MigrationResult
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount int
 	done            func(*MigrationResult, *request.Error)
 }
 
-// MigrateTransactions moves the next chunk of open transactions to target or, in a dry run, only replays them.
-func (l *Leader) MigrateTransactions(target *enginepb.Deployment, migration MigrationRequest,
-	done func(*MigrationResult, *request.Error)) {
-	cursor := l.State.BeginScan()
+type migratorConfig struct {
+	group     int
+	state     *engine.State
+	tasks     *taskqueue.Queue
+	proposals *proposalQueue
+	// hasStart reports whether an admitted start that is not yet applied satisfies matches.
+	hasStart func(matches func(*enginepb.Start) bool) bool
+	// checkLoad returns an error if the group cannot run a request in addition to requestCount others.
+	checkLoad func(requestCount int) *request.Error
+}
+
+// migrator moves open transactions to another deployment.
+type migrator struct {
+	migratorConfig
+	chunks []*migrationChunk
+}
+
+func newMigrator(config migratorConfig) *migrator { return &migrator{migratorConfig: config} }
+
+func (m *migrator) migrateTransactions(
+	target *enginepb.Deployment, migration MigrationRequest, done func(*MigrationResult, *request.Error),
+) {
+	cursor := m.state.BeginScan()
 	if migration.Cursor != "" {
-		encoded, err := hex.DecodeString(migration.Cursor)
-		if _, decodeErr := binary.Decode(encoded, binary.BigEndian, &cursor); err != nil || decodeErr != nil || len(encoded) != binary.Size(cursor) {
-			done(nil, request.NewError(request.InvalidArgument, "cursor: it is not from a response of MigrateTransactions"))
+		encoded, hexErr := hex.DecodeString(migration.Cursor)
+		_, decodeErr := binary.Decode(encoded, binary.BigEndian, &cursor)
+		if hexErr != nil || decodeErr != nil || len(encoded) != binary.Size(cursor) {
+			done(nil, request.NewError(request.InvalidArgument,
+				"cursor: it is not from a response of MigrateTransactions"))
 			return
 		}
 	}
-	if err := l.releases.checkCapacity(migration); err != nil {
+	if err := m.checkCapacity(migration); err != nil {
 		done(nil, err)
 		return
 	}
-	chunk := &migrationChunk{releaseManager: &l.releases, target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
-	l.releases.chunks = append(l.releases.chunks, chunk)
-	hasSources := slices.ContainsFunc(l.State.GetDeployments(), func(source *enginepb.Deployment) bool {
+	c := &migrationChunk{target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
+	m.chunks = append(m.chunks, c)
+	hasSources := slices.ContainsFunc(m.state.GetDeployments(), func(source *enginepb.Deployment) bool {
 		return source != target && source.OpenTransactionCount > 0
 	})
-	if hasSources && !chunk.scanTransactions(&cursor) {
-		encoded, _ := binary.Append(nil, binary.BigEndian, cursor) // A struct of integers always encodes.
-		chunk.response.Cursor = hex.EncodeToString(encoded)
+	if hasSources {
+		isComplete := m.scanTransactions(c, &cursor)
+		if !isComplete {
+			encoded, _ := binary.Append(nil, binary.BigEndian, cursor) // A struct of integers always encodes.
+			c.result.Cursor = hex.EncodeToString(encoded)
+		}
 	}
-	chunk.finishTransaction()
+	m.finishTransaction(c)
 }
 
-// checkCapacity makes a migration yield to other work before starts are refused.
-func (m *releaseManager) checkCapacity(migration MigrationRequest) *request.Error {
+func (m *migrator) checkCapacity(migration MigrationRequest) *request.Error {
 	// The scan would miss a start that was admitted before the activation and is applied after the scan began.
-	if migration.Cursor == "" && m.admission.hasStart(func(start *enginepb.Start) bool {
-		return start.Deployment != 0 && start.Deployment != m.State.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
-	}) {
-		return request.NewError(request.Unavailable, "group %d still has starts in flight for the previous deployment", m.Self.Group)
+	hasOldRoute := func(start *enginepb.Start) bool {
+		return start.Deployment != 0 &&
+			start.Deployment != m.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
-	return m.findExceeded(1,
-		gauge{"migration requests", len(m.chunks), maxConcurrentChunks},
-		gauge{"transactions waiting for a step or a verdict", m.getBusyTransactionCount(), max(1, m.Settings.MaxBacklog/2)})
+	if migration.Cursor == "" && m.hasStart(hasOldRoute) {
+		return request.NewError(request.Unavailable,
+			"group %d still has starts in flight for the previous deployment", m.group)
+	}
+	return m.checkLoad(len(m.chunks))
 }
 
-func (c *migrationChunk) scanTransactions(cursor *engine.ScanCursor) (isComplete bool) {
+func (m *migrator) scanTransactions(c *migrationChunk, cursor *engine.ScanCursor) (isComplete bool) {
 	var transactionCount, byteCount int
-	return c.State.ContinueScan(cursor, maxChunkTimers, func(t *engine.Transaction) bool {
+	return m.state.ContinueScan(cursor, maxChunkTimers, func(t *engine.Transaction) bool {
 		switch {
 		case t.Deployment == c.target.Number || !t.CanMigrate():
 		case !slices.Contains(c.target.Manifest.Programs, t.Program):
-			c.response.OtherProgramCount++
+			c.result.OtherProgramCount++
 		default:
 			c.unfinishedCount++
-			c.replayTransaction(t.Number, 0)
+			m.replayTransaction(c, t.Number, 0)
 		}
 		transactionCount++
 		byteCount += len(t.Input) + len(t.Record)
@@ -113,95 +137,98 @@ func (c *migrationChunk) scanTransactions(cursor *engine.ScanCursor) (isComplete
 }
 
 // replayTransaction makes the next attempt, unless the previous one has succeeded or none is left.
-func (c *migrationChunk) replayTransaction(number uint64, attemptCount int) {
-	switch t := c.State.FindTransaction(number); {
+func (m *migrator) replayTransaction(c *migrationChunk, number uint64, attemptCount int) {
+	switch t := m.state.FindTransaction(number); {
 	case t != nil && t.Deployment == c.target.Number:
-		c.response.MigratedCount++
-		c.finishTransaction()
+		c.result.MigratedCount++
+		m.finishTransaction(c)
 	case t == nil || !t.CanMigrate():
-		c.finishTransaction()
+		m.finishTransaction(c)
 	case attemptCount == maxMigrationAttempts:
-		c.reportFailure(t, fmt.Sprintf("the transaction advanced during each of %d replays; migrate again, or pause its deployment first", attemptCount))
+		m.reportFailure(c, t, fmt.Sprintf("the transaction advanced during each of %d replays; migrate again, or pause its deployment first", attemptCount))
 	default:
-		c.checkTransaction(t, attemptCount+1)
+		m.checkTransaction(c, t, attemptCount+1)
 	}
 }
 
 // checkTransaction replays t on the target, and then compares the values that the two deployments read. Whenever t
 // has changed in the meantime, it begins the next attempt instead.
-func (c *migrationChunk) checkTransaction(t *engine.Transaction, attemptCount int) {
+func (m *migrator) checkTransaction(c *migrationChunk, t *engine.Transaction, attemptCount int) {
 	number, source, recordHash := t.Number, t.Deployment, t.HashRecord(t.Record)
 	continueIfUnchanged := func(next func(*engine.Transaction)) {
-		t := c.State.FindTransaction(number)
+		t := m.state.FindTransaction(number)
 		if t != nil && t.CanMigrate() && t.Deployment == source && t.HashRecord(t.Record) == recordHash {
 			next(t)
 		} else {
-			c.replayTransaction(number, attemptCount)
+			m.replayTransaction(c, number, attemptCount)
 		}
 	}
-	c.Tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
+	m.tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
 		continueIfUnchanged(func(t *engine.Transaction) {
 			migration, reason := t.CheckReplay(c.target.Number, result)
 			if migration == nil {
-				c.reportFailure(t, reason)
+				m.reportFailure(c, t, reason)
 				return
 			}
 			finish := func(reason string) {
-				continueIfUnchanged(func(t *engine.Transaction) { c.proposeMigration(t, migration, reason, attemptCount) })
+				continueIfUnchanged(func(t *engine.Transaction) {
+					m.proposeMigration(c, t, migration, reason, attemptCount)
+				})
 			}
-			readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(c.State.GetDeployment(source)),
-				c.adaptDeployment(c.target), t.IsHeld(), finish)
+			readingcheck.Run(t.NewReplayTask(), result, m.adaptDeployment(m.state.GetDeployment(source)),
+				m.adaptDeployment(c.target), t.IsHeld(), finish)
 		})
 	})
 }
 
-func (c *migrationChunk) adaptDeployment(deployment *enginepb.Deployment) readingcheck.Deployment {
+func (m *migrator) adaptDeployment(deployment *enginepb.Deployment) readingcheck.Deployment {
 	return readingcheck.Deployment{
 		ProtocolVersion: deployment.Manifest.GetProtocolVersion(),
 		Execute: func(task *programpb.Task, done func(*programpb.TaskResult)) {
-			c.Tasks.Add(deployment.Number, task, done)
+			m.tasks.Add(deployment.Number, task, done)
 		},
 	}
 }
 
 // proposeMigration proposes migration unless there is a reason to refuse it.
-func (c *migrationChunk) proposeMigration(t *engine.Transaction, migration *enginepb.Migration, reason string,
-	attemptCount int) {
+func (m *migrator) proposeMigration(
+	c *migrationChunk, t *engine.Transaction, migration *enginepb.Migration, reason string, attemptCount int,
+) {
 	switch {
 	case reason != "":
-		c.reportFailure(t, reason)
+		m.reportFailure(c, t, reason)
 	case c.isDryRun:
-		c.response.MigratedCount++
-		c.finishTransaction()
+		c.result.MigratedCount++
+		m.finishTransaction(c)
 	default:
-		next := c.proposer.reserveBytes(0)
-		next.entry.Migrations = append(next.entry.Migrations, migration)
-		next.callbacks = append(next.callbacks, func(isApplied bool) {
+		entry := m.proposals.reserveEntryWithCallback(0, func(isApplied bool) {
 			if isApplied {
-				c.replayTransaction(migration.Transaction, attemptCount)
+				m.replayTransaction(c, migration.Transaction, attemptCount)
 			}
 		})
+		entry.Migrations = append(entry.Migrations, migration)
 	}
 }
 
-func (c *migrationChunk) reportFailure(t *engine.Transaction, reason string) {
-	c.response.Failures = append(c.response.Failures, MigrationFailure{
+func (m *migrator) reportFailure(c *migrationChunk, t *engine.Transaction, reason string) {
+	c.result.Failures = append(c.result.Failures, MigrationFailure{
 		TransactionID: strings.Clone(t.Id), Program: strings.Clone(t.Program), Reason: strings.ToValidUTF8(reason, "\ufffd"),
 	})
-	c.finishTransaction()
+	m.finishTransaction(c)
 }
 
-func (c *migrationChunk) finishTransaction() {
+func (m *migrator) finishTransaction(c *migrationChunk) {
 	c.unfinishedCount--
 	if c.unfinishedCount == 0 {
-		c.chunks = slices.DeleteFunc(c.chunks, func(other *migrationChunk) bool { return other == c })
-		c.done(&c.response, nil)
+		m.chunks = slices.DeleteFunc(m.chunks, func(other *migrationChunk) bool { return other == c })
+		c.done(&c.result, nil)
 	}
 }
 
-func (m *releaseManager) close() {
+// failRequests answers the unfinished requests at the end of the term.
+func (m *migrator) failRequests() {
 	for _, chunk := range m.chunks {
 		chunk.done(nil, request.NewError(request.OutcomeUnknown,
-			"group %d lost its leader during the migration; repeat the call with the same cursor", m.Self.Group))
+			"group %d lost its leader during the migration; repeat the call with the same cursor", m.group))
 	}
 }

@@ -23,13 +23,17 @@ const (
 	outboxFactor = 8
 )
 
-// load holds the reasons for refusing each kind of write at one moment. A nil error admits.
-type load struct {
-	state                                                *engine.State
+const busyTransactionsGauge = "transactions waiting for a step or a verdict"
+
+// overloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
+type overloadStatus struct {
 	start, resumption, publication, messageWithoutWaiter *request.Error
 	// message also applies to a key with a waiter, whose filter may match none of the messages.
 	message *request.Error
 }
+
+// writeBacklog counts the writes that admission has not finished.
+type writeBacklog struct{ writeCount, byteCount, startCount int }
 
 // gauge is a quantity with a limit.
 type gauge struct {
@@ -37,66 +41,73 @@ type gauge struct {
 	value, limit int
 }
 
-func (l *Leader) measureLoad() load {
-	usage := l.State.GetUsage()
+type loadConfig struct {
+	group, maxBacklog, maxOpenTransactions int
+
+	state      *engine.State
+	proposals  *proposalQueue
+	congestion *congestionControl
+	steps      *stepScheduler
+	// getUndecidedCount returns the number of transactions that wait for attestations.
+	getUndecidedCount func() int
+	// getStoreBacklog returns the number of bytes that the history and the data store have not written.
+	getStoreBacklog func() int
+}
+
+// loadMeter compares the backlogs of the leader with their limits.
+type loadMeter struct{ loadConfig }
+
+func newLoadMeter(config loadConfig) *loadMeter { return &loadMeter{config} }
+
+func (m *loadMeter) measureLoad(backlog writeBacklog) overloadStatus {
+	usage, commitDelayMs := m.state.GetUsage(), int(m.proposals.getCommitDelay().Milliseconds())
 	queues := []gauge{
-		{"unfinished writes", l.admission.writeCount, l.Settings.MaxBacklog},
-		{"bytes of unfinished writes", l.admission.byteCount, maxUnfinishedBytes},
-		{"transactions waiting for a step or a verdict", l.getBusyTransactionCount(), l.Settings.MaxBacklog},
-		{"bytes of uncommitted entries", l.proposer.queuedBytes, maxQueuedEntryBytes},
-		{"bytes of unwritten history and data", l.History.GetBacklogBytes() + l.Data.GetBacklogBytes(), maxStoreBacklog},
-		{"milliseconds since the oldest uncommitted entry", int(l.proposer.getCommitDelay().Milliseconds()), int(maxCommitDelay.Milliseconds())},
+		{"unfinished writes", backlog.writeCount, m.maxBacklog},
+		{"bytes of unfinished writes", backlog.byteCount, maxUnfinishedBytes},
+		{busyTransactionsGauge, m.getBusyTransactionCount(), m.maxBacklog},
+		{"bytes of uncommitted entries", m.proposals.getQueuedBytes(), maxQueuedEntryBytes},
+		{"bytes of unwritten history and data", m.getStoreBacklog(), maxStoreBacklog},
+		{"milliseconds since the oldest uncommitted entry", commitDelayMs, int(maxCommitDelay.Milliseconds())},
 	}
-	measured := load{
-		state:       l.State,
-		start:       l.findExceeded(1, queues...),
-		resumption:  l.findExceeded(resumptionFactor, queues...),
-		publication: l.congestion.checkOutbox(l.congestion.largestGroup, outboxFactor),
+	status := overloadStatus{
+		start:       m.checkGauges(1, queues...),
+		resumption:  m.checkGauges(resumptionFactor, queues...),
+		publication: m.congestion.checkLargestOutbox(outboxFactor),
 	}
-	measured.messageWithoutWaiter, measured.message = l.checkMessageBuffer(usage.MessageBytes)
-	if measured.start == nil {
-		measured.start = cmp.Or(measured.publication, l.findExceeded(1,
-			gauge{"open transactions", usage.OpenTransactionCount + len(l.admission.starts), l.Settings.MaxOpenTransactions},
+	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage.MessageBytes)
+	if status.start == nil {
+		status.start = cmp.Or(status.publication, m.checkGauges(1,
+			gauge{"open transactions", usage.OpenTransactionCount + backlog.startCount, m.maxOpenTransactions},
 			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes}))
 	}
-	return measured
+	return status
 }
 
-func (l *Leader) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
+func (m *loadMeter) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
 	buffer := gauge{"MiB of buffered messages", byteCount >> 20, maxBufferedMessageMiB}
-	return l.findExceeded(1, buffer), l.findExceeded(resumptionFactor, buffer)
+	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
 }
 
-// GetBacklog returns the two counts that Settings.MaxBacklog limits: the unfinished writes, and the transactions
-// that wait for a step or a decision.
-func (l *Leader) GetBacklog() (writeCount, transactionCount int) {
-	return l.admission.writeCount, l.getBusyTransactionCount()
+// checkMigrationLoad makes a migration yield to other work before starts are refused. requestCount is the number of
+// migration requests in progress.
+func (m *loadMeter) checkMigrationLoad(requestCount int) *request.Error {
+	return m.checkGauges(1,
+		gauge{"migration requests", requestCount, maxConcurrentChunks},
+		gauge{busyTransactionsGauge, m.getBusyTransactionCount(), max(1, m.maxBacklog/2)})
 }
 
-// GetCommitDelay returns the time since the proposal of the oldest entry that HandleApplied has not been given.
-func (l *Leader) GetCommitDelay() time.Duration { return l.proposer.getCommitDelay() }
+// getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
+func (m *loadMeter) getBusyTransactionCount() int {
+	return m.steps.getBacklog() + m.getUndecidedCount()
+}
 
-func (l *Leader) findExceeded(factor int, gauges ...gauge) *request.Error {
+// checkGauges returns an error for the first of gauges that has reached factor times its limit.
+func (m *loadMeter) checkGauges(factor int, gauges ...gauge) *request.Error {
 	for _, g := range gauges {
 		if g.value >= g.limit*factor {
 			return request.NewError(request.Overloaded,
-				"group %d is overloaded: it has %d %s, and the limit is %d", l.Self.Group, g.value, g.name, g.limit*factor)
+				"group %d is overloaded: it has %d %s, and the limit is %d", m.group, g.value, g.name, g.limit*factor)
 		}
 	}
 	return nil
-}
-
-func (l load) checkWrite(w *write) *request.Error {
-	switch {
-	case w.start != nil:
-		return l.start
-	case w.source.Kind == request.Publication && l.publication != nil:
-		return l.publication
-	case w.message != nil && l.messageWithoutWaiter != nil && !l.state.HasWaiter(w.message.Content.Address):
-		return l.messageWithoutWaiter
-	case w.message != nil && l.message != nil:
-		return l.message
-	default:
-		return l.resumption
-	}
 }

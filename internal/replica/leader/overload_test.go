@@ -24,16 +24,18 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 	state := engine.New(owner, 2)
 	state.Apply(&enginepb.Entry{Chunks: []*enginepb.Chunk{{Group: uint32(1 - owner), Sequence: 1, Content: subscription}}})
 
-	full := load{state: state, messageWithoutWaiter: &request.Error{Code: request.Overloaded}}
+	a := newAdmission(admissionConfig{state: state})
+	full := overloadStatus{messageWithoutWaiter: &request.Error{Code: request.Overloaded}}
 	for index, expected := range []*request.Error{nil, full.messageWithoutWaiter} {
-		if refusal := full.checkWrite(&writes[index]); refusal != expected {
-			t.Errorf("the publication on %q has the refusal %v, expected %v", writes[index].source.Name, refusal, expected)
+		if refusal := a.checkLoad(&writes[index], &full); refusal != expected {
+			t.Errorf("the publication on %q has the refusal %v, expected %v",
+				writes[index].source.Name, refusal, expected)
 		}
 	}
 
 	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
-		full.messageWithoutWaiter, full.message = new(Leader).checkMessageBuffer(bufferedMiB << 20)
-		refusal := full.checkWrite(&writes[0])
+		full.messageWithoutWaiter, full.message = newLoadMeter(loadConfig{}).checkMessageBuffer(bufferedMiB << 20)
+		refusal := a.checkLoad(&writes[0], &full)
 		if (refusal != nil) != isRefused {
 			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)
 		}

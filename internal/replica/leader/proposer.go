@@ -1,132 +1,107 @@
 package leader
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/fifo"
-	"github.com/gendry-freight/reprise/internal/replica/pacer"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 )
 
 const (
-	// entryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
-	entryTargetBytes = 192 << 10
-	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
-	commandOverheadBytes = 64
-	maxUnappliedEntries  = 8
-	largeEntryBytes      = 32 << 10
-	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
-	entryBurstCount = 16
 	// idleEntryInterval keeps the log time, the state hash comparison and outbox trimming current.
 	idleEntryInterval = time.Second
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
 )
 
-// proposal is an entry and whoever waits for it.
-type proposal struct {
-	entry                   enginepb.Entry
-	byteCount, commandCount int
-	// These are parallel to the entry's fields of the same name.
-	starts, messages, cancellations []*write
-	// callbacks get true once the entry is applied, or false if the term ends first.
-	callbacks   []func(isApplied bool)
-	proposeTime time.Duration
+type proposerConfig struct {
+	term          *term
+	loop          platform.Loop
+	log           Log
+	clock         *groupclock.Clock
+	state         *engine.State
+	proposals     *proposalQueue
+	background    *backgroundBudget
+	configuration *configurationWriter
+	backups       *backupManager
+	streams       *streamManager
+
+	getBusyTransactionCount func() int
+	hasFetchBacklog         func() bool
+	selectFetchAttester     func() uint32
 }
 
-// proposer batches commands into entries.
+// proposer takes entries from the proposalQueue, fills in the fields that are not commands, and appends them to the
+// log. No component depends on it.
 type proposer struct {
-	*Leader
-	pacer *pacer.Pacer
-	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
-	open              *proposal
-	sealed, unapplied fifo.Queue[*proposal]
-	background        backgroundBudget
-	configuration     configurationWriter
-	// lastByteCount is the byteCount of the last proposal.
-	lastByteCount int
-	// queuedBytes covers all three.
-	queuedBytes                                       int
+	proposerConfig
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
 }
 
-func (p *proposer) attachLeader(l *Leader) {
-	p.Leader, p.background = l, newBackgroundBudget(l.Loop.Now())
-	p.pacer = pacer.New(l.Loop, l.Settings.BatchInterval, entryBurstCount)
-	p.lastProposeTime, p.lastAuditTime = l.Loop.Now(), l.Loop.Now()
-	p.reserveBytes(0)
+// newProposer requests the first entry of the term. That entry is a full audit, so that its confirmation covers the
+// transactions whose fetches this leader takes over.
+func newProposer(config proposerConfig) *proposer {
+	now := config.loop.Now()
+	config.proposals.requestEntry()
+	return &proposer{
+		proposerConfig:  config,
+		lastProposeTime: now, lastAuditTime: now - auditInterval, lastFullAuditTime: now - fullAuditInterval,
+	}
 }
 
-// reserveBytes returns the proposal to which the caller adds one command of about byteCount bytes.
-func (p *proposer) reserveBytes(byteCount int) *proposal {
-	if p.open != nil && p.open.byteCount >= entryTargetBytes {
-		p.sealProposal()
-	}
-	if p.open == nil {
-		p.open = &proposal{}
-	}
-	p.open.commandCount++
-	p.open.byteCount += byteCount + commandOverheadBytes
-	p.queuedBytes += byteCount + commandOverheadBytes
-	return p.open
-}
+func (p *proposer) requestFullAudit() { p.lastFullAuditTime = p.loop.Now() - fullAuditInterval }
 
-func (p *proposer) sealProposal() {
-	p.sealed.Push(p.open)
-	p.open = nil
-}
+// getIdleTime returns the time from the last proposal to now.
+func (p *proposer) getIdleTime(now time.Duration) time.Duration { return now - p.lastProposeTime }
 
 func (p *proposer) handleTick(now time.Duration) {
-	if p.unapplied.Len() == 0 && now-p.lastProposeTime >= idleEntryInterval {
-		p.reserveBytes(0)
+	if !p.proposals.hasUnappliedEntries() && p.getIdleTime(now) >= idleEntryInterval {
+		p.proposals.requestEntry()
 	}
 	p.requestBackgroundEntry()
 }
 
 // requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
 func (p *proposer) requestBackgroundEntry() {
-	if p.open == nil && p.sealed.Len()+p.unapplied.Len() == 0 && (p.State.HasWakeUps() || p.hasDueTimer()) {
-		p.reserveBytes(0)
+	if p.proposals.isEmpty() && (p.state.HasWakeUps() || p.hasDueTimer()) {
+		p.proposals.requestEntry()
 	}
 }
 
-func (p *proposer) flushProposals() {
-	for p.unapplied.Len() < maxUnappliedEntries {
-		if p.sealed.Len() == 0 {
-			if p.open == nil || !p.pacer.TryAcquire(p.open.commandCount) {
-				return
-			}
-			p.sealProposal()
-		}
-		if !p.proposeEntry(p.sealed.Peek()) {
-			return
-		}
-		p.unapplied.Push(p.sealed.Pop())
-	}
+// hasDueTimer reports whether an entry that is proposed now would fire a timer.
+func (p *proposer) hasDueTimer() bool {
+	return p.state.HasDueTimer(p.clock.GetTime()) || p.state.HasDueMonotonicTimer(p.getElapsedTime(p.loop.Now()))
 }
 
-// proposeEntry fails while leadership is being handed over. The next flush tries again.
-func (p *proposer) proposeEntry(next *proposal) bool {
-	now, entry := p.Loop.Now(), &next.entry
-	entry.FormatVersion, entry.Time = p.FormatVersion, p.Clock.GetTime()
-	p.setTimerFields(entry, now)
-	entry.TimerBudget = uint32(p.background.getTimerBudget(next.commandCount))
-	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer))
+// getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
+// do not overlap, because a Leader is created after it has applied its predecessors' entries.
+func (p *proposer) getElapsedTime(now time.Duration) int64 {
+	return groupclock.GetMinimumElapsedTime(p.getIdleTime(now))
+}
+
+func (p *proposer) proposeEntries() { p.proposals.flushEntries(p.tryProposeEntry) }
+
+// tryProposeEntry fails while leadership is being handed over.
+func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now time.Duration) bool {
+	entry.FormatVersion, entry.Time = p.term.getFormatVersion(), p.clock.GetTime()
+	entry.LatestTime, entry.ElapsedTime = p.clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
+	entry.TimerBudget = uint32(p.background.getTimerBudget(commandCount))
+	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer()))
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
-	p.backups.addCut(entry)
-	entry.FetchAttesters = uint32(p.fetchGate.selectAttester())
-	p.configuration.fillEntry(entry, p.State)
+	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.
+	entry.FetchAttesters = p.selectFetchAttester()
+	p.configuration.fillEntry(entry)
 	entry.Acknowledgments = p.streams.appendAcknowledgments(entry.Acknowledgments)
 	entry.RandomSeed = entry.RandomSeed[:0]
 	for len(entry.RandomSeed) < 32 {
-		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.Loop.Random().Uint64())
+		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.loop.Random().Uint64())
 	}
-	if err := p.Log.Propose(wire.Encode(entry)); err != nil {
+	if err := p.log.Propose(wire.Encode(entry)); err != nil {
 		return false
 	}
 	p.configuration.handleProposed(entry)
@@ -136,70 +111,16 @@ func (p *proposer) proposeEntry(next *proposal) bool {
 	if entry.FullAudit {
 		p.lastFullAuditTime = now
 	}
-	p.lastProposeTime, next.proposeTime, p.lastByteCount = now, now, next.byteCount
+	p.lastProposeTime = now
 	return true
 }
 
-// CanDeferCommitIndex reports whether the followers can learn the commit index from the next entry. That spares
-// messages, which pays only while entries are small: followers need milliseconds to apply and replay a large one.
-// Where outputs wait for a follower's confirmation, it would delay each of them by up to a batch interval.
-func (l *Leader) CanDeferCommitIndex() bool {
-	return !l.outputs.isEnabled && l.proposer.open != nil && l.proposer.lastByteCount < largeEntryBytes
-}
-
-// getBusyTransactionCount counts the transactions that wait for this group rather than for an endpoint.
-func (l *Leader) getBusyTransactionCount() int {
-	return l.steps.getBacklog() + l.decisions.undecidedCount
-}
-
-// getCommitDelay returns for how long the oldest proposed entry has been unapplied.
-func (p *proposer) getCommitDelay() time.Duration {
-	if p.unapplied.Len() == 0 {
-		return 0
-	}
-	return p.Loop.Now() - p.unapplied.Peek().proposeTime
-}
-
-func (p *proposer) handleApplied(entry *enginepb.Entry) *proposal {
-	applied := p.unapplied.Pop()
-	// The random seed identifies an entry. A wrong pairing would acknowledge writes that are not in the log.
-	if !bytes.Equal(entry.RandomSeed, applied.entry.RandomSeed) {
-		panic(fmt.Sprintf("leader: the applied entry has time %d and seed %x, but the oldest proposal has %d and %x",
-			entry.Time, entry.RandomSeed, applied.entry.Time, applied.entry.RandomSeed))
-	}
-	p.queuedBytes -= applied.byteCount
-	hasBacklog := p.State.HasDueTimer(p.State.GetTime()) || p.State.HasDueMonotonicTimer(0) || p.fetches.hasBacklog()
-	p.background.adaptToDelay(p.Loop.Now(), p.Loop.Now()-applied.proposeTime, p.State.HasWakeUps(), hasBacklog)
-	for _, callback := range applied.callbacks {
-		callback(true)
-	}
+// handleApplied returns the proposed entry of which applied is the decoded copy.
+func (p *proposer) handleApplied(applied *enginepb.Entry) (proposed *enginepb.Entry) {
+	hasBacklog := p.state.HasDueTimer(p.state.GetTime()) || p.state.HasDueMonotonicTimer(0) || p.hasFetchBacklog()
+	// The commit delay is that of the applied entry only while the queue still has it.
+	p.background.adaptToDelay(p.loop.Now(), p.proposals.getCommitDelay(), p.state.HasWakeUps(), hasBacklog)
+	proposed = p.proposals.handleApplied(applied)
 	p.requestBackgroundEntry()
-	return applied
-}
-
-func (p *proposer) close() {
-	if p.open != nil {
-		p.sealProposal()
-	}
-	for _, queue := range []*fifo.Queue[*proposal]{&p.unapplied, &p.sealed} {
-		for queue.Len() > 0 {
-			for _, callback := range queue.Pop().callbacks {
-				callback(false)
-			}
-		}
-	}
-}
-
-// ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
-func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	next := l.proposer.reserveBytes(change.SizeVT())
-	next.entry.DeploymentChanges = append(next.entry.DeploymentChanges, change)
-	next.callbacks = append(next.callbacks, done)
-}
-
-// reserveWithCallback returns a proposal that is not yet proposed, and adds done to its callbacks.
-func (p *proposer) reserveWithCallback(done func(isApplied bool)) *proposal {
-	next := p.reserveBytes(0)
-	next.callbacks = append(next.callbacks, done)
-	return next
+	return proposed
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/numbermap"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // Beyond these limits a runnable transaction waits as a number, without a copy of its record.
@@ -17,6 +18,17 @@ const (
 	maxQueuedTaskBytes = 32 << 20
 )
 
+// blockedChecksPerTick is the number of blocked transactions that one tick checks.
+const blockedChecksPerTick = 256
+
+type stepConfig struct {
+	term       *term
+	state      *engine.State
+	tasks      *taskqueue.Queue
+	proposals  *proposalQueue
+	congestion *congestionControl
+}
+
 // stepScheduler executes runnable transactions and proposes their steps.
 //
 // It also executes ahead: when a command that is not yet committed will probably add a known choice to a
@@ -24,12 +36,15 @@ const (
 // round. The commands are messages, replies, answers from other groups, and a step that selects a buffered message.
 // A wrong prediction is harmless, because Apply voids a step whose record hash differs.
 type stepScheduler struct {
-	*Leader
+	stepConfig
 	// runs holds, by transaction, the latest step that is executing or proposed.
 	runs     numbermap.Map[stepRun]
 	deferred fifo.Queue[uint64]
-	newRuns  allocator.Values[stepRun]
-	records  allocator.Bytes
+	// blockingGroups holds, for each transaction in blocked, the congested group that it waits for.
+	blocked        fifo.Queue[uint64]
+	blockingGroups map[uint64]int
+	newRuns        allocator.Values[stepRun]
+	records        allocator.Bytes
 }
 
 type stepRun struct {
@@ -47,18 +62,20 @@ type stepRun struct {
 	step     enginepb.Step
 }
 
-func (s *stepScheduler) attachLeader(l *Leader) { s.Leader = l }
+func newStepScheduler(config stepConfig) *stepScheduler {
+	return &stepScheduler{stepConfig: config, blockingGroups: map[uint64]int{}}
+}
 
 func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() }
 
 func (s *stepScheduler) hasCapacity() bool {
-	taskCount, byteCount := s.Tasks.GetBacklog()
+	taskCount, byteCount := s.tasks.GetBacklog()
 	return taskCount < maxQueuedTasks && byteCount < maxQueuedTaskBytes
 }
 
 // scheduleStep makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
 func (s *stepScheduler) scheduleStep(t *engine.Transaction) {
-	if t == nil || !t.IsRunnable() || s.congestion.isBlocked(t.Number) || s.State.IsPaused(t.Deployment) {
+	if t == nil || !t.IsRunnable() || s.isBlocked(t.Number) || s.state.IsPaused(t.Deployment) {
 		return
 	}
 	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment {
@@ -76,15 +93,32 @@ func (s *stepScheduler) scheduleStep(t *engine.Transaction) {
 // predictStep runs a step on a record that t is expected to get, and returns nil if it does not.
 // An unconfirmed run must be passed to confirmRun or discardRun.
 func (s *stepScheduler) predictStep(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
-	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.State.IsPaused(t.Deployment) {
+	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.state.IsPaused(t.Deployment) {
 		return nil
 	}
 	return s.executeStep(t, t.NewTask(record), isConfirmed)
 }
 
+// predictMatch returns the transaction that will probably receive content, and the unconfirmed run of its next step.
+// Either may be nil.
+func (s *stepScheduler) predictMatch(content *enginepb.MessageContent) (*engine.Transaction, *stepRun) {
+	receiver, record := s.state.PredictMatch(content)
+	if receiver == nil {
+		return nil, nil
+	}
+	return receiver, s.predictStep(receiver, record, false)
+}
+
+// predictReply is called for a reply to a fetch operation of t that is queued for the log.
+func (s *stepScheduler) predictReply(
+	t *engine.Transaction, operation *enginepb.PendingOperation, reply *programpb.Choice,
+) {
+	s.predictStep(t, s.state.PredictRecord(t, operation, reply), true)
+}
+
 // predictAnswers is called for a chunk that is queued for the log.
 func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
-	s.State.PredictAnswers(chunk.Content, func(t *engine.Transaction, record []byte) {
+	s.state.PredictAnswers(chunk.Content, func(t *engine.Transaction, record []byte) {
 		if run := s.predictStep(t, record, true); run != nil {
 			run.record = s.records.Clone(record)
 		}
@@ -96,11 +130,11 @@ func (s *stepScheduler) predictSelect(run *stepRun) {
 	if run.record == nil || !s.hasCapacity() {
 		return
 	}
-	record := s.State.PredictSelect(run.record, run.step.Progress)
+	record := s.state.PredictSelect(run.record, run.step.Progress)
 	if record == nil {
 		return
 	}
-	if t := s.State.FindTransaction(run.transaction); t != nil && t.Deployment == run.deployment {
+	if t := s.state.FindTransaction(run.transaction); t != nil && t.Deployment == run.deployment {
 		task := t.NewTask(record)
 		task.KnownOperationCount++
 		s.executeStep(t, task, true).predecessorHash = run.recordHash
@@ -109,12 +143,13 @@ func (s *stepScheduler) predictSelect(run *stepRun) {
 
 func (s *stepScheduler) executeStep(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
 	run := s.newRuns.New()
-	run.transaction, run.deployment, run.recordHash, run.isConfirmed = t.Number, t.Deployment, engine.HashTask(task), isConfirmed
-	if s.FormatVersion >= formatversion.Confirmations {
+	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
+	run.recordHash = engine.HashTask(task)
+	if s.term.getFormatVersion() >= formatversion.Confirmations {
 		run.step.InputHash = t.HashInput()
 	}
 	s.runs.Put(t.Number, run)
-	s.Tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
+	s.tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)
 		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
@@ -148,7 +183,7 @@ func (s *stepScheduler) confirmRun(run *stepRun) {
 func (s *stepScheduler) discardRun(run *stepRun) {
 	if run != nil && s.runs.Get(run.transaction) == run {
 		s.runs.Delete(run.transaction)
-		s.scheduleStep(s.State.FindTransaction(run.transaction))
+		s.scheduleStep(s.state.FindTransaction(run.transaction))
 	}
 }
 
@@ -156,11 +191,12 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 	if !run.isConfirmed || !run.hasEnded || s.runs.Get(run.transaction) != run {
 		return
 	}
-	if s.congestion.tryBlock(&run.step) {
+	if group, exists := s.congestion.findCongestedGroup(&run.step); exists {
+		s.blockTransaction(run.transaction, group)
 		s.runs.Delete(run.transaction)
 		return
 	}
-	entry := &s.proposer.reserveBytes(len(run.step.Progress)).entry
+	entry := s.proposals.reserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
 	s.predictSelect(run)
 }
@@ -178,8 +214,33 @@ func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Resu
 	}
 }
 
-func (s *stepScheduler) flushTasks() {
+func (s *stepScheduler) scheduleDeferredSteps() {
 	for s.deferred.Len() > 0 && s.hasCapacity() {
-		s.scheduleStep(s.State.FindTransaction(s.deferred.Pop()))
+		s.scheduleStep(s.state.FindTransaction(s.deferred.Pop()))
+	}
+}
+
+func (s *stepScheduler) blockTransaction(transaction uint64, congestedGroup int) {
+	if !s.isBlocked(transaction) {
+		s.blocked.Push(transaction)
+		s.blockingGroups[transaction] = congestedGroup
+	}
+}
+
+func (s *stepScheduler) isBlocked(transaction uint64) bool {
+	_, isBlocked := s.blockingGroups[transaction]
+	return isBlocked
+}
+
+// handleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.
+func (s *stepScheduler) handleTick() {
+	for range min(s.blocked.Len(), blockedChecksPerTick) {
+		number := s.blocked.Pop()
+		if t := s.state.FindTransaction(number); t != nil && s.congestion.isCongested(s.blockingGroups[number]) {
+			s.blocked.Push(number)
+		} else {
+			delete(s.blockingGroups, number)
+			s.scheduleStep(t)
+		}
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
 )
 
 const (
@@ -14,19 +17,32 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
+	// maxQueuedBytesForChunks is the size of the proposalQueue at which incoming chunks are dropped.
+	maxQueuedBytesForChunks = 2 * resumptionFactor * maxQueuedEntryBytes
 )
+
+type streamConfig struct {
+	groupCount int
+	loop       platform.Loop
+	state      *engine.State
+	peers      *peers.Directory
+	outputs    *attestation.OutputGate
+	proposals  *proposalQueue
+	// predictAnswers is called for each incoming chunk that is queued for the log.
+	predictAnswers func(*enginepb.Chunk)
+}
 
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
 // The receiver accepts chunks in order only and acknowledges what it has applied. After a timeout or a
 // change of leader the sender starts again behind the last acknowledgment.
 type streamManager struct {
-	*Leader
+	streamConfig
 	// streams is indexed by group.
 	streams []stream
 	// hasWork is set when a chunk may be ready to send.
 	hasWork bool
-	// hasRecoveringPeer is set while the recovery of any stream is active.
-	hasRecoveringPeer bool
+	// isPeerRecovering is set while the recovery of any stream is active.
+	isPeerRecovering bool
 }
 
 // streamPosition is the last chunk that Apply has sealed for a group, and the last that it has applied from it.
@@ -49,25 +65,30 @@ type stream struct {
 	reportTime                 time.Duration
 }
 
-func (m *streamManager) attachLeader(l *Leader) {
-	m.Leader, m.streams, m.hasWork = l, make([]stream, l.GroupCount), true
+// newStreamManager probes the leader of each group, which then repeats its unacknowledged chunks.
+func newStreamManager(config streamConfig) *streamManager {
+	m := &streamManager{streamConfig: config, streams: make([]stream, config.groupCount), hasWork: true}
 	for group := range m.streams {
-		position := l.State.GetStream(group)
+		position, now := m.state.GetStream(group), m.loop.Now()
+		acknowledged := position.LastAcknowledged
 		m.streams[group] = stream{
-			lastSent: position.LastAcknowledged, lastAcknowledged: position.LastAcknowledged, lastTrimmed: position.LastAcknowledged,
-			lastProposed: position.LastReceived, progressTime: l.Loop.Now(), recovery: peerRecovery{sampleTime: l.Loop.Now()},
+			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged,
+			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
 		}
-		l.Peers.Probe(group)
+		m.peers.Probe(group)
 	}
+	return m
 }
+
+func (m *streamManager) hasRecoveringPeer() bool { return m.isPeerRecovering }
 
 func (m *streamManager) handleApplied() {
 	positions := make([]streamPosition, len(m.streams))
 	for group := range positions {
-		position := m.State.GetStream(group)
+		position := m.state.GetStream(group)
 		positions[group] = streamPosition{position.LastSent, position.LastReceived}
 	}
-	m.runIfConfirmed(func() {
+	m.outputs.RunIfConfirmed(func() {
 		for group, position := range positions {
 			m.streams[group].confirmed = position
 		}
@@ -83,12 +104,12 @@ func (m *streamManager) flushStreams() {
 	for group := range m.streams {
 		s := &m.streams[group]
 		for s.lastSent < s.confirmed.lastSealed && s.bytesInFlight < streamWindowBytes {
-			chunk := &enginepb.Chunk{Sequence: s.lastSent + 1, Content: m.State.GetChunk(group, s.lastSent+1)}
+			chunk := &enginepb.Chunk{Sequence: s.lastSent + 1, Content: m.state.GetChunk(group, s.lastSent+1)}
 			if !m.sendFrame(group, chunk) {
 				break
 			}
 			if s.lastSent == s.lastAcknowledged {
-				s.progressTime = m.Loop.Now()
+				s.progressTime = m.loop.Now()
 			}
 			s.lastSent++
 			s.sentSizes.Push(len(chunk.Content))
@@ -99,41 +120,43 @@ func (m *streamManager) flushStreams() {
 
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	s, lastReceived := &m.streams[group], m.streams[group].confirmed.lastReceived
-	s.lastReported, s.reportTime = lastReceived, m.Loop.Now()
-	return m.Peers.SendToLeader(group, &peerpb.Frame{Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.State.GetBackupCut().GetEpoch()})
+	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
+	return m.peers.SendToLeader(group, &peerpb.Frame{
+		Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.state.GetBackupCut().GetEpoch(),
+	})
 }
 
 func (m *streamManager) rewindStream(s *stream) {
-	s.lastSent, s.sentSizes, s.bytesInFlight, s.progressTime = s.lastAcknowledged, fifo.Queue[int]{}, 0, m.Loop.Now()
+	s.lastSent, s.sentSizes, s.bytesInFlight, s.progressTime = s.lastAcknowledged, fifo.Queue[int]{}, 0, m.loop.Now()
 	m.hasWork = true
 }
 
 func (m *streamManager) handleTick(now time.Duration) {
-	m.hasRecoveringPeer = false
+	m.isPeerRecovering = false
 	for group := range m.streams {
-		s, position := &m.streams[group], m.State.GetStream(group)
+		s, position := &m.streams[group], m.state.GetStream(group)
 		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
-		m.hasRecoveringPeer = m.hasRecoveringPeer || s.recovery.isActive
+		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
 		if s.lastReported < s.confirmed.lastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
 		if s.lastAcknowledged >= position.LastSent {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
-			m.Peers.Probe(group)
+			m.peers.Probe(group)
 			m.rewindStream(s)
 		}
 	}
 }
 
 func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
-	s, position := &m.streams[from.Group], m.State.GetStream(from.Group)
+	s, position := &m.streams[from.Group], m.state.GetStream(from.Group)
 	// The previous leader may have sent chunks that this one has only just applied.
 	if acknowledged := min(frame.AcknowledgedSequence, position.LastSent); acknowledged > s.lastAcknowledged {
 		for ; s.lastAcknowledged < acknowledged && s.sentSizes.Len() > 0; s.lastAcknowledged++ {
 			s.bytesInFlight -= s.sentSizes.Pop()
 		}
-		s.lastAcknowledged, s.lastSent, s.progressTime = acknowledged, max(s.lastSent, acknowledged), m.Loop.Now()
+		s.lastAcknowledged, s.lastSent, s.progressTime = acknowledged, max(s.lastSent, acknowledged), m.loop.Now()
 		m.hasWork = true
 	}
 	// A leader probes when it starts to lead and when it misses acknowledgments.
@@ -144,12 +167,12 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 	for _, chunk := range frame.Chunks {
 		if chunk.Sequence <= position.LastReceived {
 			s.lastReported = 0
-		} else if chunk.Sequence == s.lastProposed+1 && m.proposer.queuedBytes < 2*resumptionFactor*maxQueuedEntryBytes {
+		} else if chunk.Sequence == s.lastProposed+1 && m.proposals.getQueuedBytes() < maxQueuedBytesForChunks {
 			s.lastProposed++
 			chunk.Group = uint32(from.Group)
-			entry := &m.proposer.reserveBytes(len(chunk.Content)).entry
+			entry := m.proposals.reserveEntry(len(chunk.Content))
 			entry.Chunks = append(entry.Chunks, chunk)
-			m.steps.predictAnswers(chunk)
+			m.predictAnswers(chunk)
 		}
 	}
 }

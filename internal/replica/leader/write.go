@@ -57,11 +57,21 @@ type write struct {
 	refusal, rejection *request.Error
 	// original is set once the ID is known to be taken. conflict is final, and set if the write differs from
 	// original or from the reservation of its ID.
-	original *original
+	original *originalWrite
 	conflict *request.Error
-	proposal *proposal
+	// isProposed is set while the write is in an entry that may take effect.
+	isProposed bool
 	// successors have the same ID and wait for this write's result.
 	successors []*write
+}
+
+// originalWrite describes the applied write that has taken an ID. It is not modified.
+type originalWrite struct {
+	// start is empty if isExpired is set.
+	start     deduplication.Original
+	isExpired bool
+	// contentDigest belongs to a message.
+	contentDigest uint64
 }
 
 // NewRequest prepares validated writes for Submit. It may run on any goroutine, which keeps the encoding and the
@@ -120,15 +130,6 @@ func hashMessageID(content *enginepb.MessageContent) messageDigest {
 	return messageDigest(hash[:])
 }
 
-// encodePayload sets the payload in the form that the log has under formatVersion.
-func (w *write) encodePayload(formatVersion uint32) {
-	if w.start != nil {
-		w.start.Input = w.source.EncodePayload(formatVersion)
-	} else if w.message != nil {
-		w.message.Content.Payload = w.source.EncodePayload(formatVersion)
-	}
-}
-
 func (w *write) getTransactionID() string {
 	if w.start != nil {
 		return w.start.Id
@@ -136,48 +137,8 @@ func (w *write) getTransactionID() string {
 	return w.cancelledID
 }
 
-func (w *write) getValidationKind() programpb.TaskKind {
-	if w.source.Kind == request.Publication {
-		return programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION
-	}
-	return programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE
-}
-
-func (w *write) getObjectKind() string {
-	if w.source.Kind == request.Publication {
-		return "topic"
-	}
-	return "channel"
-}
-
 // String describes the write in a failed assertion.
 func (w *write) String() string {
 	return fmt.Sprintf("the write of ID %q (checkCount %d, isFinished %t)",
 		w.getTransactionID()+w.message.GetContent().GetId(), w.checkCount, w.isFinished)
-}
-
-func (w *write) countBytes() int {
-	if w.message != nil {
-		return w.message.SizeVT()
-	}
-	return len(w.getTransactionID()) + len(w.start.GetInput())
-}
-
-func (w *write) addSuccessor(successor *write) { w.successors = append(w.successors, successor) }
-
-func (w *write) rejectArgument(format string, arguments ...any) {
-	w.rejection = request.NewError(request.InvalidArgument, format, arguments...)
-}
-
-func (w *write) setResult() {
-	switch {
-	case w.conflict != nil:
-		w.result.Error = w.conflict
-	case w.isDuplicate:
-		w.result.Duplicate, w.result.Expired = true, w.start != nil && w.original.isExpired
-	case w.refusal != nil:
-		w.result.Error = w.refusal
-	default:
-		w.result.Error = w.rejection
-	}
 }

@@ -1,0 +1,65 @@
+package leader
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// A cancellation is proposed first. Its ID is looked up in the history only if Apply finds no open transaction.
+
+// admitCancellation lets w wait for an admitted start with the same ID, so that w cannot overtake that start.
+func (a *admission) admitCancellation(w *write) {
+	if start := a.starts[w.cancelledID]; start != nil {
+		start.successors = append(start.successors, w)
+		return
+	}
+	batch := a.reserveCommand(w, len(w.cancelledID))
+	batch.entry.Cancellations = append(batch.entry.Cancellations, w.cancelledID)
+	batch.cancellations = append(batch.cancellations, w)
+}
+
+func (a *admission) handleAppliedCancellation(w *write, status engine.CancelStatus) {
+	w.isProposed = false
+	switch status {
+	case engine.CancelDisabled:
+		w.rejection = request.NewError(request.FailedPrecondition,
+			"the program of transaction %q has disabled cancellation", w.cancelledID)
+	case engine.CancelNotOpen:
+		// An aborted transaction stays open until its participants have released.
+		_, w.isDuplicate = a.state.FindTransactionNumber(w.cancelledID)
+		if !w.isDuplicate {
+			w.checkCount = 1
+			a.transactionLookups = append(a.transactionLookups, w)
+			return
+		}
+	case engine.CancelAccepted:
+	}
+	a.finishWrite(w)
+}
+
+// checkCancelledID has a cancellation that found no open transaction retried if its ID is reserved, or has started
+// since. It runs when the history look-up begins, which covers a transaction that has finished since.
+func (a *admission) checkCancelledID(w *write) {
+	_, isOpen := a.state.FindTransactionNumber(w.cancelledID)
+	if isOpen || a.state.FindIDReservation(w.cancelledID) != nil {
+		w.refusal = NewReservedIDError(w.cancelledID)
+	}
+}
+
+// handleLateCancellation completes the look-up of a cancellation whose transaction is in the history.
+func (a *admission) handleLateCancellation(w *write, isAborted bool) {
+	w.isDuplicate = isAborted
+	if !isAborted {
+		w.rejection = request.NewError(request.FailedPrecondition,
+			"transaction %q has already committed", w.cancelledID)
+	}
+	a.completeCheck(w)
+}
+
+// finishCancellation is called after the look-up of w.
+func (a *admission) finishCancellation(w *write) {
+	if !w.isDuplicate && w.refusal == nil && w.rejection == nil {
+		w.rejection = request.NewError(request.NotFound, "id: no transaction has the ID %q", w.cancelledID)
+	}
+	a.finishWrite(w)
+}

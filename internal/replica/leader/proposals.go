@@ -1,0 +1,154 @@
+package leader
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/pacer"
+)
+
+const (
+	// entryTargetBytes is the size at which an entry is sealed. One command can add about 1 MiB more.
+	entryTargetBytes = 192 << 10
+	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
+	commandOverheadBytes = 64
+	maxUnappliedEntries  = 8
+	largeEntryBytes      = 32 << 10
+	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
+	entryBurstCount = 16
+)
+
+// proposalQueue batches the commands of all components into entries, and keeps each entry until it is applied.
+// It depends on none of those components.
+type proposalQueue struct {
+	loop  platform.Loop
+	pacer *pacer.Pacer
+	// open collects commands, or is nil. sealed are full, and unapplied are proposed.
+	open              *proposal
+	sealed, unapplied fifo.Queue[*proposal]
+	// queuedBytes covers open, sealed and unapplied.
+	queuedBytes int
+	// lastByteCount is the byteCount of the last proposed entry.
+	lastByteCount int
+}
+
+type proposal struct {
+	entry                   enginepb.Entry
+	byteCount, commandCount int
+	callbacks               []func(isApplied bool)
+	proposeTime             time.Duration
+}
+
+func newProposalQueue(loop platform.Loop, batchInterval time.Duration) *proposalQueue {
+	return &proposalQueue{loop: loop, pacer: pacer.New(loop, batchInterval, entryBurstCount)}
+}
+
+// reserveEntry returns the entry to which the caller adds one command of about byteCount bytes.
+func (q *proposalQueue) reserveEntry(byteCount int) *enginepb.Entry {
+	if q.open != nil && q.open.byteCount >= entryTargetBytes {
+		q.sealEntry()
+	}
+	if q.open == nil {
+		q.open = &proposal{}
+	}
+	q.open.commandCount++
+	q.open.byteCount += byteCount + commandOverheadBytes
+	q.queuedBytes += byteCount + commandOverheadBytes
+	return &q.open.entry
+}
+
+// reserveEntryWithCallback is reserveEntry. done gets true once the entry is applied, or false if the term ends first.
+func (q *proposalQueue) reserveEntryWithCallback(byteCount int, done func(isApplied bool)) *enginepb.Entry {
+	entry := q.reserveEntry(byteCount)
+	q.open.callbacks = append(q.open.callbacks, done)
+	return entry
+}
+
+// requestEntry makes sure that another entry is proposed, even without commands.
+func (q *proposalQueue) requestEntry() { q.reserveEntry(0) }
+
+// getOpenEntry returns the entry that collects commands, or nil.
+func (q *proposalQueue) getOpenEntry() *enginepb.Entry {
+	if q.open == nil {
+		return nil
+	}
+	return &q.open.entry
+}
+
+// sealEntry makes the next command begin a new entry. An entry must be open.
+func (q *proposalQueue) sealEntry() {
+	q.sealed.Push(q.open)
+	q.open = nil
+}
+
+// flushEntries passes the entries that are due to tryPropose, in order. An entry for which tryPropose returns false
+// is passed again by the next call.
+func (q *proposalQueue) flushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
+	for q.unapplied.Len() < maxUnappliedEntries {
+		if q.sealed.Len() == 0 {
+			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount) {
+				return
+			}
+			q.sealEntry()
+		}
+		next, now := q.sealed.Peek(), q.loop.Now()
+		if !tryPropose(&next.entry, next.commandCount, now) {
+			return
+		}
+		next.proposeTime, q.lastByteCount = now, next.byteCount
+		q.unapplied.Push(q.sealed.Pop())
+	}
+}
+
+// handleApplied runs the callbacks of the oldest proposed entry, and returns that entry as reserveEntry returned it.
+// applied is the decoded copy.
+func (q *proposalQueue) handleApplied(applied *enginepb.Entry) (proposed *enginepb.Entry) {
+	oldest := q.unapplied.Pop()
+	// The random seed identifies an entry. A wrong pairing would acknowledge writes that are not in the log.
+	if !bytes.Equal(applied.RandomSeed, oldest.entry.RandomSeed) {
+		panic(fmt.Sprintf("leader: the applied entry has time %d and seed %x, but the oldest proposal has %d and %x",
+			applied.Time, applied.RandomSeed, oldest.entry.Time, oldest.entry.RandomSeed))
+	}
+	q.queuedBytes -= oldest.byteCount
+	for _, callback := range oldest.callbacks {
+		callback(true)
+	}
+	return &oldest.entry
+}
+
+// failProposals tells the callbacks of all remaining entries that the term has ended.
+func (q *proposalQueue) failProposals() {
+	if q.open != nil {
+		q.sealEntry()
+	}
+	for _, queue := range []*fifo.Queue[*proposal]{&q.unapplied, &q.sealed} {
+		for queue.Len() > 0 {
+			for _, callback := range queue.Pop().callbacks {
+				callback(false)
+			}
+		}
+	}
+}
+
+func (q *proposalQueue) isEmpty() bool { return q.open == nil && q.sealed.Len()+q.unapplied.Len() == 0 }
+
+func (q *proposalQueue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
+
+// expectsSmallEntry reports whether an entry is open, and the previous one was below largeEntryBytes.
+func (q *proposalQueue) expectsSmallEntry() bool {
+	return q.open != nil && q.lastByteCount < largeEntryBytes
+}
+
+func (q *proposalQueue) getQueuedBytes() int { return q.queuedBytes }
+
+// getCommitDelay returns for how long the oldest proposed entry has been unapplied.
+func (q *proposalQueue) getCommitDelay() time.Duration {
+	if q.unapplied.Len() == 0 {
+		return 0
+	}
+	return q.loop.Now() - q.unapplied.Peek().proposeTime
+}
