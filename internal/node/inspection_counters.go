@@ -8,11 +8,12 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/groupview"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -91,14 +92,16 @@ func (s groupInspectionService) OpenExport(ctx context.Context, request *reprise
 		return nil, rpc.EncodeError(err)
 	}
 	clock, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func(int64, *reprisev1.Error)) {
-		inspector.Leader.OpenExport(request.Id, groupview.GetCounterPrefix(request.Counter), done)
+		inspector.Leader.GetReadServer().OpenExport(request.Id, groupview.GetCounterPrefix(request.Counter),
+			func(clock int64, err *core.Error) { done(clock, rpc.ToAPIError(err)) })
 	})
 	return server.EncodeResult(&reprisev1.OpenExportResponse{Clock: clock}, err)
 }
 
 func (s groupInspectionService) ReadExport(ctx context.Context, request *reprisev1.ReadExportRequest) (response *reprisev1.ReadExportResponse, err error) {
-	page, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func(*leader.ExportPage, *reprisev1.Error)) {
-		inspector.Leader.ReadExport(request.Id, request.Timestamp, int(request.FirstShard), done)
+	page, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func(*read.ExportPage, *reprisev1.Error)) {
+		inspector.Leader.GetReadServer().ReadExport(request.Id, request.Timestamp, int(request.FirstShard),
+			func(page *read.ExportPage, err *core.Error) { done(page, rpc.ToAPIError(err)) })
 	})
 	if err == nil {
 		response = groupview.ConvertExportPage(page)
@@ -108,7 +111,7 @@ func (s groupInspectionService) ReadExport(ctx context.Context, request *reprise
 
 func (s groupInspectionService) CloseExport(ctx context.Context, request *reprisev1.CloseExportRequest) (*reprisev1.CloseExportResponse, error) {
 	return server.EncodeResult(copyState(ctx, s.node, false, func(inspector replica.Inspector) *reprisev1.CloseExportResponse {
-		inspector.Leader.CloseExport(request.Id)
+		inspector.Leader.GetReadServer().CloseExport(request.Id)
 		return &reprisev1.CloseExportResponse{}
 	}))
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 )
 
 // application implements consensus.Application, without adding those methods to Replica's own.
@@ -83,7 +83,7 @@ func (a application) Apply(index, _ uint64, data []byte) {
 	if len(result.Fetches) > 0 && entry.FetchAttesters&(1<<a.config.Self.Slot) != 0 && !a.replayer.isBehind() {
 		a.replayer.fetches.replayIssued(index, result.Fetches)
 	}
-	if len(result.Replays) > 0 && (a.leader == nil || !leader.HasExecuted(entry)) {
+	if len(result.Replays) > 0 && (a.leader == nil || !attestation.HasExecuted(entry)) {
 		a.replayer.replayTransactions(index, stateHash, result.Replays)
 	}
 	a.replayer.tasks.Flush()

@@ -110,7 +110,7 @@ func (r *Replica) followConfiguration() {
 	r.history.LimitExpiryTime(r.state.GetDeduplicationTimeLimit())
 	r.history.SetRetention(retention, r.state.GetTime())
 	if r.leader != nil {
-		r.leader.SetAttestationWait(r.getAttestationTimeout())
+		r.leader.GetAttestationCollector().SetAttestationTimeout(r.getAttestationTimeout())
 	}
 }
 

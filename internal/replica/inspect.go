@@ -7,6 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -69,7 +70,7 @@ type HomeCopy struct {
 	// Finished has an outcome if the transaction has finished.
 	Finished history.Entry
 	// Attestations is nil, and Hash is not set, unless the program has ended.
-	Attestations *leader.Attestations
+	Attestations *attestation.Answers
 	Hash         engine.Digest
 }
 
@@ -90,7 +91,7 @@ func (i Inspector) CopyHome(id string, done func(*HomeCopy, *reprisev1.Error)) {
 		home.Finished = entries[0]
 		if audit := home.Finished.Audit; len(audit.GetCompletion()) > 0 {
 			home.Hash = hashAudit(id, audit)
-			home.Attestations = new(i.Leader.GetDecidedAttestations(home.Hash, audit.Attesters, home.Finished.Outcome.ErrorMessage))
+			home.Attestations = new(i.Leader.GetAttestationCollector().GetDecidedAnswers(home.Hash, audit.Attesters, home.Finished.Outcome.ErrorMessage))
 		}
 		done(home, nil)
 	})
@@ -109,9 +110,9 @@ func (i Inspector) copyOpenTransaction(home *HomeCopy, number uint64) {
 	}
 	home.Hash = engine.HashTransaction(engine.HashExecution(home.Deployment.Digest, t.Id, t.Program, t.Input, t.Record), t.Ending.Completion)
 	if t.Phase == enginepb.Phase_PHASE_FINISHED && t.Ending.Attesters == 0 {
-		home.Attestations = new(i.Leader.GetPendingAttestations(number))
+		home.Attestations = new(i.Leader.GetAttestationCollector().GetPendingAnswers(number))
 	} else {
-		home.Attestations = new(i.Leader.GetDecidedAttestations(home.Hash, t.Ending.Attesters, t.Ending.Failure.GetMessage()))
+		home.Attestations = new(i.Leader.GetAttestationCollector().GetDecidedAnswers(home.Hash, t.Ending.Attesters, t.Ending.Failure.GetMessage()))
 	}
 }
 

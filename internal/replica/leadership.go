@@ -66,7 +66,7 @@ func (r *Replica) updateLeadership() {
 
 func (r *Replica) startLeading(term uint64) {
 	settings := r.getLeaderSettings()
-	r.leadership.tasks = r.newTaskQueue(settings.BatchInterval / 3)
+	r.leadership.tasks = r.newTaskQueue(settings.GetWorkerBatchInterval())
 	r.leaderTerm = term
 	r.clock.BeginTerm()
 	r.leader = leader.New(leader.Config{

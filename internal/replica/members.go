@@ -4,8 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 )
 
 // roundTripSampleCount statuses span one second.
@@ -28,14 +27,14 @@ func (e *roundTripEstimate) addSample(sendTime, returnTime time.Duration) {
 }
 
 // describeMember tells the leader whether a replica can attest, and how far away it is.
-func (g *groupMonitor) describeMember(slot int) leader.Member {
+func (g *groupMonitor) describeMember(slot int) attestation.Member {
 	m, status := &g.members[slot], g.getStatus(slot)
-	described := leader.Member{RoundTrip: m.roundTrip.minimum, SkipReason: reprisev1.SkipReason_SKIP_REASON_CATCHING_UP}
+	described := attestation.Member{RoundTrip: m.roundTrip.minimum, SkipReason: attestation.SkipCatchingUp}
 	switch {
 	case slot == g.config.Self.Slot:
-		return leader.Member{}
+		return attestation.Member{}
 	case status == nil:
-		described.SkipReason, described.SkipDetail = reprisev1.SkipReason_SKIP_REASON_DOWN, "it sends no status to the leader"
+		described.SkipReason, described.SkipDetail = attestation.SkipDown, "it sends no status to the leader"
 	case status.Diverged:
 		described.SkipDetail = "its state differs from the majority's, and it waits to be rebuilt"
 	case m.isBehind:
@@ -43,7 +42,7 @@ func (g *groupMonitor) describeMember(slot int) leader.Member {
 	case !status.Voter:
 		described.SkipDetail = "it is not yet a voter"
 	default:
-		described.SkipReason = reprisev1.SkipReason_SKIP_REASON_UNSPECIFIED
+		described.SkipReason = attestation.NotSkipped
 	}
 	return described
 }

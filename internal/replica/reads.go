@@ -8,14 +8,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 const (
 	// readTimeout is the age after which a read gets no further attempt.
 	readTimeout = 4 * time.Second
 	// readAttemptTimeout leaves a leader the time to say why its session has not ended.
-	readAttemptTimeout = leader.ReadSessionTimeout + 100*time.Millisecond
+	readAttemptTimeout = 5*time.Second + 100*time.Millisecond
 	// readResendInterval is when an unanswered request is repeated, in case it was lost or the leader has changed.
 	readResendInterval = 500 * time.Millisecond
 	minReadRetryDelay  = 2 * time.Millisecond
@@ -144,7 +143,7 @@ func (c *readCoordinator) sendRequests(pending *read) {
 func (c *readCoordinator) failAttempt(pending *read, group int, failure string) {
 	delete(c.attempts, pending.id)
 	for _, part := range pending.parts {
-		c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: leader.AbandonedTimestamp}}})
+		c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{{Id: pending.id, Timestamp: -1}}})
 	}
 	if failure == noLeaderFailure {
 		c.peers.Probe(group)

@@ -4,7 +4,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -186,15 +185,10 @@ func Open(config Config) (*Replica, error) {
 	return r, nil
 }
 
-func (r *Replica) getLeaderSettings() leader.Settings {
-	settings := r.config.Settings
-	return leader.Settings{
-		AttestationTimeout:  r.getAttestationTimeout(),
-		BatchInterval:       cmp.Or(time.Duration(settings.BatchInterval), DefaultBatchInterval),
-		MaxOpenTransactions: cmp.Or(settings.MaxOpenTransactions, DefaultMaxOpenTransactions),
-		MaxBacklog:          cmp.Or(settings.MaxBacklog, DefaultMaxBacklog),
-		MaxOutboxBytes:      cmp.Or(settings.MaxOutboxBytes, DefaultMaxOutboxBytes),
-	}
+func (r *Replica) getLeaderSettings() topology.Settings {
+	settings := r.config.Settings.ApplyDefaults()
+	settings.AttestationTimeout = topology.Duration(r.getAttestationTimeout())
+	return settings
 }
 
 // stopForReplacement replaces the replica by a new one: from its peers if its data is corrupt, and from its disk otherwise.

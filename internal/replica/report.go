@@ -34,7 +34,11 @@ func (r *Replica) GetReport() *reprisev1.NodeReport {
 	if r.leader != nil {
 		writeCount, transactionCount := r.leader.GetBacklog()
 		state.WriteBacklog, state.TransactionBacklog = uint64(writeCount), uint64(transactionCount)
-		state.SkippedReplicas = r.leader.ListSkippedReplicas()
+		for _, skipped := range r.leader.GetAttestationCollector().ListSkippedReplicas() {
+			state.SkippedReplicas = append(state.SkippedReplicas, &reprisev1.SkippedReplica{
+				Slot: uint32(skipped.Slot), Reason: reprisev1.SkipReason(skipped.Reason), Detail: skipped.Detail,
+			})
+		}
 	}
 	report := &reprisev1.NodeReport{State: state}
 	hashes := r.monitor.members[r.config.Self.Slot].stateHashes

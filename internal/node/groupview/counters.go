@@ -5,7 +5,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
 // GetCounterPrefix returns the prefix of the addresses of one counter, or of all counters if name is empty.
@@ -37,7 +37,7 @@ func AppendReservations(keys []*reprisev1.CounterReservations, group int, counte
 }
 
 // ConvertExportPage returns the values of a page that are not zero.
-func ConvertExportPage(page *leader.ExportPage) *reprisev1.ReadExportResponse {
+func ConvertExportPage(page *read.ExportPage) *reprisev1.ReadExportResponse {
 	values := make([]reprisev1.CounterValue, len(page.Stored)+len(page.Changed))
 	response := &reprisev1.ReadExportResponse{
 		Values: make([]*reprisev1.CounterValue, 0, len(values)), NextShard: uint32(page.NextShard), ShardCount: uint32(page.ShardCount),

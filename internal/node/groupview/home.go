@@ -47,7 +47,7 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 		description.Hash = hex.EncodeToString(home.Hash[:])
 		for slot, answer := range home.Attestations {
 			description.Attestations = append(description.Attestations,
-				&reprisev1.ReplicaAttestation{Slot: uint32(slot), State: answer.State, Detail: toValidText(answer.Detail)})
+				&reprisev1.ReplicaAttestation{Slot: uint32(slot), State: reprisev1.AttestationState(answer.State), Detail: toValidText(answer.Detail)})
 		}
 	}
 	if err := addExecution(description, record, completion); err != nil {
