@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
@@ -55,7 +56,7 @@ func startBatcher(client *Client, group int, settings config) *batcher {
 }
 
 func (b *batcher) getQueue(write *pendingWrite) *writeQueue {
-	if write.Kind == routing.Start {
+	if write.Kind == request.Start {
 		return &b.starts
 	}
 	return &b.others
@@ -84,7 +85,7 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 	defer b.mutex.Unlock()
 	// The check is under the mutex, so the sweep after Close sees every write that passed it.
 	if cause := b.getStopCause(write); cause != nil {
-		return newError(write.GetFinalError(b.group), cause)
+		return write.newFinalError(cause)
 	}
 	for !queue.hasCapacity(write, b.settings) {
 		if b.settings.refuseWhenFull {
@@ -123,7 +124,7 @@ func (b *batcher) abandonWrite(write *pendingWrite) {
 	b.expireLocked(nil, write)
 }
 
-var errInFlight = reprisev1.NewError(rpc.OutcomeUnknown, "an attempt was in flight")
+var errInFlight = request.NewError(request.OutcomeUnknown, "an attempt was in flight")
 
 // expireLocked finishes write and appends it to finished, if it is unfinished and has a stop cause.
 func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []*pendingWrite {
@@ -132,9 +133,9 @@ func (b *batcher) expireLocked(finished []*pendingWrite, write *pendingWrite) []
 		return finished
 	}
 	if write.state == writeInFlight {
-		write.RecordFailure(errInFlight)
+		write.failures.RecordFailure(errInFlight)
 	}
-	b.getQueue(write).finishWrite(write, WriteResult{}, newError(write.GetFinalError(b.group), cause))
+	b.getQueue(write).finishWrite(write, WriteResult{}, write.newFinalError(cause))
 	return append(finished, write)
 }
 
@@ -236,9 +237,9 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pe
 }
 
 func (b *batcher) submitBatch(current *batch) {
-	writes := make([]*routing.Write, len(current.writes))
+	writes := make([]request.Write, len(current.writes))
 	for index, write := range current.writes {
-		writes[index] = &write.Write
+		writes[index] = write.Write
 	}
 	startTime := time.Now()
 	results := b.client.router.SubmitOnce(b.client.lifetime, b.group, writes)
@@ -246,7 +247,7 @@ func (b *batcher) submitBatch(current *batch) {
 }
 
 // recordResults requeues the writes of a batch that need another attempt, and returns the finished ones.
-func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult, startTime time.Time) []*pendingWrite {
+func (b *batcher) recordResults(current *batch, results []request.WriteResult, startTime time.Time) []*pendingWrite {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
@@ -254,23 +255,23 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 	finished := make([]*pendingWrite, 0, len(current.writes))
 	for _, queue := range b.getQueues() {
 		var retries []*pendingWrite
-		var retryErr *reprisev1.Error
+		var retryErr *request.Error
 		for index, write := range current.writes {
 			if write.state == writeFinished || b.getQueue(write) != queue {
 				continue
 			}
-			err := results[index].GetError()
+			err := results[index].Error
 			if err == nil {
 				queue.backoff = routing.Backoff{}
-				result := WriteResult{Duplicate: results[index].GetDuplicate(), Expired: results[index].GetExpired()}
+				result := WriteResult{Duplicate: results[index].Duplicate, Expired: results[index].Expired}
 				queue.finishWrite(write, result, nil)
 				finished = append(finished, write)
 				continue
 			}
-			write.RecordFailure(err)
+			write.failures.RecordFailure(err)
 			write.state = writeQueued
-			if !rpc.IsRetryable(err) {
-				queue.finishWrite(write, WriteResult{}, newError(write.GetFinalError(b.group), nil))
+			if !err.Code.IsRetryable() {
+				queue.finishWrite(write, WriteResult{}, write.newFinalError(nil))
 				finished = append(finished, write)
 			} else {
 				finished = b.expireLocked(finished, write)
@@ -283,7 +284,7 @@ func (b *batcher) recordResults(current *batch, results []*reprisev1.WriteResult
 			queue.writes = append(retries, queue.writes...)
 			// Batches that were in flight together count as one failure.
 			if !startTime.Before(queue.resumeTime) {
-				queue.resumeTime = now.Add(queue.backoff.RecordFailure(retryErr))
+				queue.resumeTime = now.Add(queue.backoff.RecordFailure(rpc.ToAPIError(retryErr)))
 			}
 		}
 	}

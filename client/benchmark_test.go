@@ -21,9 +21,11 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/node/server/servertest"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -50,25 +52,28 @@ func TestMain(m *testing.M) {
 
 // benchmarkBackend stores nothing, and reports one outcome for each message.
 type benchmarkBackend struct {
-	server.Backend
+	routing.Node
 	outcomes  chan []*reprisev1.Transaction
 	callCount *atomic.Int64
 }
 
-func (b benchmarkBackend) Submit(_ context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
+func (b benchmarkBackend) SubmitWrites(_ context.Context, writes []request.Write) ([]request.WriteResult, error) {
 	b.callCount.Add(1)
 	time.Sleep(time.Until(time.Now().Truncate(commitInterval).Add(2 * commitInterval)))
-	outcomes, result := make([]*reprisev1.Transaction, len(request.Sends)), &reprisev1.Payload{Cbor: []byte("\xa1\x66payout\x1a\x00\x02\x00\x00")}
-	for index, message := range request.Sends {
-		outcomes[index] = &reprisev1.Transaction{
-			Id: message.Key[0], Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED, Result: result, Timestamp: 1 << 60,
+	outcomes := make([]*reprisev1.Transaction, 0, len(writes)/2)
+	result := &reprisev1.Payload{Cbor: []byte("\xa1\x66payout\x1a\x00\x02\x00\x00")}
+	for index := range writes {
+		if write := &writes[index]; write.Kind == request.Send {
+			outcomes = append(outcomes, &reprisev1.Transaction{
+				Id: write.Key[0], Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED,
+				Result: result, Timestamp: 1 << 60,
+			})
 		}
 	}
 	if len(outcomes) > 0 {
 		b.outcomes <- outcomes
 	}
-	success := []*reprisev1.WriteResult{{}}
-	return &reprisev1.SubmitResponse{Starts: slices.Repeat(success, len(request.Starts)), Sends: slices.Repeat(success, len(request.Sends))}, nil
+	return make([]request.WriteResult, len(writes)), nil
 }
 
 func (b benchmarkBackend) StreamOutcomes(_ context.Context, _ *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
@@ -17,21 +19,23 @@ const (
 
 // pendingWrite is a write from its call until its callback.
 type pendingWrite struct {
-	routing.Write
+	request.Write
 	ctx      context.Context
 	callback Callback
 	group    int
 	size     int
 
-	// These fields and the failures in Write are guarded by the batcher's mutex. Whoever sets state to
+	// The remaining fields are guarded by the batcher's mutex. Whoever sets state to
 	// writeFinished sets result and err, which never change afterwards, and runs the callback.
-	state  writeState
-	result WriteResult
-	err    error
+	failures routing.WriteFailures
+	state    writeState
+	result   WriteResult
+	err      error
 }
 
-func newPendingWrite(ctx context.Context, kind routing.WriteKind, request routing.WriteRequest) *pendingWrite {
-	return &pendingWrite{Write: routing.Write{Kind: kind, Request: request}, ctx: ctx}
+// newFinalError returns the error of a write that gets no further attempt. cause, unless nil, ended the retries.
+func (w *pendingWrite) newFinalError(cause error) error {
+	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.group)), cause)
 }
 
 // writeQueue holds the writes of one priority for one group. The batcher's mutex guards it.

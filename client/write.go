@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/payload"
-	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -65,12 +65,12 @@ func (c *Client) Start(ctx context.Context, request StartRequest) (WriteResult, 
 
 // Send sends a message to a channel, and returns once the message is durable.
 func (c *Client) Send(ctx context.Context, message Message) (WriteResult, error) {
-	return c.performWrite(newMessage(ctx, routing.Send, message))
+	return c.performWrite(newMessage(ctx, request.Send, message))
 }
 
 // Publish publishes a message on a topic, and returns once the message is durable.
 func (c *Client) Publish(ctx context.Context, message Message) (WriteResult, error) {
-	return c.performWrite(newMessage(ctx, routing.Publication, message))
+	return c.performWrite(newMessage(ctx, request.Publication, message))
 }
 
 // Cancel aborts the open transaction with the given id.
@@ -94,7 +94,7 @@ func (c *Client) StartAsync(ctx context.Context, request StartRequest, callback 
 
 // SendAsync is the callback form of Send. See StartAsync.
 func (c *Client) SendAsync(ctx context.Context, message Message, callback Callback) error {
-	write, err := newMessage(ctx, routing.Send, message)
+	write, err := newMessage(ctx, request.Send, message)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (c *Client) SendAsync(ctx context.Context, message Message, callback Callba
 
 // PublishAsync is the callback form of Publish. See StartAsync.
 func (c *Client) PublishAsync(ctx context.Context, message Message, callback Callback) error {
-	write, err := newMessage(ctx, routing.Publication, message)
+	write, err := newMessage(ctx, request.Publication, message)
 	if err != nil {
 		return err
 	}
@@ -119,12 +119,12 @@ func (c *Client) enqueueWrite(write *pendingWrite, callback Callback) error {
 	if callback == nil {
 		return newError(validation.NewError("callback", "must not be nil"), nil)
 	}
-	group, err := write.Route(len(c.batchers))
-	if err != nil {
+	if err := validation.CheckWrite(&write.Write); err != nil {
 		return newError(err, nil)
 	}
-	write.group, write.size, write.callback = group, write.GetSize(), callback
-	return c.batchers[group].enqueueWrite(write)
+	write.group = routing.GetGroup(&write.Write, len(c.batchers))
+	write.size, write.callback = rpc.GetWriteSize(&write.Write), callback
+	return c.batchers[write.group].enqueueWrite(write)
 }
 
 func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResult, error) {
@@ -143,34 +143,36 @@ func (c *Client) performWrite(write *pendingWrite, encodingErr error) (WriteResu
 	return write.result, write.err
 }
 
-func newStart(ctx context.Context, request StartRequest) (*pendingWrite, error) {
-	input, err := encodePayload("input", request.Input)
-	return newPendingWrite(ctx, routing.Start, &reprisev1.StartRequest{
-		Id: request.ID, Program: request.Program, Input: input, DeadlineMs: roundToMilliseconds(request.Deadline),
-	}), err
+func newStart(ctx context.Context, start StartRequest) (*pendingWrite, error) {
+	input, err := encodePayload("input", start.Input)
+	return &pendingWrite{ctx: ctx, Write: request.Write{
+		Kind: request.Start, ID: start.ID, Name: start.Program, Payload: input,
+		DurationMs: roundToMilliseconds(start.Deadline),
+	}}, err
 }
 
-func newMessage(ctx context.Context, kind routing.WriteKind, message Message) (*pendingWrite, error) {
+func newMessage(ctx context.Context, kind request.WriteKind, message Message) (*pendingWrite, error) {
 	content, err := encodePayload("payload", message.Payload)
-	return newPendingWrite(ctx, kind, &reprisev1.MessageRequest{
-		Id: message.ID, Name: message.Name, Key: slices.Clone(message.Key), Sender: message.Sender, Payload: content,
-		Attributes: maps.Clone(message.Attributes), TtlMs: roundToMilliseconds(message.TTL), Consumers: message.Consumers,
-	}), err
+	return &pendingWrite{ctx: ctx, Write: request.Write{
+		Kind: kind, ID: message.ID, Name: message.Name, Payload: content, DurationMs: roundToMilliseconds(message.TTL),
+		Key: slices.Clone(message.Key), Sender: message.Sender, Attributes: maps.Clone(message.Attributes),
+		Consumers: message.Consumers,
+	}}, err
 }
 
 func newCancellation(ctx context.Context, id string) *pendingWrite {
-	return newPendingWrite(ctx, routing.Cancellation, &reprisev1.CancelRequest{Id: id})
+	return &pendingWrite{ctx: ctx, Write: request.Write{Kind: request.Cancellation, ID: id}}
 }
 
-func encodePayload(field string, value any) (*reprisev1.Payload, error) {
+func encodePayload(field string, value any) (payload.Parts, error) {
 	if value == nil {
-		return nil, nil
+		return payload.Parts{}, nil
 	}
 	data, err := payload.Marshal(value)
 	if err != nil {
-		return nil, newError(validation.NewError(field, "%v", err), nil)
+		return payload.Parts{}, newError(validation.NewError(field, "%v", err), nil)
 	}
-	return apipayload.New(data), nil
+	return payload.Split(data), nil
 }
 
 // roundToMilliseconds rounds away from zero, because zero would select the default.

@@ -96,21 +96,16 @@ func ToSubmitRequest(writes []request.Write) *reprisev1.SubmitRequest {
 	var nextIndexes [writeKindCount]int
 	for index := range writes {
 		write := &writes[index]
-		var content *reprisev1.Payload
-		if parts := write.Payload; parts.Encoding != 0 || len(parts.CBOR) > 0 || len(parts.JSON) > 0 {
-			content = &payloads[index]
-			apipayload.SetParts(content, parts)
-		}
+		content := fillPayload(&payloads[index], write)
 		listIndex := nextIndexes[write.Kind]
 		nextIndexes[write.Kind]++
 		switch write.Kind {
 		case request.Start:
-			start := batch.Starts[listIndex]
-			start.Id, start.Program, start.Input, start.DeadlineMs = write.ID, write.Name, content, write.DurationMs
+			fillStartRequest(batch.Starts[listIndex], write).Input = content
 		case request.Send:
-			fillMessageRequest(batch.Sends[listIndex], write, content)
+			fillMessageRequest(batch.Sends[listIndex], write).Payload = content
 		case request.Publication:
-			fillMessageRequest(batch.Publications[listIndex], write, content)
+			fillMessageRequest(batch.Publications[listIndex], write).Payload = content
 		case request.Cancellation:
 			batch.Cancellations[listIndex].Id = write.ID
 		}
@@ -118,10 +113,39 @@ func ToSubmitRequest(writes []request.Write) *reprisev1.SubmitRequest {
 	return batch
 }
 
-func fillMessageRequest(message *reprisev1.MessageRequest, write *request.Write, content *reprisev1.Payload) {
+// fillPayload stores the payload of write in content and returns content, or returns nil if write has no payload.
+func fillPayload(content *reprisev1.Payload, write *request.Write) *reprisev1.Payload {
+	if parts := &write.Payload; parts.Encoding == 0 && len(parts.CBOR) == 0 && len(parts.JSON) == 0 {
+		return nil
+	}
+	apipayload.SetParts(content, write.Payload)
+	return content
+}
+
+// fillStartRequest and fillMessageRequest leave the payload to the caller. A pointer that they stored would escape to
+// the heap, which would make GetWriteSize allocate.
+func fillStartRequest(start *reprisev1.StartRequest, write *request.Write) *reprisev1.StartRequest {
+	start.Id, start.Program, start.DeadlineMs = write.ID, write.Name, write.DurationMs
+	return start
+}
+
+func fillMessageRequest(message *reprisev1.MessageRequest, write *request.Write) *reprisev1.MessageRequest {
 	message.Id, message.Name, message.Key, message.Sender = write.ID, write.Name, write.Key, write.Sender
-	message.Payload, message.Attributes = content, write.Attributes
-	message.TtlMs, message.Consumers = write.DurationMs, write.Consumers
+	message.Attributes, message.TtlMs, message.Consumers = write.Attributes, write.DurationMs, write.Consumers
+	return message
+}
+
+// maxFramingBytes bounds the tag and the length that precede a write in a SubmitRequest.
+const maxFramingBytes = 5
+
+// GetWriteSize returns an upper bound of the bytes that write adds to an encoded SubmitRequest.
+func GetWriteSize(write *request.Write) int {
+	content := fillPayload(new(reprisev1.Payload), write)
+	if write.IsMessage() {
+		return fillMessageRequest(&reprisev1.MessageRequest{Payload: content}, write).SizeVT() + maxFramingBytes
+	}
+	// A cancellation has the size of a start with only an ID.
+	return fillStartRequest(&reprisev1.StartRequest{Input: content}, write).SizeVT() + maxFramingBytes
 }
 
 func getResultsByKind(response *reprisev1.SubmitResponse) [writeKindCount][]*reprisev1.WriteResult {

@@ -40,16 +40,10 @@ var connectCodes = map[reprisev1.ErrorCode]connect.Code{
 }
 
 // IsRetryable reports whether repeating the request that failed with err can succeed.
-func IsRetryable(err *reprisev1.Error) bool {
-	code := err.GetCode()
-	return code == NotLeader || code == Unavailable || code == Overloaded || code == OutcomeUnknown
-}
+func IsRetryable(err *reprisev1.Error) bool { return request.Code(err.GetCode()).IsRetryable() }
 
 // IsRefusal reports whether err proves that the request had no effect.
-func IsRefusal(err *reprisev1.Error) bool {
-	_, isKnown := connectCodes[err.GetCode()]
-	return isKnown && err.GetCode() != OutcomeUnknown
-}
+func IsRefusal(err *reprisev1.Error) bool { return request.Code(err.GetCode()).IsRefusal() }
 
 // EncodeError returns the Connect error that carries err as a detail.
 func EncodeError(err *reprisev1.Error) *connect.Error {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
-// Node calls one remote node, without retries and with forwarding disabled. It has the methods of
-// server.Backend, so that routing treats the local replica and remote ones alike.
+// Node calls one remote node, without retries and with forwarding disabled. It implements routing.Node.
 type Node struct {
 	reprisev1connect.RepriseServiceClient
 	admin reprisev1connect.AdminServiceClient
@@ -44,6 +44,21 @@ func newNode(client httpClient, baseURL string, group int) *Node {
 		group:                uint32(group),
 		httpClient:           client, baseURL: baseURL, options: options,
 	}
+}
+
+// SubmitWrites sends writes as one SubmitRequest, and returns one result per write.
+func (n *Node) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
+	response, err := n.Submit(ctx, ToSubmitRequest(writes))
+	if err != nil {
+		return nil, err
+	}
+	return FromSubmitResponse(writes, response)
+}
+
+// FindName reports whether the node's group declares a counter or map, or has data under its name.
+func (n *Node) FindName(ctx context.Context, name *reprisev1.FindNameRequest) (bool, error) {
+	response, err := n.admin.FindName(ctx, name)
+	return response.GetExists(), err
 }
 
 // StreamOutcomes passes each batch to send. It always ends with an error.

@@ -7,7 +7,7 @@ import "fmt"
 // Code classifies an Error. The values are those of ErrorCode in proto/reprise/v1/api.proto, which documents them.
 type Code int32
 
-// Every code except OutcomeUnknown and Internal proves that the request had no effect.
+// The error codes.
 const (
 	InvalidArgument Code = iota + 1
 	NotFound
@@ -21,6 +21,16 @@ const (
 	PermissionDenied
 	Conflict
 )
+
+// IsRetryable reports whether repeating a request that failed with c can succeed.
+func (c Code) IsRetryable() bool {
+	return c == NotLeader || c == Unavailable || c == Overloaded || c == OutcomeUnknown
+}
+
+// IsRefusal reports whether c proves that the request had no effect. A code of a later release does not.
+func (c Code) IsRefusal() bool {
+	return c >= InvalidArgument && c <= Conflict && c != OutcomeUnknown && c != Internal
+}
 
 // Error is the failure of a request. Several writes may share one, so it is immutable once it has been returned.
 type Error struct {

@@ -1,15 +1,13 @@
 package server
 
 import (
-	"context"
 	"fmt"
-	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/token"
 	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
-	"github.com/gendry-freight/reprise/internal/rpc/routing"
 )
 
 // The checks of this file depend on the request and the token alone, so a denial reveals no state.
@@ -18,51 +16,28 @@ func (c *caller) newDenial(format string, arguments ...any) *reprisev1.Error {
 	return reprisev1.NewError(rpc.PermissionDenied, "the token of %q does not allow %s", c.subject, fmt.Sprintf(format, arguments...))
 }
 
-func (c *caller) checkWrite(write routing.Write) *reprisev1.Error {
-	switch request := write.Request.(type) {
-	case *reprisev1.StartRequest:
-		if c.scopes.AllowsStart(request.GetProgram(), request.GetId()) {
-			return nil
-		}
-		return c.newDenial("a start of program %q with ID %q", payload.Abbreviate(request.GetProgram()), payload.Abbreviate(request.GetId()))
-	case *reprisev1.CancelRequest:
-		if c.scopes.AllowsCancellation(request.GetId()) {
-			return nil
-		}
-		return c.newDenial("cancelling transaction %q", payload.Abbreviate(request.GetId()))
-	}
-	message := write.Request.(*reprisev1.MessageRequest)
+func (c *caller) checkWrite(write *request.Write) *reprisev1.Error {
 	kind, isAllowed := "channel", token.Scopes.AllowsSend
-	if write.Kind == routing.Publication {
+	switch write.Kind {
+	case request.Start:
+		if c.scopes.AllowsStart(write.Name, write.ID) {
+			return nil
+		}
+		return c.newDenial("a start of program %q with ID %q",
+			payload.Abbreviate(write.Name), payload.Abbreviate(write.ID))
+	case request.Cancellation:
+		if c.scopes.AllowsCancellation(write.ID) {
+			return nil
+		}
+		return c.newDenial("cancelling transaction %q", payload.Abbreviate(write.ID))
+	case request.Publication:
 		kind, isAllowed = "topic", token.Scopes.AllowsPublication
 	}
-	if isAllowed(c.scopes, message.GetSender(), message.GetName(), message.GetKey()) {
+	if isAllowed(c.scopes, write.Sender, write.Name, write.Key) {
 		return nil
 	}
-	return c.newDenial("a message from sender %q to %s %q with key %s", payload.Abbreviate(message.GetSender()),
-		kind, payload.Abbreviate(message.GetName()), payload.Abbreviate(fmt.Sprintf("%q", message.GetKey())))
-}
-
-// submitAllowedWrites is like Router.Submit, except that each write that the caller may not perform fails alone.
-func submitAllowedWrites(ctx context.Context, router *routing.Router, writes []routing.Write) []*reprisev1.WriteResult {
-	origin := getCaller(ctx)
-	if !slices.ContainsFunc(writes, func(write routing.Write) bool { return origin.checkWrite(write) != nil }) {
-		return origin.filterWriteResults(router.Submit(ctx, writes))
-	}
-	results := make([]*reprisev1.WriteResult, len(writes))
-	var allowed []routing.Write
-	var allowedIndexes []int
-	for index, write := range writes {
-		if err := origin.checkWrite(write); err != nil {
-			results[index] = &reprisev1.WriteResult{Error: err}
-		} else {
-			allowed, allowedIndexes = append(allowed, write), append(allowedIndexes, index)
-		}
-	}
-	for allowedIndex, result := range origin.filterWriteResults(router.Submit(ctx, allowed)) {
-		results[allowedIndexes[allowedIndex]] = result
-	}
-	return results
+	return c.newDenial("a message from sender %q to %s %q with key %s", payload.Abbreviate(write.Sender),
+		kind, payload.Abbreviate(write.Name), payload.Abbreviate(fmt.Sprintf("%q", write.Key)))
 }
 
 // checkLookup reserves audits for unlimited readers, because a record holds other keys' values and other senders' messages.

@@ -18,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/programtext"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
+	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 func FuzzJSONCodec(f *testing.F) {
@@ -52,8 +53,8 @@ func FuzzProtoCodec(f *testing.F) {
 		if (protoCodec{}).Unmarshal(data, request) != nil {
 			return
 		}
-		for _, write := range appendWrites(appendWrites(nil, routing.Start, request.Starts), routing.Send, request.Sends) {
-			if group, err := write.Route(3); err == nil && (group < 0 || group >= 3) {
+		for _, write := range rpc.FromSubmitRequest(request) {
+			if group := routing.GetGroup(&write, 3); validation.CheckWrite(&write) == nil && (group < 0 || group >= 3) {
 				t.Fatalf("got group %d", group)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
 // A diagnostic is text that a program did not address to its clients: a panic's value and stack, a worker's output,
@@ -53,17 +54,17 @@ func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 	}
 }
 
-// filterWriteResults is filterTransactions for rejected writes. It replaces elements, because writes may share one.
-func (c *caller) filterWriteResults(results []*reprisev1.WriteResult) []*reprisev1.WriteResult {
+// filterWriteResults is filterTransactions for failed writes. It replaces an error instead of modifying it, because
+// writes may share one. A denial quotes only the caller's own request.
+func (c *caller) filterWriteResults(results []request.WriteResult) {
 	if c.scopes.AllowsAll(token.Administer) {
-		return results
+		return
 	}
 	for index, result := range results {
-		if err := result.GetError(); err != nil {
-			message := removeDiagnostic(err.Message)
-			filtered := &reprisev1.Error{Code: err.Code, Message: message, LeaderSlot: err.LeaderSlot}
-			results[index] = &reprisev1.WriteResult{Error: filtered}
+		if result.Error != nil && result.Error.Code != request.PermissionDenied {
+			filtered := *result.Error
+			filtered.Message = removeDiagnostic(filtered.Message)
+			results[index].Error = &filtered
 		}
 	}
-	return results
 }

@@ -10,10 +10,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-type backendWithoutReplica struct{ server.Backend }
+type backendWithoutReplica struct{ routing.Node }
 
 func (backendWithoutReplica) Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
 	return nil, reprisev1.NewError(rpc.NotLeader, "the replica is restarting")

@@ -1,3 +1,4 @@
+// Package server implements the client API on top of one node.
 package server
 
 import (
@@ -25,7 +26,8 @@ const defaultForwardTimeout = 5 * time.Second
 type Config struct {
 	Self     platform.NodeID
 	Topology *topology.Topology
-	Backend  Backend
+	// Backend is the local replica. Its errors are *request.Error, *reprisev1.Error or the context's error.
+	Backend routing.Node
 	// Credentials, unless nil, makes the server require tokens. It requires RegistryStore, and a listener with
 	// the configuration from Credentials.NewAPIServerTLSConfig.
 	Credentials *credentials.Node

@@ -19,7 +19,7 @@ import (
 // service implements the handlers of RepriseService and AdminService. proto/reprise/v1/api.proto
 // documents the methods.
 type service struct {
-	backend  Backend
+	backend  routing.Node
 	topology *reprisev1.Topology
 	// localRouter serves requests that disable forwarding. Every forwarded request does, so a request is
 	// forwarded at most once.
@@ -55,59 +55,6 @@ func EncodeError(err error) error {
 		return rpc.EncodeError(rpc.ToAPIError(local))
 	}
 	return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "the call was interrupted: %v", err))
-}
-
-func (s *service) Start(ctx context.Context, request *reprisev1.StartRequest) (*reprisev1.WriteResult, error) {
-	return s.submitOne(ctx, routing.Start, request)
-}
-
-func (s *service) Send(ctx context.Context, request *reprisev1.MessageRequest) (*reprisev1.WriteResult, error) {
-	return s.submitOne(ctx, routing.Send, request)
-}
-
-func (s *service) Publish(ctx context.Context, request *reprisev1.MessageRequest) (*reprisev1.WriteResult, error) {
-	return s.submitOne(ctx, routing.Publication, request)
-}
-
-func (s *service) Cancel(ctx context.Context, request *reprisev1.CancelRequest) (*reprisev1.WriteResult, error) {
-	return s.submitOne(ctx, routing.Cancellation, request)
-}
-
-func (s *service) submitOne(ctx context.Context, kind routing.WriteKind, request routing.WriteRequest) (*reprisev1.WriteResult, error) {
-	result := submitAllowedWrites(ctx, s.selectRouter(ctx), []routing.Write{{Kind: kind, Request: request}})[0]
-	if err := result.GetError(); err != nil {
-		return nil, rpc.EncodeError(err)
-	}
-	return result, nil
-}
-
-func (s *service) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
-	startsEnd := len(request.Starts)
-	sendsEnd := startsEnd + len(request.Sends)
-	publicationsEnd := sendsEnd + len(request.Publications)
-	writeCount := publicationsEnd + len(request.Cancellations)
-	if err := validation.CheckBatchSize("starts, sends, publications and cancellations", writeCount); err != nil {
-		return nil, rpc.EncodeError(err)
-	}
-	writes := make([]routing.Write, 0, writeCount)
-	writes = appendWrites(writes, routing.Start, request.Starts)
-	writes = appendWrites(writes, routing.Send, request.Sends)
-	writes = appendWrites(writes, routing.Publication, request.Publications)
-	writes = appendWrites(writes, routing.Cancellation, request.Cancellations)
-	results := submitAllowedWrites(ctx, s.selectRouter(ctx), writes)
-	return &reprisev1.SubmitResponse{
-		Starts:        results[:startsEnd],
-		Sends:         results[startsEnd:sendsEnd],
-		Publications:  results[sendsEnd:publicationsEnd],
-		Cancellations: results[publicationsEnd:],
-	}, nil
-}
-
-func appendWrites[Request routing.WriteRequest](writes []routing.Write, kind routing.WriteKind, requests []Request) []routing.Write {
-	for _, request := range requests {
-		writes = append(writes, routing.Write{Kind: kind, Request: request})
-	}
-	return writes
 }
 
 func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*reprisev1.Transaction, error) {

@@ -44,6 +44,3 @@ func GetLogBytes(message *reprisev1.Payload, formatVersion uint32) []byte {
 	parts.Encoding = cmp.Or(parts.Encoding, payload.EncodingCBOR)
 	return parts.Join()
 }
-
-// Validate checks the message of a client, except the size of its CBOR.
-func Validate(message *reprisev1.Payload) error { return GetParts(message).Validate() }

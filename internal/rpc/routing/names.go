@@ -7,8 +7,9 @@ import (
 	"strings"
 	"sync"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
@@ -69,9 +70,9 @@ func (c *NameChecker) checkName(ctx context.Context, name objectName) error {
 	defer cancel()
 	isUnsupported := make([]bool, c.router.GetGroupCount())
 	failures := c.router.CallAllGroups(func(group int) error {
-		response, err := c.findName(ctx, group, name)
-		isUnsupported[group] = response == nil && err == nil
-		if response.GetExists() {
+		exists, isSupported, err := c.findName(ctx, group, name)
+		isUnsupported[group] = !isSupported
+		if exists {
 			// The copies keep the cache from retaining a whole request.
 			c.existingNames.Store(objectName{strings.Clone(name.counterName), strings.Clone(name.mapName)}, struct{}{})
 			cancel()
@@ -89,17 +90,19 @@ func (c *NameChecker) checkName(ctx context.Context, name objectName) error {
 	return newUnknownNameError("map", name.mapName)
 }
 
-// findName returns neither a response nor an error if the leader of group runs a release without FindName.
-func (c *NameChecker) findName(ctx context.Context, group int, name objectName) (*reprisev1.FindNameResponse, error) {
-	request := &reprisev1.FindNameRequest{Counter: name.counterName, Map: name.mapName}
-	return CallLeader(ctx, c.router, group, 0, reprisev1connect.NewAdminServiceClient,
-		func(ctx context.Context, client reprisev1connect.AdminServiceClient) (*reprisev1.FindNameResponse, error) {
-			response, err := client.FindName(ctx, request)
-			if IsUnimplemented(err) {
-				return nil, nil
-			}
-			return response, err
-		})
+// findName asks the leader of group. isSupported is false if that leader runs a release without FindName.
+func (c *NameChecker) findName(ctx context.Context, group int, name objectName) (exists, isSupported bool, err error) {
+	isSupported = true
+	err = c.router.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) error {
+		var err error
+		exists, err = node.FindName(ctx, &reprisev1.FindNameRequest{Counter: name.counterName, Map: name.mapName})
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			isSupported = false
+			return nil
+		}
+		return err
+	}})
+	return exists, isSupported, err
 }
 
 func newUnknownNameError(kind, name string) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -57,17 +58,17 @@ type call struct {
 }
 
 // runAttempt makes one attempt on the node slotOffset slots after the presumed leader.
-func (r *Router) runAttempt(ctx context.Context, request call, slotOffset int) *reprisev1.Error {
+func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *reprisev1.Error {
 	if r.config.LocalOnly {
-		if request.group != r.config.LocalID.Group {
-			return reprisev1.NewError(rpc.NotLeader, "node %s is not in group %d", r.config.LocalID, request.group)
+		if current.group != r.config.LocalID.Group {
+			return reprisev1.NewError(rpc.NotLeader, "node %s is not in group %d", r.config.LocalID, current.group)
 		}
-		return rpc.DecodeError(request.invoke(ctx, r.config.Local, new(attempt)))
+		return rpc.DecodeError(current.invoke(ctx, r.config.Local, new(attempt)))
 	}
-	members := r.groups[request.group]
+	members := r.groups[current.group]
 	slot := (members.getLeaderSlot() + slotOffset) % len(members.monitors)
-	err := rpc.DecodeError(members.monitors[slot].runAttempt(ctx, request))
-	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !request.acceptsFollower {
+	err := rpc.DecodeError(members.monitors[slot].runAttempt(ctx, current))
+	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !current.acceptsFollower {
 		members.recordFailure(slot, err)
 		select {
 		case r.failures <- struct{}{}:
@@ -77,14 +78,14 @@ func (r *Router) runAttempt(ctx context.Context, request call, slotOffset int) *
 	return err
 }
 
-// shouldRetry reports whether this router's configuration retries err.
-func (r *Router) shouldRetry(err *reprisev1.Error) bool {
-	return rpc.IsRetryable(err) && !r.config.LocalOnly && (err.Code != rpc.Overloaded || r.config.RetryTimeout == 0)
+// shouldRetry reports whether this router's configuration retries a failure with code.
+func (r *Router) shouldRetry(code request.Code) bool {
+	return code.IsRetryable() && !r.config.LocalOnly && (code != request.Overloaded || r.config.RetryTimeout == 0)
 }
 
 // runCall makes attempts until one succeeds or retrying ends. It reports a missing answer as
 // UNAVAILABLE, so a caller with side effects must track itself whether an attempt may have applied.
-func (r *Router) runCall(ctx context.Context, request call) error {
+func (r *Router) runCall(ctx context.Context, current call) error {
 	var (
 		backoff          Backoff
 		lastErr          *reprisev1.Error
@@ -94,14 +95,14 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 	)
 	for slotOffset := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		err := r.runAttempt(ctx, request, slotOffset)
+		err := r.runAttempt(ctx, current, slotOffset)
 		if err == nil {
 			return nil
 		}
 		if !rpc.IsRetryable(err) || r.config.LocalOnly && err.Code != rpc.OutcomeUnknown {
 			return err
 		}
-		if request.isLongPoll && time.Since(startTime) > establishedDuration {
+		if current.isLongPoll && time.Since(startTime) > establishedDuration {
 			backoff, lastErr, wasLeaderless = Backoff{}, nil, false
 		}
 		if ctx.Err() != nil {
@@ -111,24 +112,24 @@ func (r *Router) runCall(ctx context.Context, request call) error {
 			firstFailureTime = time.Now()
 		}
 		lastErr, wasLeaderless = err, wasLeaderless || (err.Code == rpc.NotLeader && err.LeaderSlot == nil)
-		if request.acceptsFollower {
+		if current.acceptsFollower {
 			slotOffset++
 		}
 		isExpired := r.config.RetryTimeout > 0 && time.Since(firstFailureTime) >= r.config.RetryTimeout
-		if isExpired || !r.shouldRetry(err) || !backoff.Wait(ctx, err) {
+		if isExpired || !r.shouldRetry(request.Code(err.Code)) || !backoff.Wait(ctx, err) {
 			break
 		}
 	}
 	if lastErr == nil {
 		return ctx.Err()
 	}
-	if request.acceptsFollower && lastErr.Code == rpc.Unavailable {
+	if current.acceptsFollower && lastErr.Code == rpc.Unavailable {
 		return lastErr // It may be about another group than the one that was asked.
 	}
 	if wasLeaderless && lastErr.Code != rpc.Overloaded {
 		lastErr = reprisev1.NewError(lastErr.Code, "it had no leader, see 'reprise cluster status' (last attempt: %s)", lastErr.Message)
 	}
-	return newUnavailableError(request.group, lastErr)
+	return newUnavailableError(current.group, lastErr)
 }
 
 // runCallWithEffects is runCall for a request with side effects. It also reports whether a failed attempt may have applied.

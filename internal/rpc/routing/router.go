@@ -6,7 +6,6 @@
 package routing
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,21 +14,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
-
-// Node is one replica, local or remote. server.Backend documents the methods.
-type Node interface {
-	Submit(context.Context, *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
-	Lookup(context.Context, *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
-	Wait(context.Context, *reprisev1.WaitRequest) (*reprisev1.Transaction, error)
-	StreamOutcomes(context.Context, *reprisev1.StreamOutcomesRequest, func(*reprisev1.OutcomeBatch) error) error
-	Read(context.Context, *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error)
-	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
-	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
-	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
-	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
-	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
-	GetNodeStatus(context.Context) (*reprisev1.NodeStatus, error)
-}
 
 // Config configures a Router.
 type Config struct {

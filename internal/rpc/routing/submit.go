@@ -3,145 +3,150 @@ package routing
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
-// SubmitOnce makes one attempt to perform writes in group, and returns one result per write. The writes
+// Submit performs at most limits.MaxBatchItems validated writes in any groups, with retries, and stores the result
+// of each write at its index in results. It skips a write whose result already has an Error. A leader may still read
+// writes after Submit has returned, so the caller must not modify them.
+func (r *Router) Submit(ctx context.Context, writes []request.Write, results []request.WriteResult) {
+	batches := r.splitByGroup(writes, results)
+	if len(batches) == 0 {
+		return
+	}
+	var running sync.WaitGroup
+	for _, batch := range batches[:len(batches)-1] {
+		running.Go(func() { r.submitWithRetries(ctx, batch, writes, results) })
+	}
+	r.submitWithRetries(ctx, batches[len(batches)-1], writes, results)
+	running.Wait()
+}
+
+// groupBatch lists writes for one group that fit in one request, in ascending order of index.
+type groupBatch struct {
+	group, byteCount int
+	pending          []pendingWrite
+}
+
+// pendingWrite is a write without a final result. index refers to the arguments of Submit.
+type pendingWrite struct {
+	index    int
+	failures WriteFailures
+}
+
+func (r *Router) splitByGroup(writes []request.Write, results []request.WriteResult) (batches []*groupBatch) {
+	openBatches := make([]*groupBatch, len(r.groups))
+	for index := range writes {
+		if results[index].Error != nil {
+			continue
+		}
+		group, byteCount := GetGroup(&writes[index], len(r.groups)), rpc.GetWriteSize(&writes[index])
+		batch := openBatches[group]
+		// A request that arrived as JSON can be larger as protobuf.
+		if batch == nil || batch.byteCount+byteCount > limits.MaxRequestBytes {
+			batch = &groupBatch{group: group}
+			if len(batches) == 0 {
+				// A request of the Go client, or a forwarded one, has only one batch.
+				batch.pending = make([]pendingWrite, 0, len(writes))
+			}
+			batches, openBatches[group] = append(batches, batch), batch
+		}
+		batch.byteCount += byteCount
+		batch.pending = append(batch.pending, pendingWrite{index: index})
+	}
+	return batches
+}
+
+// GetGroup returns the owner of a validated message, or the home of the transaction of another write.
+func GetGroup(write *request.Write, groupCount int) int {
+	if write.IsMessage() {
+		return keyspace.GetOwner(write.NewAddress(), groupCount)
+	}
+	return keyspace.GetHome(write.ID, groupCount)
+}
+
+// submitWithRetries sets the result of each write of batch. An attempt repeats only the writes that are still pending.
+func (r *Router) submitWithRetries(
+	ctx context.Context, batch *groupBatch, writes []request.Write, results []request.WriteResult,
+) {
+	submitPending := func(ctx context.Context, node Node, _ *attempt) (retryErr error) {
+		attemptResults, err := node.SubmitWrites(ctx, batch.selectPending(writes))
+		if err != nil {
+			decoded := rpc.FromAPIError(rpc.DecodeError(err))
+			for pendingIndex := range batch.pending {
+				batch.pending[pendingIndex].failures.RecordFailure(decoded)
+			}
+			return err
+		}
+		remaining := batch.pending[:0]
+		for pendingIndex, write := range batch.pending {
+			result := attemptResults[pendingIndex]
+			if result.Error != nil {
+				write.failures.RecordFailure(result.Error)
+				if r.shouldRetry(result.Error.Code) {
+					remaining, retryErr = append(remaining, write), result.Error
+					continue
+				}
+				result = r.newFailure(batch.group, write.failures, result.Error)
+			}
+			results[write.index] = result
+		}
+		batch.pending = remaining
+		return retryErr
+	}
+	callErr, _ := errors.AsType[*reprisev1.Error](r.runCall(ctx, call{group: batch.group, invoke: submitPending}))
+	lastErr := rpc.FromAPIError(callErr)
+	for _, write := range batch.pending {
+		results[write.index] = r.newFailure(batch.group, write.failures, lastErr)
+	}
+}
+
+// selectPending returns the pending elements of writes. It copies nothing if all of them are pending.
+func (b *groupBatch) selectPending(writes []request.Write) []request.Write {
+	if len(b.pending) == len(writes) {
+		return writes
+	}
+	selected := make([]request.Write, len(b.pending))
+	for pendingIndex, write := range b.pending {
+		selected[pendingIndex] = writes[write.index]
+	}
+	return selected
+}
+
+// newFailure returns the final result of a failed write. A caller that does its own routing gets
+// NOT_LEADER unchanged, with its hint.
+func (r *Router) newFailure(group int, failures WriteFailures, lastErr *request.Error) request.WriteResult {
+	if r.config.LocalOnly && lastErr.GetCode().IsRefusal() && !failures.mayHaveApplied {
+		return request.WriteResult{Error: lastErr}
+	}
+	return request.WriteResult{Error: failures.GetFinalError(group)}
+}
+
+// SubmitOnce makes one attempt to perform validated writes in group, and returns one result per write. The writes
 // must fit in one request. The caller records failures and retries.
-func (r *Router) SubmitOnce(ctx context.Context, group int, writes []*Write) (results []*reprisev1.WriteResult) {
+func (r *Router) SubmitOnce(ctx context.Context, group int, writes []request.Write) (results []request.WriteResult) {
 	err := r.runAttempt(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (err error) {
-		results, err = submitBatch(ctx, node, writes)
+		results, err = node.SubmitWrites(ctx, writes)
 		if err != nil {
 			return err
 		}
+		// runAttempt moves the group's presumed leader only if the attempt as a whole fails.
 		for _, result := range results {
-			if err := result.GetError(); rpc.IsRetryable(err) && err.Code != rpc.Overloaded {
-				return err
+			if code := result.Error.GetCode(); code.IsRetryable() && code != request.Overloaded {
+				return result.Error
 			}
 		}
 		return nil
 	}}, 0)
 	if results == nil {
-		failure := &reprisev1.WriteResult{Error: err}
-		for range writes {
-			results = append(results, failure)
-		}
+		return slices.Repeat([]request.WriteResult{{Error: rpc.FromAPIError(err)}}, len(writes))
 	}
 	return results
-}
-
-func submitBatch(ctx context.Context, node Node, writes []*Write) ([]*reprisev1.WriteResult, error) {
-	request := new(reprisev1.SubmitRequest)
-	for _, write := range writes {
-		switch write.Kind {
-		case Start:
-			request.Starts = append(request.Starts, write.Request.(*reprisev1.StartRequest))
-		case Send:
-			request.Sends = append(request.Sends, write.Request.(*reprisev1.MessageRequest))
-		case Publication:
-			request.Publications = append(request.Publications, write.Request.(*reprisev1.MessageRequest))
-		case Cancellation:
-			request.Cancellations = append(request.Cancellations, write.Request.(*reprisev1.CancelRequest))
-		}
-	}
-	response, err := node.Submit(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	resultsByKind := [writeKindCount][]*reprisev1.WriteResult{
-		response.GetStarts(), response.GetSends(), response.GetPublications(), response.GetCancellations(),
-	}
-	results := make([]*reprisev1.WriteResult, len(writes))
-	for index, write := range writes {
-		remaining := resultsByKind[write.Kind]
-		if len(remaining) == 0 {
-			return nil, reprisev1.NewError(rpc.Internal, "the node returned fewer results than the %d writes", len(writes))
-		}
-		results[index], resultsByKind[write.Kind] = remaining[0], remaining[1:]
-	}
-	return results, nil
-}
-
-// Submit validates and performs at most limits.MaxBatchItems writes in any groups, with retries, and
-// returns one result per write.
-func (r *Router) Submit(ctx context.Context, writes []Write) []*reprisev1.WriteResult {
-	type batch struct {
-		group, size int
-		indexes     []int
-	}
-	var batches []*batch
-	results, openBatches := make([]*reprisev1.WriteResult, len(writes)), make([]*batch, len(r.groups))
-	for index := range writes {
-		group, err := writes[index].Route(len(r.groups))
-		if err != nil {
-			results[index] = &reprisev1.WriteResult{Error: err}
-			continue
-		}
-		// A request that arrived as JSON can be larger as protobuf.
-		size, current := writes[index].GetSize(), openBatches[group]
-		if current == nil || current.size+size > limits.MaxRequestBytes {
-			current = &batch{group: group}
-			batches, openBatches[group] = append(batches, current), current
-		}
-		current.size, current.indexes = current.size+size, append(current.indexes, index)
-	}
-	var running sync.WaitGroup
-	for batchIndex, current := range batches {
-		if batchIndex == len(batches)-1 {
-			r.submitWithRetries(ctx, current.group, writes, current.indexes, results)
-		} else {
-			running.Go(func() { r.submitWithRetries(ctx, current.group, writes, current.indexes, results) })
-		}
-	}
-	running.Wait()
-	return results
-}
-
-// submitWithRetries sets results[index] for each index in pending.
-func (r *Router) submitWithRetries(ctx context.Context, group int, writes []Write, pending []int, results []*reprisev1.WriteResult) {
-	callErr := r.runCall(ctx, call{group: group, invoke: func(ctx context.Context, node Node, _ *attempt) (retryErr error) {
-		batch := make([]*Write, len(pending))
-		for batchIndex, index := range pending {
-			batch[batchIndex] = &writes[index]
-		}
-		attemptResults, err := submitBatch(ctx, node, batch)
-		if err != nil {
-			decoded := rpc.DecodeError(err)
-			for _, write := range batch {
-				write.RecordFailure(decoded)
-			}
-			return err
-		}
-		remaining := pending[:0]
-		for batchIndex, index := range pending {
-			results[index] = attemptResults[batchIndex]
-			if err := results[index].GetError(); err != nil {
-				writes[index].RecordFailure(err)
-				if r.shouldRetry(err) {
-					remaining, retryErr = append(remaining, index), err
-				} else {
-					results[index] = r.newFailure(group, &writes[index], err)
-				}
-			}
-		}
-		pending = remaining
-		return retryErr
-	}})
-	lastErr, _ := errors.AsType[*reprisev1.Error](callErr)
-	for _, index := range pending {
-		results[index] = r.newFailure(group, &writes[index], lastErr)
-	}
-}
-
-// newFailure returns the final result of a failed write. A caller that does its own routing gets
-// NOT_LEADER unchanged, with its hint.
-func (r *Router) newFailure(group int, write *Write, lastErr *reprisev1.Error) *reprisev1.WriteResult {
-	if r.config.LocalOnly && rpc.IsRefusal(lastErr) && !write.mayHaveApplied {
-		return &reprisev1.WriteResult{Error: lastErr}
-	}
-	return &reprisev1.WriteResult{Error: write.GetFinalError(group)}
 }

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
-// stalledNode never answers a Submit, and sends only the first batch of each stream.
+// stalledNode never answers a write, and sends only the first batch of each stream.
 type stalledNode struct {
 	Node
 	answersProbes bool
@@ -26,7 +26,7 @@ func (n stalledNode) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, 
 	return nil, ctx.Err()
 }
 
-func (stalledNode) Submit(ctx context.Context, _ *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
+func (stalledNode) SubmitWrites(ctx context.Context, _ []request.Write) ([]request.WriteResult, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -58,9 +58,9 @@ func TestUnansweredAttemptEndsAsUnknown(t *testing.T) {
 	for answersProbes, expected := range map[bool]time.Duration{true: 10 * time.Second, false: 1700 * time.Millisecond} {
 		runWithNode(t, stalledNode{answersProbes: answersProbes}, func(t *testing.T, router *Router) {
 			startTime := time.Now()
-			results := router.SubmitOnce(t.Context(), 0, []*Write{{Kind: Cancellation, Request: &reprisev1.CancelRequest{Id: "c"}}})
+			results := router.SubmitOnce(t.Context(), 0, []request.Write{{Kind: request.Cancellation, ID: "c"}})
 			requireElapsed(t, startTime, expected)
-			if results[0].Error.GetCode() != rpc.OutcomeUnknown {
+			if results[0].Error.GetCode() != request.OutcomeUnknown {
 				t.Errorf("got %v", results[0])
 			}
 		})

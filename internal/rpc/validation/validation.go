@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
@@ -22,40 +23,37 @@ func NewError(field, format string, arguments ...any) *reprisev1.Error {
 }
 
 // CheckStart checks the start of a transaction.
-func CheckStart(request *reprisev1.StartRequest) *reprisev1.Error {
-	return cmp.Or(
-		CheckID(request.GetId()),
-		checkRequiredText("program", request.GetProgram(), limits.MaxNameBytes),
-		checkPayload("input", request.GetInput()),
-		checkDuration("deadline_ms", request.GetDeadlineMs(), limits.MaxDuration),
-	)
+func CheckStart(start *reprisev1.StartRequest) *reprisev1.Error {
+	return CheckWrite(&request.Write{
+		ID: start.Id, Name: start.Program, Payload: apipayload.GetParts(start.Input), DurationMs: start.DeadlineMs,
+	})
 }
 
-// CheckSend checks a message for a channel.
-func CheckSend(request *reprisev1.MessageRequest) *reprisev1.Error {
-	if request.GetConsumers() > limits.MaxConsumers {
-		return NewError("consumers", "%d exceeds the limit of %d", request.GetConsumers(), limits.MaxConsumers)
+// CheckWrite checks a write. An error names the field of the write's API message.
+func CheckWrite(write *request.Write) *reprisev1.Error {
+	switch {
+	case write.Kind == request.Start:
+		return cmp.Or(
+			CheckID(write.ID),
+			checkRequiredText("program", write.Name, limits.MaxNameBytes),
+			checkPayload("input", write.Payload),
+			checkDuration("deadline_ms", write.DurationMs, limits.MaxDuration),
+		)
+	case write.Kind == request.Cancellation:
+		return CheckID(write.ID)
+	case write.Kind == request.Publication && write.Consumers != 0:
+		return NewError("consumers", "must be 0 for a publication, got %d", write.Consumers)
+	case write.Consumers > limits.MaxConsumers:
+		return NewError("consumers", "%d exceeds the limit of %d", write.Consumers, limits.MaxConsumers)
 	}
-	return checkMessage(request)
-}
-
-// CheckPublication checks a message for a topic.
-func CheckPublication(request *reprisev1.MessageRequest) *reprisev1.Error {
-	if request.GetConsumers() != 0 {
-		return NewError("consumers", "must be 0 for a publication, got %d", request.GetConsumers())
-	}
-	return checkMessage(request)
-}
-
-func checkMessage(request *reprisev1.MessageRequest) *reprisev1.Error {
 	return cmp.Or(
-		CheckID(request.GetId()),
-		checkRequiredText("name", request.GetName(), limits.MaxNameBytes),
-		checkKey(request.GetKey()),
-		checkText("sender", request.GetSender(), limits.MaxIDBytes),
-		checkPayload("payload", request.GetPayload()),
-		checkAttributes(request.GetAttributes()),
-		checkDuration("ttl_ms", request.GetTtlMs(), limits.MaxDuration),
+		CheckID(write.ID),
+		checkRequiredText("name", write.Name, limits.MaxNameBytes),
+		checkKey(write.Key),
+		checkText("sender", write.Sender, limits.MaxIDBytes),
+		checkPayload("payload", write.Payload),
+		checkAttributes(write.Attributes),
+		checkDuration("ttl_ms", write.DurationMs, limits.MaxDuration),
 	)
 }
 
@@ -183,11 +181,11 @@ func checkText(field, text string, maxBytes int) *reprisev1.Error {
 	return checkCount(field, len(text), "bytes", maxBytes)
 }
 
-func checkPayload(field string, value *reprisev1.Payload) *reprisev1.Error {
-	if err := checkCount(field, len(value.GetCbor()), "bytes", limits.MaxPayloadBytes); err != nil {
+func checkPayload(field string, parts payload.Parts) *reprisev1.Error {
+	if err := checkCount(field, len(parts.CBOR), "bytes", limits.MaxPayloadBytes); err != nil {
 		return err
 	}
-	if err := apipayload.Validate(value); err != nil {
+	if err := parts.Validate(); err != nil {
 		return NewError(field, "%v", err)
 	}
 	return nil

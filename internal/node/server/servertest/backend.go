@@ -10,6 +10,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
@@ -185,19 +186,24 @@ func (n *Node) runAsLeader(ctx context.Context, action func()) (<-chan struct{},
 	return n.group.changed, nil
 }
 
-// Submit implements server.Backend.
-func (n *Node) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
+// SubmitWrites implements routing.Node.
+func (n *Node) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
 	var hook SubmitHook
-	if _, err := n.runAsLeader(ctx, func() { hook = n.group.submitHook }); err != nil {
+	_, err := n.runAsLeader(ctx, func() { hook = n.group.submitHook })
+	if err != nil {
 		return nil, err
 	}
-	if hook != nil {
-		return hook(ctx, request, n.group.applyWrites)
+	if hook == nil {
+		return rpc.FromSubmitResponse(writes, n.group.applyWrites(rpc.ToSubmitRequest(writes)))
 	}
-	return n.group.applyWrites(request), nil
+	response, err := hook(ctx, rpc.ToSubmitRequest(writes), n.group.applyWrites)
+	if err != nil {
+		return nil, err
+	}
+	return rpc.FromSubmitResponse(writes, response)
 }
 
-// Lookup implements server.Backend.
+// Lookup implements routing.Node.
 func (n *Node) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
 	response := new(reprisev1.LookupResponse)
 	_, err := n.runAsLeader(ctx, func() {
@@ -214,7 +220,7 @@ func (n *Node) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*r
 	return response, err
 }
 
-// Wait implements server.Backend.
+// Wait implements routing.Node.
 func (n *Node) Wait(ctx context.Context, request *reprisev1.WaitRequest) (transaction *reprisev1.Transaction, _ error) {
 	timeout := time.After(time.Duration(request.TimeoutMs) * time.Millisecond)
 	for {
@@ -231,7 +237,7 @@ func (n *Node) Wait(ctx context.Context, request *reprisev1.WaitRequest) (transa
 	}
 }
 
-// StreamOutcomes implements server.Backend. A cursor is a number of outcomes.
+// StreamOutcomes implements routing.Node. A cursor is a number of outcomes.
 func (n *Node) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
 	const maxBatchSize = 3
 	cursor := request.Cursor
@@ -265,7 +271,7 @@ func (n *Node) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutc
 	}
 }
 
-// Read implements server.Backend. A counter's value is the length of its key, and a map's entry is the
+// Read implements routing.Node. A counter's value is the length of its key, and a map's entry is the
 // input of the transaction with that ID.
 func (n *Node) Read(_ context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
 	response, groups := &reprisev1.ReadResponse{Timestamp: 1<<62 + 1}, n.group.cluster.Groups
@@ -284,14 +290,14 @@ func (n *Node) Read(_ context.Context, request *reprisev1.ReadRequest) (*reprise
 	return response, nil
 }
 
-// StageDeployment implements server.Backend.
+// StageDeployment implements routing.Node.
 func (n *Node) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
 	id := fmt.Sprintf("%x", sha256.Sum256(executable))
 	_, err := n.runAsLeader(ctx, func() { n.group.staged = id })
 	return &reprisev1.Deployment{Id: id, Programs: []string{Program}}, err
 }
 
-// ActivateDeployment implements server.Backend.
+// ActivateDeployment implements routing.Node.
 func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
 	var activationErr error
 	_, err := n.runAsLeader(ctx, func() {
@@ -309,7 +315,7 @@ func (n *Node) ActivateDeployment(ctx context.Context, id string) (*reprisev1.De
 	return &reprisev1.Deployment{Id: id, Programs: []string{Program}}, err
 }
 
-// GetNodeStatus implements server.Backend.
+// GetNodeStatus implements routing.Node.
 func (n *Node) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
 	status := &reprisev1.NodeStatus{Group: uint32(n.id.Group), Slot: uint32(n.id.Slot), Role: "follower"}
 	_, _ = n.runAsLeader(ctx, func() { status.Role, status.Serving = "leader", true })

@@ -103,7 +103,7 @@ func (c *Cluster) NewID(prefix string, group int) string {
 	}
 }
 
-// Node is one server and its server.Backend.
+// Node is one server and its routing.Node.
 type Node struct {
 	Address string
 	// IsPaused makes the node accept connections and send nothing, like a stopped process.

@@ -10,20 +10,20 @@ import (
 // The tests of these calls run on real replicas.
 var errNotModeled = reprisev1.NewError(rpc.FailedPrecondition, "the test backend does not model releases")
 
-// ListDeployments implements server.Backend.
+// ListDeployments implements routing.Node.
 func (n *Node) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
 	return nil, errNotModeled
 }
 
-// ChangeDeployment implements server.Backend.
+// ChangeDeployment implements routing.Node.
 func (n *Node) ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
 	return nil, errNotModeled
 }
 
-// MigrateTransactions implements server.Backend.
+// MigrateTransactions implements routing.Node.
 func (n *Node) MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
 	return nil, errNotModeled
 }
 
-// FindName implements server.Backend. Every name exists.
+// FindName implements routing.Node. Every name exists.
 func (n *Node) FindName(context.Context, *reprisev1.FindNameRequest) (bool, error) { return true, nil }

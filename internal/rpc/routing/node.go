@@ -1,19 +1,20 @@
-// Package server implements the client API on top of one node.
-package server
+package routing
 
 import (
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
-// Backend is the replica behind a server. It is safe for concurrent use. Requests have passed
-// validation and, except for Read, concern only the replica's own group. Errors are *reprisev1.Error
-// or the context's error. Every method except Read and GetNodeStatus fails with NOT_LEADER, without
-// any effect, unless the replica leads its group.
-type Backend interface {
-	// Submit returns once every write is committed, refused or of unknown outcome.
-	Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error)
+// Node is one replica: the local one behind a server, or a remote one behind an rpc.Node. It is safe for concurrent
+// use. Requests have passed validation and, except for Read, concern only the replica's own group. rpc.DecodeError
+// classifies its errors. Every method except Read and GetNodeStatus fails with NOT_LEADER, without any effect, unless
+// the replica leads its group.
+type Node interface {
+	// SubmitWrites returns one result per write, once every write is committed, refused or of unknown outcome.
+	// It does not modify writes, but may read them after it has returned an error.
+	SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error)
 	// Lookup is linearizable.
 	Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error)
 	// Wait requires a positive TimeoutMs. It returns status NOT_FOUND at once for an unknown ID.
@@ -28,9 +29,10 @@ type Backend interface {
 	// StageDeployment and ActivateDeployment are idempotent.
 	StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error)
 	ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error)
-	// These three concern the replica's own group, take complete IDs, and are safe to repeat.
+	// ListDeployments, ChangeDeployment and MigrateTransactions take complete IDs, and are safe to repeat.
 	ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error)
 	ChangeDeployment(context.Context, *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error)
 	MigrateTransactions(context.Context, *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error)
+	// GetNodeStatus is also the probe by which a router detects a silent or deposed leader.
 	GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error)
 }

@@ -1,0 +1,75 @@
+package rpc
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/payload"
+	"github.com/gendry-freight/reprise/internal/format/request"
+)
+
+// testWrites are in the order of their kinds.
+var testWrites = []request.Write{
+	{Kind: request.Start, ID: "a", Name: "settle", DurationMs: 5, Payload: payload.Parts{CBOR: []byte{1}}},
+	{
+		Kind: request.Send, ID: "b", Name: "proofs", DurationMs: 6, Key: []string{"k", "l"}, Sender: "carrier",
+		Payload:    payload.Parts{Encoding: payload.EncodingJSON, CBOR: []byte{2}, JSON: []byte("2.0")},
+		Attributes: map[string]string{"lane": "1"}, Consumers: 2,
+	},
+	{Kind: request.Publication, ID: "c", Name: "prices"},
+	{Kind: request.Cancellation, ID: "d"},
+}
+
+func TestErrorCodesEqualThoseOfTheAPI(t *testing.T) {
+	apiCodes := map[request.Code]reprisev1.ErrorCode{
+		0: 0, request.InvalidArgument: InvalidArgument, request.NotFound: NotFound, request.NotLeader: NotLeader,
+		request.Unavailable: Unavailable, request.Overloaded: Overloaded, request.OutcomeUnknown: OutcomeUnknown,
+		request.FailedPrecondition: FailedPrecondition, request.Internal: Internal, request.Conflict: Conflict,
+		request.Unauthenticated: Unauthenticated, request.PermissionDenied: PermissionDenied,
+	}
+	if len(apiCodes) != len(reprisev1.ErrorCode_name) {
+		t.Errorf("the API has %d codes, expected %d", len(reprisev1.ErrorCode_name), len(apiCodes))
+	}
+	for code, expected := range apiCodes {
+		actual := DecodeError(&request.Error{Code: code, LeaderSlot: new(uint32(3))})
+		if actual.Code != expected || actual.GetLeaderSlot() != 3 {
+			t.Errorf("code %d becomes %v with slot %d, expected %v", code, actual.Code, actual.GetLeaderSlot(), expected)
+		}
+	}
+}
+
+func TestWritesRoundTripThroughSubmitRequest(t *testing.T) {
+	if actual := FromSubmitRequest(ToSubmitRequest(testWrites)); !reflect.DeepEqual(actual, testWrites) {
+		t.Errorf("got %+v, expected %+v", actual, testWrites)
+	}
+}
+
+func TestResultsKeepTheIndexesOfTheirWrites(t *testing.T) {
+	writes := []request.Write{{Kind: request.Send}, {Kind: request.Start}, {Kind: request.Send}}
+	expected := []request.WriteResult{
+		{Duplicate: true}, {Duplicate: true, Expired: true}, {Error: request.NewError(request.Conflict, "differs")},
+	}
+	response := ToSubmitResponse(writes, expected)
+	actual, err := FromSubmitResponse(writes, response)
+	if err != nil || !reflect.DeepEqual(actual, expected) || !response.Starts[0].Expired {
+		t.Errorf("got %+v and %v from {%v}, expected %+v", actual, err, response, expected)
+	}
+	response.Sends = response.Sends[:1]
+	_, err = FromSubmitResponse(writes, response)
+	if DecodeError(err).GetCode() != Internal {
+		t.Errorf("a response without the last result gives %v, expected INTERNAL", err)
+	}
+}
+
+func TestWriteSizeMatchesTheEncodingWithoutAllocating(t *testing.T) {
+	const shortFramingBytes = 2
+	for _, write := range testWrites {
+		expected := ToSubmitRequest([]request.Write{write}).SizeVT() - shortFramingBytes + maxFramingBytes
+		var actual int
+		allocationCount := testing.AllocsPerRun(10, func() { actual = GetWriteSize(&write) })
+		if actual != expected || allocationCount != 0 {
+			t.Errorf("%q has size %d after %v allocations, expected %d", write.ID, actual, allocationCount, expected)
+		}
+	}
+}

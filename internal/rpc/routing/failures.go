@@ -1,0 +1,37 @@
+package routing
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/rpc"
+)
+
+// WriteFailures summarizes the failed attempts of one write. The zero value has none.
+//
+// Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT or OUTCOME_UNKNOWN. A conflict
+// proves that the ID belongs to another write; any other refusal says nothing about the earlier attempt.
+type WriteFailures struct {
+	mayHaveApplied bool
+	lastErr        *request.Error
+}
+
+// RecordFailure records that an attempt failed with err.
+func (f *WriteFailures) RecordFailure(err *request.Error) {
+	f.mayHaveApplied = f.mayHaveApplied || !err.Code.IsRefusal()
+	f.lastErr = err
+}
+
+// GetFinalError returns the error to report when no further attempt on group will be made.
+func (f *WriteFailures) GetFinalError(group int) *request.Error {
+	switch code := f.lastErr.GetCode(); {
+	case code == request.Conflict:
+		return f.lastErr
+	case f.mayHaveApplied:
+		return request.NewError(request.OutcomeUnknown,
+			"the write may have taken effect in group %d; retry with the same ID: %s", group, f.lastErr.Message)
+	case f.lastErr == nil:
+		return request.NewError(request.Unavailable, "the write was not sent to group %d", group)
+	case code.IsRetryable() && code != request.Overloaded:
+		return rpc.FromAPIError(newUnavailableError(group, rpc.ToAPIError(f.lastErr)))
+	}
+	return f.lastErr
+}

@@ -1,0 +1,48 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/gendry-freight/reprise/internal/format/request"
+)
+
+// scriptedNode answers each call of SubmitWrites with the next element of results, and records its writes.
+type scriptedNode struct {
+	Node
+	results [][]request.WriteResult
+	batches [][]request.Write
+}
+
+func (n *scriptedNode) SubmitWrites(_ context.Context, writes []request.Write) ([]request.WriteResult, error) {
+	n.batches = append(n.batches, writes)
+	return n.results[len(n.batches)-1], nil
+}
+
+func TestSubmitPassesItsSliceToTheNodeAndRetriesOnlyFailedWrites(t *testing.T) {
+	conflict := request.WriteResult{Error: request.NewError(request.Conflict, "differs")}
+	notLeader := request.WriteResult{Error: request.NewError(request.NotLeader, "deposed")}
+	node := &scriptedNode{results: [][]request.WriteResult{{conflict, notLeader, {}}, {{Duplicate: true}}}}
+	writes, results := []request.Write{{ID: "a"}, {ID: "b"}, {ID: "c"}}, make([]request.WriteResult, 3)
+	runWithNode(t, node, func(t *testing.T, router *Router) { router.Submit(t.Context(), writes, results) })
+	if &node.batches[0][0] != &writes[0] {
+		t.Error("the first attempt got a copy of the writes")
+	}
+	if retried := node.batches[1]; len(retried) != 1 || retried[0].ID != "b" {
+		t.Errorf("the second attempt got %+v, expected write b", retried)
+	}
+	if expected := []request.WriteResult{conflict, {Duplicate: true}, {}}; !slices.Equal(results, expected) {
+		t.Errorf("got %+v, expected %+v", results, expected)
+	}
+}
+
+func TestSubmitSkipsWritesThatHaveAnError(t *testing.T) {
+	denied := request.WriteResult{Error: request.NewError(request.PermissionDenied, "denied")}
+	node := &scriptedNode{results: [][]request.WriteResult{{{Duplicate: true}}}}
+	writes, results := []request.Write{{ID: "a"}, {ID: "b"}}, []request.WriteResult{denied, {}}
+	runWithNode(t, node, func(t *testing.T, router *Router) { router.Submit(t.Context(), writes, results) })
+	if sent := node.batches[0]; len(sent) != 1 || sent[0].ID != "b" || results[0] != denied || !results[1].Duplicate {
+		t.Errorf("the node got %+v, and the results are %+v", sent, results)
+	}
+}
