@@ -13,9 +13,8 @@ import (
 
 // NodeVersion is the release of a node and the format versions that it supports.
 type NodeVersion struct {
-	Group int `json:"group"`
-	Slot  int `json:"slot"`
-	// Release is empty for a release that does not report it. Such a release supports only format version 1.
+	Group            int    `json:"group"`
+	Slot             int    `json:"slot"`
 	Release          string `json:"release"`
 	MinFormatVersion uint32 `json:"min_format_version"`
 	MaxFormatVersion uint32 `json:"max_format_version"`
@@ -44,9 +43,7 @@ func (c *Client) ListNodeVersions(ctx context.Context) []NodeVersion {
 
 func (c *Client) getNodeVersion(ctx context.Context, id platform.NodeID) NodeVersion {
 	answer, err := routing.GetNodeClient(c.router, id, reprisev1connect.NewUpgradeServiceClient).GetNodeVersion(ctx, &reprisev1.GetNodeVersionRequest{})
-	if routing.IsUnimplemented(err) {
-		answer = &reprisev1.NodeVersion{MinFormatVersion: 1, MaxFormatVersion: 1, ActiveFormatVersion: 1}
-	} else if err != nil {
+	if err != nil {
 		return NodeVersion{Group: id.Group, Slot: id.Slot, Failure: rpc.DecodeError(err).Message}
 	}
 	return NodeVersion{

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,7 +45,7 @@ any node can go back to the previous executable. Raising it needs every node of 
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
 				output := summarizeVersions(cluster.ListNodeVersions(ctx))
 				if command.Flags().Changed("to") {
-					if lowest := max(output.ActiveFormatVersion, 1); version < lowest {
+					if lowest := max(output.ActiveFormatVersion, formatversion.Min); version < lowest {
 						return fmt.Errorf("--to is %d, expected at least %d; a format version cannot be lowered", version, lowest)
 					}
 					if err := cluster.RaiseFormatVersion(ctx, version); err != nil {
@@ -81,7 +80,7 @@ func printVersions(destination io.Writer, output upgradeOutput) error {
 	var rows []string
 	nodesByRow := map[string][]string{}
 	for _, node := range output.Nodes {
-		row := fmt.Sprintf("%s\t%d-%d\t%d", cmp.Or(node.Release, "(not reported)"), node.MinFormatVersion, node.MaxFormatVersion, node.ActiveFormatVersion)
+		row := fmt.Sprintf("%s\t%d-%d\t%d", node.Release, node.MinFormatVersion, node.MaxFormatVersion, node.ActiveFormatVersion)
 		if node.Failure != "" {
 			row = "(no answer)\t-\t-"
 		}

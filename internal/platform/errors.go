@@ -1,14 +1,18 @@
 package platform
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+)
 
 // ErrCorrupt is matched by errors that mean that stored data is damaged, as opposed to a disk that is
 // full or failing. A replica that meets it discards its data and is rebuilt from its peers.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
-// ErrUnsupportedFormat is matched by errors that mean that intact data was written by a newer release
+// ErrUnsupportedFormat is matched by errors that mean that intact data has an unsupported format version
 // or belongs to another cluster or node. A node that meets it stops and leaves the data as it is.
-var ErrUnsupportedFormat = errors.New("stored data cannot be used by this node")
+var ErrUnsupportedFormat = formatversion.ErrUnsupportedFormat
 
 // ErrDamagedMemory is matched by errors that mean that a value in memory no longer has its checksum. A callback may
 // panic with such an error, which has the effect of Loop.Restart: the disk holds only confirmed state.

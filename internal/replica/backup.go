@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 // maxEpochStep keeps a wrong request from using up the epochs, which never decrease.
@@ -45,9 +44,6 @@ func (r *Replica) BeginBackup(epoch uint64, done func(*reprisev1.BackupCut, *rep
 		return
 	}
 	switch cut := r.describeBackupCut(); {
-	case cut.FormatVersion < formatversion.Backups:
-		done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
-			"group %d has format version %d, but backups require %d", r.config.Self.Group, cut.FormatVersion, formatversion.Backups))
 	case epoch > cut.Epoch+maxEpochStep:
 		done(nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "epoch: %d exceeds the limit of %d", epoch, cut.Epoch+maxEpochStep))
 	case epoch <= cut.Epoch:

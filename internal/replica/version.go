@@ -9,7 +9,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-func getMaxFormatVersion(status *peerpb.Status) uint32 { return max(status.MaxFormatVersion, 1) }
+func getMaxFormatVersion(status *peerpb.Status) uint32 {
+	return max(status.MaxFormatVersion, formatversion.Min)
+}
 
 // selectFormatVersion returns the version of a new leader's entries. A group that has never applied an entry
 // starts at the highest version that its running nodes support.

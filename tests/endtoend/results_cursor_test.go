@@ -72,7 +72,7 @@ func TestCursorOfAnotherHistoryIsRefused(t *testing.T) {
 
 func TestStaleCursorIsRefusedAfterTheRestoreOfAVersion2Backup(t *testing.T) {
 	t.Parallel()
-	config := localcluster.Config{Binary: buildPreviousRelease(t, 2), Directory: t.TempDir()}
+	config := localcluster.Config{Binary: buildPreviousRelease(t), Directory: t.TempDir()}
 	source, _ := startConfiguredCluster(t, config)
 	executable, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
 	source.requireNoError(err)

@@ -18,7 +18,7 @@ import (
 func TestCursorsOutcomesAndEmptyKeyOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	config := localcluster.Config{Binary: filepath.Join(t.TempDir(), "reprise"), Directory: t.TempDir(), Secure: true}
-	testkit.RequireNoError(t, os.Symlink(buildPreviousRelease(t, 2), config.Binary))
+	testkit.RequireNoError(t, os.Symlink(buildPreviousRelease(t), config.Binary))
 	base, _ := startConfiguredCluster(t, config)
 	h, currentRelease := upgradeHarness{base, config.Binary}, filepath.Join(binaryDirectory, "reprise")
 	deployProgram := func(path string) {

@@ -3,7 +3,6 @@ package endtoend
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,18 +18,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-var previousExecutable = flag.String("previous-release", "",
-	"a reprise executable with format version 1 for TestRollingUpgradeUnderLoad (default: built from the history)")
-
-// buildPreviousRelease returns a reprise executable whose highest format version is version. For 2 it is the previous
-// release, and for 1 the same source with a limit.
-func buildPreviousRelease(t *testing.T, version uint32) string {
-	if version == 1 && *previousExecutable != "" {
-		return *previousExecutable
-	}
-	const packagePrefix = "github.com/gendry-freight/reprise/internal/"
-	return buildPreviousPackage(t, "cmd/reprise", fmt.Sprintf(
-		"-ldflags=-s -X %sformatversion.limit=%d -X %[1]sbuildinfo.releaseVersion=previous", packagePrefix, version))
+// buildPreviousRelease returns the reprise executable of the previous release, whose highest format version is 2.
+func buildPreviousRelease(t *testing.T) string {
+	return buildPreviousPackage(t, "cmd/reprise",
+		"-ldflags=-s -X github.com/gendry-freight/reprise/internal/buildinfo.releaseVersion=previous")
 }
 
 func buildPreviousPackage(t *testing.T, packagePath string, flags ...string) string {
@@ -85,18 +76,9 @@ func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, ex
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	for _, version := range []uint32{1, 2} {
-		t.Run(fmt.Sprint("from version ", version), func(t *testing.T) {
-			t.Parallel()
-			testRollingUpgrade(t, version)
-		})
-	}
-}
-
-func testRollingUpgrade(t *testing.T, version uint32) {
-	const latest = formatversion.Latest
+	const version, latest = 2, formatversion.Latest
 	toLatest := fmt.Sprint("--to=", latest)
-	previous, current := buildPreviousRelease(t, version), filepath.Join(binaryDirectory, "reprise")
+	previous, current := buildPreviousRelease(t), filepath.Join(binaryDirectory, "reprise")
 	config := startCountedFeed(t).newConfig(2)
 	config.Binary, config.Directory, config.Settings.SnapshotLogBytes = filepath.Join(t.TempDir(), "reprise"), t.TempDir(), 256<<10
 	testkit.RequireNoError(t, os.Symlink(previous, config.Binary))
@@ -108,13 +90,7 @@ func testRollingUpgrade(t *testing.T, version uint32) {
 	_, err = h.client.Deploy(h.ctx, program)
 	h.requireNoError(err)
 	load := startContractLoad(h.harness)
-	requireBackupRefusal := func(expectedText string) {
-		if version < formatversion.Backups {
-			h.requireCommand(false, expectedText, "backup", "create", t.TempDir())
-		}
-	}
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active. It is the highest", version), "cluster", "upgrade")
-	requireBackupRefusal("backups require 2")
 
 	// Every node is restarted, so both groups have leaders and followers of both releases at some time.
 	last := platform.NodeID{Group: 1, Slot: platform.GroupSize - 1}
@@ -124,7 +100,6 @@ func testRollingUpgrade(t *testing.T, version uint32) {
 	}
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active. Every node supports %d", version, latest),
 		"cluster", "upgrade")
-	requireBackupRefusal("backups require 2")
 
 	// The previous release reads the log and a snapshot that the current one has written. Group 0 could raise its
 	// version now, but must wait for the other group's node.
@@ -148,7 +123,6 @@ func testRollingUpgrade(t *testing.T, version uint32) {
 	// An interrupted command leaves the groups at different versions.
 	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0) == nil })
 	load.waitForCommits(100)
-	requireBackupRefusal("group 1 has format version 1")
 	h.requireCommand(false, fmt.Sprint("supports at most ", latest), "cluster", "upgrade", fmt.Sprint("--to=", latest+1))
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active", latest), "cluster", "upgrade", toLatest)
 	h.requireCommand(true, fmt.Sprint(`"available_format_version": `, latest), "cluster", "upgrade", toLatest, "--json")
@@ -166,15 +140,13 @@ func testRollingUpgrade(t *testing.T, version uint32) {
 	c.settleContracts(load.stopLoad())
 	h.requireNoRebuild(initialJoinCount)
 
-	// With an empty disk it refuses the leader's snapshot. The first release keeps downloading it instead.
-	if version > 1 || *previousExecutable == "" {
-		h.requireNoError(h.cluster.Erase(last))
-		h.requireRefusal(previous, last, "memory dump")
-	}
+	// With an empty disk it refuses the leader's snapshot.
+	h.requireNoError(h.cluster.Erase(last))
+	h.requireRefusal(previous, last, "memory dump")
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
-	previous := buildPreviousRelease(t, 2)
+	previous := buildPreviousRelease(t)
 	h := upgradeHarness{harness: startCluster(t, startCountedFeed(t).newConfig(1))}
 	initialJoinCount := h.countLogText(joinMessage)
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active", formatversion.Latest), "cluster", "upgrade")

@@ -17,7 +17,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/contexttime"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -139,20 +138,12 @@ func selectEpoch(ctx context.Context, options Options) (startTime time.Time, epo
 		startTime = time.Now()
 		cuts, err := routing.CallAllLeaders(ctx, options.Router, reprisev1connect.NewBackupServiceClient,
 			func(ctx context.Context, client reprisev1connect.BackupServiceClient) (*reprisev1.BackupCut, error) {
-				cut, err := client.GetBackupCut(ctx, &reprisev1.GetBackupCutRequest{})
-				if routing.IsUnimplemented(err) {
-					return &reprisev1.BackupCut{FormatVersion: formatversion.Min}, nil
-				}
-				return cut, err
+				return client.GetBackupCut(ctx, &reprisev1.GetBackupCutRequest{})
 			})
 		if err != nil {
 			return startTime, 0, err
 		}
-		for group, cut := range cuts {
-			if cut.FormatVersion < formatversion.Backups {
-				return startTime, 0, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
-					"group %d has format version %d, but backups require %d; see 'reprise cluster upgrade --help'", group, cut.FormatVersion, formatversion.Backups)
-			}
+		for _, cut := range cuts {
 			epoch = max(epoch, cut.Epoch+1)
 		}
 		if !isBackupRunning(ctx, options.Router, cuts) {

@@ -7,21 +7,17 @@
 package formatversion
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
-	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // The format versions. docs/upgrade.md describes each.
 const (
-	// Min is the lowest version that this source tree supports.
-	Min = 1
-	// TimerMargins keeps a log time that lags from shortening new deadlines, timeouts and TTLs.
-	TimerMargins = 2
-	// Backups adds backup epochs and the pause after a restore.
-	Backups = 2
+	// Min is the lowest version that this source tree supports, and the version of the first release.
+	Min = 2
 	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
 	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
 	Ordering = 3
@@ -62,12 +58,15 @@ func parseLimit() uint32 {
 // GetMax returns the highest version that the running executable supports.
 func GetMax() uint32 { return maxVersion }
 
-// CheckSupported returns an error that matches platform.ErrUnsupportedFormat unless the running executable
-// supports version.
+// ErrUnsupportedFormat is matched by errors that mean that the running executable cannot use intact data.
+var ErrUnsupportedFormat = errors.New("stored data cannot be used by this node")
+
+// CheckSupported returns an error that matches ErrUnsupportedFormat unless the running executable supports version.
 func CheckSupported(version uint32) error {
 	if version >= Min && version <= maxVersion {
 		return nil
 	}
-	return fmt.Errorf("%w: it has format version %d, but release %s supports %d to %d; the data is intact, so use a release that supports version %d",
-		platform.ErrUnsupportedFormat, version, buildinfo.GetVersion(), Min, maxVersion, version)
+	return fmt.Errorf("%w: it has format version %d, but release %s supports %d to %d; "+
+		"the data is intact, so use a release that supports version %d",
+		ErrUnsupportedFormat, version, buildinfo.GetVersion(), Min, maxVersion, version)
 }

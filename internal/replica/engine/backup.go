@@ -16,7 +16,7 @@ func (s *State) GetBackupCut() *enginepb.BackupCut { return s.root.BackupCut }
 
 // BeginsBackupEpoch reports whether the present state is the group's part of a backup, given that entry is next.
 func (s *State) BeginsBackupEpoch(entry *enginepb.Entry) bool {
-	return entry.BackupCut.GetEpoch() > s.root.BackupCut.GetEpoch() && entry.FormatVersion >= formatversion.Backups
+	return entry.BackupCut.GetEpoch() > s.root.BackupCut.GetEpoch()
 }
 
 func (s *State) applyBackupCommands(entry *enginepb.Entry) {

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -52,7 +53,7 @@ type cluster struct {
 
 func newCluster(t testing.TB, groupCount int) *cluster {
 	c := &cluster{
-		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime,
+		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime, formatVersion: formatversion.Min,
 		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -24,16 +23,14 @@ const (
 
 // advanceMonotonicTime takes over the elapsed time and the margin of an entry, after Root.time has been set.
 func (s *State) advanceMonotonicTime(entry *enginepb.Entry) {
-	if s.GetFormatVersion() >= formatversion.TimerMargins {
-		s.root.MonotonicTime += entry.ElapsedTime
-		s.timerMargin = max(0, entry.LatestTime-s.root.Time)
-	}
+	s.root.MonotonicTime += entry.ElapsedTime
+	s.timerMargin = max(0, entry.LatestTime-s.root.Time)
 }
 
 // addMargin returns the duration of a new ordinary timer. If that includes a margin, it sets the monotonic timer.
 func (s *State) addMargin(duration int64, kind timerKind, operationID uint32, subject uint64) int64 {
 	// The SDK refuses a longer duration. From any other worker, it could reach the keys of the monotonic timers.
-	if duration > limits.MaxDuration.Microseconds() && s.GetFormatVersion() >= formatversion.TimerMargins {
+	if duration > limits.MaxDuration.Microseconds() {
 		duration = limits.MaxDuration.Microseconds()
 	}
 	if s.timerMargin > 0 {
@@ -133,7 +130,7 @@ func (s *State) getRemainingTTL(m *storedMessage) int64 {
 
 // limitCopyTTL gives the copy of a publication the monotonic timer that the original has.
 func (s *State) limitCopyTTL(m *storedMessage, remainingTTL int64) {
-	if remainingTTL > 0 && s.GetFormatVersion() >= formatversion.TimerMargins {
+	if remainingTTL > 0 {
 		s.insertMonotonicTimer(newTimer(0, timerMessage, 0, m.Number), remainingTTL)
 	}
 }

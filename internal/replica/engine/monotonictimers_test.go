@@ -12,29 +12,22 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
-func TestMarginNeedsFormatVersion(t *testing.T) {
+func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
 	const entryTime, ttl, margin = 1_000_000, 500, 70_000
-	for version, expectedExpiry := range map[uint32]int64{formatversion.Min: entryTime + ttl, formatversion.TimerMargins: entryTime + ttl + margin} {
-		state := New(0, 1)
-		state.AttachData(mapData{})
-		content := &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Channel, "jobs", "key"), Id: "message"}
-		result := state.Apply(&enginepb.Entry{
-			FormatVersion: version, Time: entryTime, LatestTime: entryTime + margin, ElapsedTime: 1,
-			Messages: []*enginepb.Message{{Content: content, Ttl: ttl}},
-		})
-		if expiry := result.Block.Messages[0].ExpiryTime; expiry != expectedExpiry {
-			t.Errorf("under version %d the expiry time is %d, expected %d", version, expiry, expectedExpiry)
-		}
-		if version == formatversion.Min {
-			if state.root.MonotonicTime != 0 || state.timers.GetCount() != 1 {
-				t.Errorf("version 1 has the monotonic time %d and %d timers, expected 0 and 1", state.root.MonotonicTime, state.timers.GetCount())
-			}
-			continue
-		}
-		state.Apply(&enginepb.Entry{FormatVersion: version, Time: entryTime + ttl, ElapsedTime: ttl, TimerBudget: 1})
-		if count := state.timers.GetCount(); count != 0 || state.root.MonotonicTimerCount != 0 {
-			t.Errorf("%d timer items and %d monotonic timers remain after the TTL, expected none", count, state.root.MonotonicTimerCount)
-		}
+	state := New(0, 1)
+	state.AttachData(mapData{})
+	content := &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Channel, "jobs", "key"), Id: "message"}
+	result := state.Apply(&enginepb.Entry{
+		FormatVersion: formatversion.Min, Time: entryTime, LatestTime: entryTime + margin, ElapsedTime: 1,
+		Messages: []*enginepb.Message{{Content: content, Ttl: ttl}},
+	})
+	if expiry := result.Block.Messages[0].ExpiryTime; expiry != entryTime+ttl+margin {
+		t.Errorf("the expiry time is %d, expected %d", expiry, entryTime+ttl+margin)
+	}
+	state.Apply(&enginepb.Entry{Time: entryTime + ttl, ElapsedTime: ttl, TimerBudget: 1})
+	if count := state.timers.GetCount(); count != 0 || state.root.MonotonicTimerCount != 0 {
+		t.Errorf("%d timer items and %d monotonic timers remain after the TTL, expected none",
+			count, state.root.MonotonicTimerCount)
 	}
 }
 
@@ -52,7 +45,7 @@ func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 			c := newCluster(t, 1)
 			c.executeStep = func(*Transaction) []byte { return nil }
 			entry := c.next[0]
-			entry.FormatVersion, entry.LatestTime = formatversion.TimerMargins, c.time+margin
+			entry.LatestTime = c.time + margin
 			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10, Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
 			c.runUntilIdle()
 			if number, _ := c.states[0].FindTransactionNumber("sleeping"); len(c.states[0].FindTransaction(number).Record) > 0 {
@@ -75,7 +68,7 @@ func TestDueMonotonicTimersPrecedeCommands(t *testing.T) {
 	newClusterWithMargin := func(t *testing.T) *cluster {
 		c := newCluster(t, 1)
 		c.depositFunds("shipper", 100)
-		c.next[0].FormatVersion, c.next[0].LatestTime = formatversion.TimerMargins, c.time+margin
+		c.next[0].LatestTime = c.time + margin
 		return c
 	}
 	t.Run("deadline", func(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 func TestOverdueScanVisitsEachDueDeadlineOnce(t *testing.T) {
@@ -14,7 +12,7 @@ func TestOverdueScanVisitsEachDueDeadlineOnce(t *testing.T) {
 	c.depositFunds("shipper", 300)
 	c.startContract("without margin", "shipper", "", 2*duration)
 	c.runUntilIdle()
-	c.next[0].FormatVersion, c.next[0].LatestTime = formatversion.TimerMargins, c.time+margin
+	c.next[0].LatestTime = c.time + margin
 	c.startContract("with margin", "shipper", "", duration)
 	c.startContract("not due", "shipper", "", 10*margin)
 	c.runUntilIdle()

@@ -145,24 +145,23 @@ func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
-	var upgradeRounds, latestRounds []int
+	var marginRounds, latestRounds []int
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
 		latestRounds = append(latestRounds, generator.IntN(2*roundCount)-roundCount*3/4)
-		upgradeRounds = append(upgradeRounds, generator.IntN(2*roundCount)-roundCount/2)
+		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
 	}
 	if generator.breaksRules {
 		// Version 2 accepts invalid steps, after which the assertions of version 3 do not hold.
 		latestRounds = slices.Repeat([]int{roundCount}, len(c.states))
-		c.formatVersion = []uint32{0, formatversion.Latest}[generator.IntN(2)]
+		c.formatVersion = []uint32{formatversion.Min, formatversion.Latest}[generator.IntN(2)]
 	}
 	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
 	for round := range roundCount {
 		c.time++
 		for group, entry := range c.next {
-			if round >= upgradeRounds[group] {
-				entry.FormatVersion = formatversion.TimerMargins
+			if round >= marginRounds[group] {
 				if round >= latestRounds[group] {
 					entry.FormatVersion = formatversion.Latest
 				}

@@ -16,6 +16,9 @@ import (
 const (
 	dumpBufferBytes = 256 << 10
 	maxRootBytes    = 64 << 20
+	// initialStateVersion is in the header of a dump of a state that has applied no entry, and so has no format
+	// version yet. The first release writes and expects this value.
+	initialStateVersion = 1
 )
 
 // dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow.
@@ -53,7 +56,8 @@ type Snapshot struct {
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
 	s.flushCaches()
-	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
+	version := max(s.root.FormatVersion, initialStateVersion)
+	snapshot := &Snapshot{version: version, stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
 		snapshot.views = append(snapshot.views, container.Freeze())
 	}
@@ -102,8 +106,9 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 	if header.InvertedVersion != ^header.FormatVersion {
 		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed, header.FormatVersion, header.InvertedVersion)
 	}
-	if err := formatversion.CheckSupported(header.FormatVersion); err != nil {
-		return fmt.Errorf("reading the memory dump: %w", err)
+	versionError := formatversion.CheckSupported(header.FormatVersion)
+	if versionError != nil && header.FormatVersion != initialStateVersion {
+		return fmt.Errorf("reading the memory dump: %w", versionError)
 	}
 	root := make([]byte, min(header.RootBytes, maxRootBytes))
 	if _, err := io.ReadFull(reader, root); err != nil {
@@ -112,6 +117,9 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 	s.root.Reset()
 	if err := s.root.UnmarshalVT(root); err != nil {
 		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
+	}
+	if hasAppliedEntry := s.root.Time != 0; versionError != nil && hasAppliedEntry {
+		return fmt.Errorf("reading the memory dump: %w", versionError)
 	}
 	for _, container := range s.listContainers() {
 		if err := container.Load(reader); err != nil {

@@ -2,15 +2,14 @@ package engine
 
 import "github.com/gendry-freight/reprise/internal/format/formatversion"
 
-// GetFormatVersion returns the group's active format version. During Apply it is that of the present entry.
-// Package formatversion has the constants to compare it with.
-func (s *State) GetFormatVersion() uint32 { return max(s.root.FormatVersion, 1) }
+// GetFormatVersion returns the group's active format version, or formatversion.Min before the first entry.
+// During Apply it is that of the present entry.
+func (s *State) GetFormatVersion() uint32 { return max(s.root.FormatVersion, formatversion.Min) }
 
 func (s *State) hasOrdering() bool { return s.root.FormatVersion >= formatversion.Ordering }
 
-// raiseFormatVersion leaves the root unchanged under version 1, whose state hash has no such field.
 func (s *State) raiseFormatVersion(version uint32) {
-	if version <= s.GetFormatVersion() {
+	if version <= s.root.FormatVersion {
 		return
 	}
 	hadOrdering := s.hasOrdering()

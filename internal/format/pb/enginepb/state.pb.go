@@ -104,7 +104,7 @@ type Root struct {
 	LastDeploymentNumber uint32 `protobuf:"varint,12,opt,name=last_deployment_number,json=lastDeploymentNumber,proto3" json:"last_deployment_number,omitempty"`
 	// Counts the applied deployment changes.
 	DeploymentRevision uint64 `protobuf:"varint,13,opt,name=deployment_revision,json=deploymentRevision,proto3" json:"deployment_revision,omitempty"`
-	// Zero stands for 1, which has no such field.
+	// Zero before the first entry.
 	FormatVersion uint32 `protobuf:"varint,14,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The latest one.
 	BackupCut *BackupCut `protobuf:"bytes,15,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`

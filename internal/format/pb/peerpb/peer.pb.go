@@ -214,7 +214,7 @@ type Status struct {
 	LeaderDeploymentRevision uint64 `protobuf:"varint,12,opt,name=leader_deployment_revision,json=leaderDeploymentRevision,proto3" json:"leader_deployment_revision,omitempty"`
 	// The share of the CPU time that the sender's machine recently needed and its hypervisor withheld.
 	StealPercent uint32 `protobuf:"varint,13,opt,name=steal_percent,json=stealPercent,proto3" json:"steal_percent,omitempty"`
-	// The highest format version that the sender's executable supports. Zero stands for 1.
+	// The highest format version that the sender's executable supports.
 	MaxFormatVersion uint32 `protobuf:"varint,14,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
 	// The fastest of the last eight writes of the sender's log, in nanoseconds, or zero if it is not known.
 	ShortestWriteDuration int64 `protobuf:"varint,15,opt,name=shortest_write_duration,json=shortestWriteDuration,proto3" json:"shortest_write_duration,omitempty"`

@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -30,10 +32,6 @@ type recordedEntry struct {
 
 // An executable with a limit on its format version shares this tree's Apply, so upgrade tests cannot see a change
 // that lacks its guard. Each file was recorded with the last release of its format version, and never changes.
-func TestFormatVersion1IsAppliedAsByItsRelease(t *testing.T) {
-	replayRecordedLogs(t, "testdata/format-1.json.gz")
-}
-
 func TestFormatVersion2IsAppliedAsByItsRelease(t *testing.T) {
 	replayRecordedLogs(t, "testdata/format-2.json.gz")
 }
@@ -97,7 +95,12 @@ func (r recordedEntry) loadDump(g *groupLog) error {
 	if len(g.cuts[0].dump) != len(r.Dump) || !bytes.HasPrefix(g.cuts[0].dump, r.Dump[:headerBytes]) {
 		return errors.New("the dump has another header or size than the recorded one")
 	}
-	g.state, g.cuts = engine.New(r.Group, r.GroupCount), nil
+	g.cuts = nil
+	// Some schedules come from unit tests whose entries have no version. Their dumps have the unsupported version 1.
+	if binary.LittleEndian.Uint32(r.Dump) < formatversion.Min {
+		return nil
+	}
+	g.state = engine.New(r.Group, r.GroupCount)
 	g.state.AttachData(g.data)
 	return g.state.Load(bytes.NewReader(r.Dump))
 }

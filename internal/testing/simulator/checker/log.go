@@ -6,7 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -221,7 +220,7 @@ func (g *groupLog) checkElapsedTime(entry *enginepb.Entry, proposed proposal) {
 	if proposed.term == g.lastProposal.term {
 		minimum = interval - interval/maxDriftDivisor - roundingMicroseconds
 	}
-	if entry.FormatVersion >= formatversion.TimerMargins && (entry.ElapsedTime < minimum || entry.ElapsedTime > interval) {
+	if entry.ElapsedTime < minimum || entry.ElapsedTime > interval {
 		Fail(CheckTime, "index %d of group %d has an elapsed time of %d µs, expected %d to %d", g.lastIndex, g.group, entry.ElapsedTime, minimum, interval)
 	}
 	g.lastProposal = proposed
