@@ -71,7 +71,7 @@ func (s Settings) String() string {
 	return "{" + strings.ReplaceAll(strings.TrimSpace(string(document)), "\n", ", ") + "}"
 }
 
-func (s Settings) validate() error {
+func (s Settings) validateFields() error {
 	if s.SnapshotLogBytes < 0 {
 		return newFieldError("settings.snapshot_log_bytes", "is %d, expected 0 or more", s.SnapshotLogBytes)
 	}
@@ -84,11 +84,11 @@ func (s Settings) validate() error {
 	if s.MaxOutboxBytes < 0 {
 		return newFieldError("settings.max_outbox_bytes", "is %d, expected 0 or more", s.MaxOutboxBytes)
 	}
-	if err := s.AttestationTimeout.validate("settings.attestation_wait"); err != nil {
+	if err := s.AttestationTimeout.validateRange("settings.attestation_wait"); err != nil {
 		return err
 	}
-	if err := s.BatchInterval.validate("settings.batch_interval"); err != nil {
+	if err := s.BatchInterval.validateRange("settings.batch_interval"); err != nil {
 		return err
 	}
-	return s.Retention.validate("settings.retention")
+	return s.Retention.validateRange("settings.retention")
 }

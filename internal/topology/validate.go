@@ -46,7 +46,7 @@ func (t *Topology) Validate() error {
 	if err := ValidateEndpoints(t.Endpoints); err != nil {
 		return err
 	}
-	return t.Settings.validate()
+	return t.Settings.validateFields()
 }
 
 func validateGroups(groups []Group) error {
@@ -108,8 +108,8 @@ func parsePort(text string) (int, error) {
 	return int(port), nil
 }
 
-// validate has a lower limit because the decoder reads an integer without a unit as nanoseconds.
-func (d Duration) validate(field string) error {
+// validateRange has a lower limit because the decoder reads an integer without a unit as nanoseconds.
+func (d Duration) validateRange(field string) error {
 	if duration := time.Duration(d); d != 0 && (duration < minDuration || duration > limits.MaxDuration) {
 		return newFieldError(field, `is %v, expected %v to %v, written with a unit as in "250ms"`, duration, minDuration, limits.MaxDuration)
 	}

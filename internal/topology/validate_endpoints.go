@@ -41,14 +41,14 @@ func ValidateEndpoints(endpoints map[string]Endpoint) error {
 		if len(name) == 0 || len(name) > limits.MaxNameBytes {
 			return newFieldError(field, "name has %d bytes, expected 1 to %d", len(name), limits.MaxNameBytes)
 		}
-		if err := endpoints[name].validate(field); err != nil {
+		if err := endpoints[name].validateFields(field); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e Endpoint) validate(field string) error {
+func (e Endpoint) validateFields(field string) error {
 	if err := validateURL(field+".url", e.URL); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (e Endpoint) validate(field string) error {
 	if e.PipelineDepth > 1 && !e.Idempotent {
 		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
-	return cmp.Or(e.Timeout.validate(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
+	return cmp.Or(e.Timeout.validateRange(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
 }
 
 func (e Endpoint) validateKeyRetention(field string) error {
@@ -81,7 +81,7 @@ func (e Endpoint) validateKeyRetention(field string) error {
 	case retention/2 < timeout:
 		return newFieldError(field, "is %v, expected at least twice the timeout of %v", retention, timeout)
 	}
-	return e.KeyRetention.validate(field)
+	return e.KeyRetention.validateRange(field)
 }
 
 func validateURL(field, text string) error {

@@ -99,7 +99,7 @@ func New(config Config) *Server {
 	}
 	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
 	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
-		next: newAdmission(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
+		next: newRequestLimiter(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
 	return server
 }

@@ -34,6 +34,10 @@ func (s *service) selectRouter(ctx context.Context) *routing.Router {
 	return s.forwardingRouter
 }
 
+func (s *service) checkGroup(group uint32) *reprisev1.Error {
+	return validation.CheckGroup(group, len(s.topology.Groups))
+}
+
 // EncodeResult converts the result of a router's call. A router returns a context's error only if the
 // call had no effect.
 func EncodeResult[Response any](response *Response, err error) (*Response, error) {
@@ -83,7 +87,7 @@ func (s *service) Lookup(ctx context.Context, request *reprisev1.LookupRequest) 
 }
 
 func (s *service) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, stream *connect.ServerStream[reprisev1.OutcomeBatch]) error {
-	if err := cmp.Or(getCaller(ctx).checkStream(), validation.CheckGroup(request.Group, len(s.topology.Groups))); err != nil {
+	if err := cmp.Or(getCaller(ctx).checkStream(), s.checkGroup(request.Group)); err != nil {
 		return rpc.EncodeError(err)
 	}
 	err := s.selectRouter(ctx).StreamOutcomes(ctx, request, func(batch *reprisev1.OutcomeBatch) error {
@@ -123,27 +127,6 @@ func (s *service) FindName(
 
 func (s *service) GetTopology(context.Context, *reprisev1.GetTopologyRequest) (*reprisev1.Topology, error) {
 	return s.forwardingRouter.GetTopology(), nil
-}
-
-func (s *service) Deploy(ctx context.Context, request *reprisev1.DeployRequest) (*reprisev1.Deployment, error) {
-	if err := validation.CheckExecutable(request.Executable); err != nil {
-		return nil, rpc.EncodeError(err)
-	}
-	return EncodeResult(s.selectRouter(ctx).Deploy(ctx, request.Executable))
-}
-
-func (s *service) StageDeployment(ctx context.Context, request *reprisev1.StageDeploymentRequest) (*reprisev1.Deployment, error) {
-	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckExecutable(request.Executable)); err != nil {
-		return nil, rpc.EncodeError(err)
-	}
-	return EncodeResult(s.selectRouter(ctx).StageDeployment(ctx, int(request.Group), request.Executable))
-}
-
-func (s *service) ActivateDeployment(ctx context.Context, request *reprisev1.ActivateDeploymentRequest) (*reprisev1.Deployment, error) {
-	if err := cmp.Or(validation.CheckGroup(request.Group, len(s.topology.Groups)), validation.CheckDeploymentID(request.Id)); err != nil {
-		return nil, rpc.EncodeError(err)
-	}
-	return EncodeResult(s.selectRouter(ctx).ActivateDeployment(ctx, int(request.Group), request.Id))
 }
 
 func (s *service) GetNodeStatus(ctx context.Context, _ *reprisev1.GetNodeStatusRequest) (*reprisev1.NodeStatus, error) {

@@ -31,7 +31,8 @@ func (r *Router) MergeTopology(other *reprisev1.Topology) {
 				members.Addresses[slot], members.Generations[slot] = source.Addresses[slot], source.Generations[slot]
 				current = merged
 				if !r.config.LocalOnly {
-					r.groups[index].monitors[slot].setNode(r.newNode(platform.NodeID{Group: index, Slot: slot}, source.Addresses[slot]))
+					node := r.newNode(platform.NodeID{Group: index, Slot: slot}, source.Addresses[slot])
+					r.groups[index].watchdogs[slot].setNode(node)
 				}
 			}
 		}

@@ -66,8 +66,8 @@ func (r *Router) runAttempt(ctx context.Context, current call, slotOffset int) *
 		return rpc.DecodeError(current.invoke(ctx, r.config.Local, new(attempt)))
 	}
 	members := r.groups[current.group]
-	slot := (members.getLeaderSlot() + slotOffset) % len(members.monitors)
-	err := rpc.DecodeError(members.monitors[slot].runAttempt(ctx, current))
+	slot := (members.getLeaderSlot() + slotOffset) % len(members.watchdogs)
+	err := rpc.DecodeError(members.watchdogs[slot].runAttempt(ctx, current))
 	if rpc.IsRetryable(err) && err.Code != rpc.Overloaded && ctx.Err() == nil && !current.acceptsFollower {
 		members.recordFailure(slot, err)
 		select {

@@ -1,7 +1,7 @@
 // Package routing sends requests to the leaders of groups. The Go client and forwarding nodes share it.
 //
 // A call is a sequence of attempts, each on one node. A failed attempt moves the group's presumed leader
-// to the hinted slot or to the next one. A slow attempt is not given up merely for being slow: a monitor
+// to the hinted slot or to the next one. A slow attempt is not given up merely for being slow: a watchdog
 // probes its node, and cancels the attempt if the node is silent or has been replaced.
 package routing
 
@@ -57,8 +57,8 @@ func New(config Config) *Router {
 			if config.Local != nil && config.LocalID == id {
 				members.leaderSlot = slot
 			}
-			members.monitors = append(members.monitors, &monitor{group: members, slot: slot})
-			members.monitors[slot].setNode(router.newNode(id, address))
+			members.watchdogs = append(members.watchdogs, &watchdog{group: members, slot: slot})
+			members.watchdogs[slot].setNode(router.newNode(id, address))
 		}
 	}
 	return router
@@ -69,8 +69,8 @@ func (r *Router) GetGroupCount() int { return len(r.groups) }
 
 // group caches which node of a group leads it. The cache affects only latency.
 type group struct {
-	index    int
-	monitors []*monitor // By slot.
+	index     int
+	watchdogs []*watchdog // By slot.
 
 	mutex      sync.Mutex
 	leaderSlot int
@@ -97,13 +97,13 @@ func (g *group) recordFailure(failedSlot int, err *reprisev1.Error) {
 	if g.leaderSlot != failedSlot {
 		return
 	}
-	if hint := err.LeaderSlot; hint != nil && int(*hint) != failedSlot && *hint < uint32(len(g.monitors)) {
+	if hint := err.LeaderSlot; hint != nil && int(*hint) != failedSlot && *hint < uint32(len(g.watchdogs)) {
 		g.leaderSlot = int(*hint)
 		return
 	}
-	g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors)
+	g.rotationSlot = (g.rotationSlot + 1) % len(g.watchdogs)
 	if g.rotationSlot == failedSlot {
-		g.rotationSlot = (g.rotationSlot + 1) % len(g.monitors)
+		g.rotationSlot = (g.rotationSlot + 1) % len(g.watchdogs)
 	}
 	g.leaderSlot = g.rotationSlot
 }

@@ -33,11 +33,11 @@ func newServiceCall[Client, Response any](group int, timeout time.Duration,
 
 // GetNodeClient returns a client for one node. Its calls are not retried.
 func GetNodeClient[Client any](r *Router, id platform.NodeID, newClient rpc.ClientConstructor[Client]) Client {
-	return rpc.NewServiceClient(r.groups[id.Group].monitors[id.Slot].getNode().(*rpc.Node), newClient)
+	return rpc.NewServiceClient(r.groups[id.Group].watchdogs[id.Slot].getNode().(*rpc.Node), newClient)
 }
 
 // CallAnyNode is like CallLeader for a call that every node serves. It moves on to the next group after as many
-// failures as a group has nodes. It prefers leaders, because a monitor ends a slow attempt on a follower.
+// failures as a group has nodes. It prefers leaders, because a watchdog ends a slow attempt on a follower.
 func CallAnyNode[Client, Response any](ctx context.Context, r *Router, timeout time.Duration,
 	newClient rpc.ClientConstructor[Client], invoke func(context.Context, Client) (Response, error)) (response Response, err error) {
 	var backoff Backoff

@@ -43,13 +43,13 @@ func (stalledNode) StreamOutcomes(ctx context.Context, request *reprisev1.Stream
 func runWithNode(t *testing.T, node Node, test func(*testing.T, *Router)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, New(Config{Local: node, Topology: &reprisev1.Topology{Groups: []*reprisev1.GroupAddresses{{Addresses: []string{"unused"}}}}}))
-		time.Sleep(2 * probeTimeout) // The monitor stops.
+		time.Sleep(2 * probeTimeout) // The watchdog stops.
 	})
 }
 
 func requireElapsed(t *testing.T, startTime time.Time, expected time.Duration) {
 	t.Helper()
-	if actual := time.Since(startTime); actual < expected || actual > expected+monitorInterval {
+	if actual := time.Since(startTime); actual < expected || actual > expected+watchdogInterval {
 		t.Errorf("took %v; expected %v", actual, expected)
 	}
 }
@@ -87,7 +87,7 @@ func TestHeartbeatTimeoutExcludesTheConsumersTime(t *testing.T) {
 }
 
 func TestStaleHintsCannotHideANode(t *testing.T) {
-	members := &group{monitors: make([]*monitor, 5)}
+	members := &group{watchdogs: make([]*watchdog, 5)}
 	const leaderSlot = 3
 	for range 10 { // Slot 0 is down, and every follower names it as the leader.
 		if slot := members.getLeaderSlot(); slot != leaderSlot {

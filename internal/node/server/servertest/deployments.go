@@ -8,7 +8,7 @@ import (
 )
 
 // The tests of these calls run on real replicas.
-var errNotModeled = reprisev1.NewError(rpc.FailedPrecondition, "the test backend does not model releases")
+var errNotModeled = reprisev1.NewError(rpc.FailedPrecondition, "the test backend does not model changes to deployments")
 
 // ListDeployments implements routing.Node.
 func (n *Node) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {

@@ -16,8 +16,8 @@ import (
 
 // journal/leader-failure-detection.md explains these values.
 const (
-	// monitorInterval is the period of a monitor's checks, and of its search for another leader.
-	monitorInterval = 100 * time.Millisecond
+	// watchdogInterval is the period of a watchdog's checks, and of its search for another leader.
+	watchdogInterval = 100 * time.Millisecond
 	// probeDelay is how long an attempt waits without progress before its node is probed.
 	probeDelay = 200 * time.Millisecond
 	// probeInterval is the least time between two probes of a node that answers them.
@@ -38,8 +38,8 @@ func (a *attempt) startWaiting() { a.waitingSince.Store(new(time.Now())) }
 
 func (a *attempt) stopWaiting() { a.waitingSince.Store(nil) }
 
-// monitor watches the attempts on one node. Its goroutine runs exactly while attempts is not nil.
-type monitor struct {
+// watchdog watches the attempts on one node. Its goroutine runs exactly while attempts is not nil.
+type watchdog struct {
 	group *group
 	slot  int
 	node  atomic.Pointer[Node]
@@ -48,9 +48,9 @@ type monitor struct {
 	attempts map[*attempt]struct{}
 }
 
-func (m *monitor) getNode() Node { return *m.node.Load() }
+func (w *watchdog) getNode() Node { return *w.node.Load() }
 
-func (m *monitor) setNode(node Node) { m.node.Store(&node) }
+func (w *watchdog) setNode(node Node) { w.node.Store(&node) }
 
 // hiddenDeadlineContext keeps Connect from sending the caller's deadline. A node that enforced it could
 // answer with an error just before the caller's own timer fires, which would look like a failed node.
@@ -58,45 +58,45 @@ type hiddenDeadlineContext struct{ context.Context }
 
 func (hiddenDeadlineContext) Deadline() (time.Time, bool) { return time.Time{}, false }
 
-func (m *monitor) runAttempt(ctx context.Context, request call) error {
+func (w *watchdog) runAttempt(ctx context.Context, request call) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	current := &attempt{timeout: cmp.Or(request.timeout, defaultAttemptTimeout), cancel: cancel}
 	current.startWaiting()
 
-	m.mutex.Lock()
-	if m.attempts == nil {
-		m.attempts = map[*attempt]struct{}{}
-		go m.watchAttempts()
+	w.mutex.Lock()
+	if w.attempts == nil {
+		w.attempts = map[*attempt]struct{}{}
+		go w.watchAttempts()
 	}
-	m.attempts[current] = struct{}{}
-	m.mutex.Unlock()
+	w.attempts[current] = struct{}{}
+	w.mutex.Unlock()
 	defer func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		delete(m.attempts, current)
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.attempts, current)
 	}()
 
-	err := request.invoke(hiddenDeadlineContext{ctx}, m.getNode(), current)
+	err := request.invoke(hiddenDeadlineContext{ctx}, w.getNode(), current)
 	if err != nil && ctx.Err() != nil && rpc.DecodeError(err).Code == rpc.OutcomeUnknown {
-		return fmt.Errorf("node %d/%d: %v", m.group.index, m.slot, context.Cause(ctx))
+		return fmt.Errorf("node %d/%d: %v", w.group.index, w.slot, context.Cause(ctx))
 	}
 	return err
 }
 
-func (m *monitor) watchAttempts() {
+func (w *watchdog) watchAttempts() {
 	var lastProbeTime time.Time
 	for {
-		time.Sleep(monitorInterval)
-		longestWait, isActive := m.expireAttempts()
+		time.Sleep(watchdogInterval)
+		longestWait, isActive := w.expireAttempts()
 		if !isActive {
 			return
 		}
 		if longestWait < probeDelay || time.Since(lastProbeTime) < probeInterval {
 			continue
 		}
-		if err := m.probeNode(); err != nil {
-			m.cancelAttempts(err)
+		if err := w.probeNode(); err != nil {
+			w.cancelAttempts(err)
 		} else {
 			lastProbeTime = time.Now()
 		}
@@ -105,15 +105,15 @@ func (m *monitor) watchAttempts() {
 
 // expireAttempts cancels the attempts that have reached their timeout. If there is no attempt at all, it
 // returns false and the caller must stop.
-func (m *monitor) expireAttempts() (longestWait time.Duration, isActive bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if len(m.attempts) == 0 {
-		m.attempts = nil
+func (w *watchdog) expireAttempts() (longestWait time.Duration, isActive bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.attempts) == 0 {
+		w.attempts = nil
 		return 0, false
 	}
 	now := time.Now()
-	for current := range m.attempts {
+	for current := range w.attempts {
 		if since := current.waitingSince.Load(); since != nil {
 			longestWait = max(longestWait, now.Sub(*since))
 			if now.Sub(*since) > current.timeout {
@@ -124,10 +124,10 @@ func (m *monitor) expireAttempts() (longestWait time.Duration, isActive bool) {
 	return longestWait, true
 }
 
-func (m *monitor) cancelAttempts(cause error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for current := range m.attempts {
+func (w *watchdog) cancelAttempts(cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for current := range w.attempts {
 		current.cancel(cause)
 	}
 }
@@ -138,14 +138,14 @@ type probeAnswer struct {
 	err    error
 }
 
-// probeNode returns an error if attempts on the node are futile. While the node does not confirm that
+// probeNode returns an error if attempts on the node cannot succeed. While the node does not confirm that
 // it leads, its peers are asked too, so that a successor is found as soon as it is elected.
-func (m *monitor) probeNode() error {
+func (w *watchdog) probeNode() error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	// Each node has at most one request pending, so a send to answers never blocks.
-	answers, isPending := make(chan probeAnswer, len(m.group.monitors)), make([]bool, len(m.group.monitors))
-	requestStatus := func(target *monitor) {
+	answers, isPending := make(chan probeAnswer, len(w.group.watchdogs)), make([]bool, len(w.group.watchdogs))
+	requestStatus := func(target *watchdog) {
 		if !isPending[target.slot] {
 			isPending[target.slot] = true
 			go func() {
@@ -154,24 +154,24 @@ func (m *monitor) probeNode() error {
 			}()
 		}
 	}
-	requestStatus(m)
-	ticker := time.NewTicker(monitorInterval)
+	requestStatus(w)
+	ticker := time.NewTicker(watchdogInterval)
 	defer ticker.Stop()
 	for isResponsive := false; ; {
 		select {
 		case answer := <-answers:
 			isPending[answer.slot] = false
-			if answer.slot == m.slot {
+			if answer.slot == w.slot {
 				if answer.status.GetServing() {
 					return nil
 				}
 				isResponsive = isResponsive || answer.err == nil || connect.IsWireError(answer.err)
 			} else if answer.status.GetServing() {
-				m.group.setLeaderSlot(answer.slot)
+				w.group.setLeaderSlot(answer.slot)
 				return fmt.Errorf("slot %d leads the group", answer.slot)
 			}
 		case <-ticker.C:
-			for _, peer := range m.group.monitors {
+			for _, peer := range w.group.watchdogs {
 				requestStatus(peer)
 			}
 		case <-ctx.Done():

@@ -11,9 +11,9 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 )
 
-func TestAdmissionBoundsRequestsAndBytes(t *testing.T) {
+func TestRequestLimiterBoundsRequestsAndBytes(t *testing.T) {
 	var whileHandling func()
-	handler := newAdmission(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	handler := newRequestLimiter(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if _, err := io.ReadAll(request.Body); err != nil {
 			_ = errorWriter.Write(response, request, err)
 		} else if action := whileHandling; action != nil {

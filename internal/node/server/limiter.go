@@ -38,20 +38,20 @@ func (p *requestPool) newOverloadError(limit int64, unit string) error {
 	return rpc.EncodeError(reprisev1.NewError(rpc.Overloaded, "the node has reached its limit of %d %s in %s", limit, unit, p.name))
 }
 
-// admission refuses requests that exceed their pool before they are decoded. Each class has its own
+// requestLimiter refuses requests that exceed their pool before they are decoded. Each class has its own
 // pool, so that long polls cannot displace writes, and nothing can displace the probes of clients.
-type admission struct {
+type requestLimiter struct {
 	next             http.Handler
 	defaultPool      *requestPool
 	poolsByProcedure map[string]*requestPool
 }
 
-func newAdmission(next http.Handler) *admission {
+func newRequestLimiter(next http.Handler) *requestLimiter {
 	longPolls := newRequestPool("waits and streams", 32768, 64<<20, maxSmallRequestBytes)
 	uploads := newRequestPool("uploads of executables", 16, 2*maxDeployRequestBytes, maxDeployRequestBytes)
 	probes := newRequestPool("status requests", 4096, 16<<20, maxSmallRequestBytes)
 	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
-	return &admission{
+	return &requestLimiter{
 		next:        next,
 		defaultPool: newRequestPool("writes and reads", 8192, 128<<20, limits.MaxRequestBytes),
 		poolsByProcedure: map[string]*requestPool{
@@ -73,10 +73,10 @@ func newAdmission(next http.Handler) *admission {
 	}
 }
 
-func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	pool, hasOwnPool := a.poolsByProcedure[request.URL.Path]
+func (l *requestLimiter) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	pool, hasOwnPool := l.poolsByProcedure[request.URL.Path]
 	if !hasOwnPool {
-		pool = a.defaultPool
+		pool = l.defaultPool
 	}
 	body := &meteredBody{ReadCloser: request.Body, pool: pool}
 	defer func() { pool.bytes.Release(body.reservedBytes) }()
@@ -91,7 +91,7 @@ func (a *admission) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	defer pool.requests.Release(1)
 	admitted := *request
 	admitted.Body = body
-	a.next.ServeHTTP(deadlineWriter{response}, &admitted)
+	l.next.ServeHTTP(deadlineWriter{response}, &admitted)
 }
 
 // refuseRequest first discards a body of up to maxBodyBytes, because a caller whose upload is cut off cannot
