@@ -80,5 +80,6 @@ func CompareMessage(id string, digest, originalDigest uint64) *request.Error {
 	if originalDigest == 0 || digest == originalDigest {
 		return nil
 	}
-	return request.NewError(conflictCode, "id: %q belongs to a message with another payload, attributes or consumers", id)
+	return request.NewError(conflictCode,
+		"id: %q belongs to a message with another payload, attributes or consumers", id)
 }

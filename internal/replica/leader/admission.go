@@ -389,6 +389,9 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, result *engine.Resul
 	if a.batches.Len() > 0 && a.batches.Peek().entry == proposed {
 		batch = *a.batches.Pop()
 	}
+	if a.batches.Len() == 0 {
+		a.lastBatch = nil
+	}
 	if len(result.Cancellations) != len(batch.cancellations) {
 		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
 			len(batch.cancellations), len(result.Cancellations)))

@@ -128,7 +128,8 @@ func (f *fetchScheduler) retryFetch(job fetchJob, operation *enginepb.PendingOpe
 		f.postponeJob(job)
 		return
 	}
-	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation, ReleasesClaim: releasesClaim}
+	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation}
+	update.ReleasesClaim = releasesClaim
 	if result.RetryAfter != 0 {
 		update.RetryTime = f.clock.GetTime() + result.RetryAfter.Microseconds()
 	}

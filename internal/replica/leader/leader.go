@@ -207,13 +207,13 @@ func (l *Leader) Flush() {
 func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
 	// The gate is first, so that the outputs of the other components wait for the confirmation of this entry.
 	l.outputs.HandleApplied(index, stateHash, l.state.GetFormatVersion() >= formatversion.Confirmations)
-	// The outboxes are measured before any callback, which may submit a write or propose a step.
+	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
 	l.congestion.handleApplied()
 	// The proposer verifies that entry is the oldest proposal before admission acknowledges its writes. It also adapts
 	// the background budget, from which fetches renews its credit.
 	proposed := l.proposer.handleApplied(entry)
 	l.admission.handleApplied(proposed, result)
-	// The remaining components do not depend on each other's order.
+	// Any order of the remaining components is correct. It affects only which commands are queued first.
 	l.steps.handleApplied(entry, result)
 	l.deployments.handleApplied(entry, result)
 	l.fetches.handleApplied(index, entry, result)
@@ -245,7 +245,7 @@ func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChange
 	}
 }
 
-// handleTick runs the timeouts of the components. Their order affects only the order of the queued commands.
+// handleTick runs the timeouts of the components. Any order is correct.
 func (l *Leader) handleTick() {
 	now := l.loop.Now()
 	l.proposer.handleTick(now)

@@ -145,7 +145,9 @@ func (m *migrator) replayTransaction(c *migrationChunk, number uint64, attemptCo
 	case t == nil || !t.CanMigrate():
 		m.finishTransaction(c)
 	case attemptCount == maxMigrationAttempts:
-		m.reportFailure(c, t, fmt.Sprintf("the transaction advanced during each of %d replays; migrate again, or pause its deployment first", attemptCount))
+		m.reportFailure(c, t, fmt.Sprintf(
+			"the transaction advanced during each of %d replays; migrate again, or pause its deployment first",
+			attemptCount))
 	default:
 		m.checkTransaction(c, t, attemptCount+1)
 	}
@@ -212,7 +214,8 @@ func (m *migrator) proposeMigration(
 
 func (m *migrator) reportFailure(c *migrationChunk, t *engine.Transaction, reason string) {
 	c.result.Failures = append(c.result.Failures, MigrationFailure{
-		TransactionID: strings.Clone(t.Id), Program: strings.Clone(t.Program), Reason: strings.ToValidUTF8(reason, "\ufffd"),
+		TransactionID: strings.Clone(t.Id), Program: strings.Clone(t.Program),
+		Reason: strings.ToValidUTF8(reason, "\ufffd"),
 	})
 	m.finishTransaction(c)
 }

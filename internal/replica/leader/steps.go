@@ -164,7 +164,8 @@ func fillStep(step *enginepb.Step, result *programpb.TaskResult) {
 		step.Failure = &enginepb.Failure{Code: result.FailureCode, Message: result.FailureMessage}
 	case result.Rejection != "":
 		step.Failure = &enginepb.Failure{
-			Code: abortcode.ReplayMismatch, Message: "the program rejects the input that it accepted at the start: " + result.Rejection,
+			Code:    abortcode.ReplayMismatch,
+			Message: "the program rejects the input that it accepted at the start: " + result.Rejection,
 		}
 	default:
 		step.Progress = result.Step

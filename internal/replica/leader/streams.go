@@ -182,7 +182,8 @@ func (m *streamManager) appendAcknowledgments(acknowledgments []*enginepb.Acknow
 	for group := range m.streams {
 		if s := &m.streams[group]; s.lastTrimmed < s.lastAcknowledged {
 			s.lastTrimmed = s.lastAcknowledged
-			acknowledgments = append(acknowledgments, &enginepb.Acknowledgment{Group: uint32(group), Sequence: s.lastTrimmed})
+			acknowledgment := &enginepb.Acknowledgment{Group: uint32(group), Sequence: s.lastTrimmed}
+			acknowledgments = append(acknowledgments, acknowledgment)
 		}
 	}
 	return acknowledgments

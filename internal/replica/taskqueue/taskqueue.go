@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	maxBatchTasks = 512
-	maxBatchBytes = 2 << 20
-	maxSpareBytes = 256 << 10
+	maxBatchTasks    = 512
+	maxBatchBytes    = 2 << 20
+	maxReusableBytes = 256 << 10
 	// maxRunningBatches applies to each deployment.
 	maxRunningBatches = 16
 	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
@@ -79,9 +79,9 @@ type deploymentQueue struct {
 	failure      error
 	failingSince time.Duration
 
-	open, spare batch
-	sealed      fifo.Queue[*batch]
-	pacer       *pacer.Pacer
+	open, reusable batch
+	sealed         fifo.Queue[*batch]
+	pacer          *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
 	taskCount     int
@@ -101,7 +101,8 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	d := q.findDeploymentQueue(deployment)
 	if d == nil {
 		d = &deploymentQueue{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
-		q.queues = append(slices.DeleteFunc(q.queues, func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }), d)
+		isObsolete := func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }
+		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
 	d.taskCount++
 	previousSize := len(d.open.encoded)
@@ -136,7 +137,7 @@ func (q *Queue) HasTasks(deployment uint32) bool {
 // sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
 func (d *deploymentQueue) sealBatch() {
 	d.sealed.Push(new(d.open))
-	d.open, d.spare = d.spare, batch{}
+	d.open, d.reusable = d.reusable, batch{}
 }
 
 // Flush starts the batches that are due.
@@ -225,8 +226,8 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 			done(result)
 		}
 	}
-	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxSpareBytes {
-		d.spare = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
+	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes {
+		d.reusable = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
 	}
 }
 
@@ -241,16 +242,16 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 // GetBacklog returns the number and the size of the unfinished tasks.
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
 
-// GetFailure returns the last error of a deployment whose batches have all failed for longer than tolerance,
+// GetFailure returns the last error of a deployment whose batches have all failed for longer than timeout,
 // or for longer than downloadTimeout if its executable is absent. It returns a machine fault at once, and for the
-// duration of tolerance, because the executor has already made several attempts.
-func (q *Queue) GetFailure(tolerance time.Duration) error {
-	if q.machineFault != nil && q.config.Loop.Now()-q.machineFaultTime < tolerance {
+// duration of timeout, because the executor has already made several attempts.
+func (q *Queue) GetFailure(timeout time.Duration) error {
+	if q.machineFault != nil && q.config.Loop.Now()-q.machineFaultTime < timeout {
 		return q.machineFault
 	}
 	for _, d := range q.queues {
 		duration := q.config.Loop.Now() - d.failingSince
-		if d.failure != nil && duration > tolerance && (duration > downloadTimeout || !errors.Is(d.failure, errNotStored)) {
+		if d.failure != nil && duration > timeout && (duration > downloadTimeout || !errors.Is(d.failure, errNotStored)) {
 			return d.failure
 		}
 	}
