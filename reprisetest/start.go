@@ -7,26 +7,24 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
-	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
 // StartOption configures [Cluster.Start].
 type StartOption struct {
-	apply func(*reprisev1.StartRequest)
+	apply func(*request.Write)
 }
 
 // WithDeadline sets the time from the start until the transaction aborts with the code deadline. It is
 // rounded up to milliseconds. The default is 7 days.
 func WithDeadline(deadline time.Duration) StartOption {
-	return StartOption{func(request *reprisev1.StartRequest) {
-		request.DeadlineMs = (deadline + time.Millisecond - 1).Milliseconds()
+	return StartOption{func(start *request.Write) {
+		start.DurationMs = (deadline + time.Millisecond - 1).Milliseconds()
 	}}
 }
 
@@ -52,22 +50,22 @@ func (c *Cluster) TryStart(id, program string, input any, options ...StartOption
 
 func (c *Cluster) admitClientStart(id, program string, input any, options []StartOption) error {
 	c.t.Helper()
-	request := &reprisev1.StartRequest{Id: id, Program: program}
+	start := &request.Write{Kind: request.Start, ID: id, Name: program}
 	for _, option := range options {
-		option.apply(request)
+		option.apply(start)
 	}
 	if input != nil {
 		encoded, err := payload.Marshal(input)
 		if err != nil {
 			return fmt.Errorf("input: %w", err)
 		}
-		request.Input = apipayload.New(encoded)
+		start.Payload = payload.Split(encoded)
 	}
-	if refusal := validation.CheckStart(request); refusal != nil {
+	if refusal := validation.CheckWrite(start); refusal != nil {
 		return errors.New(refusal.Message)
 	}
 	return c.admitStart(&enginepb.Start{
-		Id: id, Program: program, Input: apipayload.GetBytes(request.Input), Duration: request.DeadlineMs * 1000,
+		Id: id, Program: program, Input: start.Payload.Join(), Duration: start.DurationMs * 1000,
 	})
 }
 

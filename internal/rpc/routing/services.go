@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -73,6 +71,3 @@ func CallAllLeaders[Client, Response any](ctx context.Context, r *Router,
 	})
 	return responses, cmp.Or(failures...)
 }
-
-// IsUnimplemented reports whether err comes from a node whose release lacks the procedure.
-func IsUnimplemented(err error) bool { return connect.CodeOf(err) == connect.CodeUnimplemented }

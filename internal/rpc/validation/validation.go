@@ -14,19 +14,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
 
 // NewError returns an INVALID_ARGUMENT error about field.
 func NewError(field, format string, arguments ...any) *reprisev1.Error {
 	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s: %s", field, fmt.Sprintf(format, arguments...))
-}
-
-// CheckStart checks the start of a transaction.
-func CheckStart(start *reprisev1.StartRequest) *reprisev1.Error {
-	return CheckWrite(&request.Write{
-		ID: start.Id, Name: start.Program, Payload: apipayload.GetParts(start.Input), DurationMs: start.DeadlineMs,
-	})
 }
 
 // CheckWrite checks a write. An error names the field of the write's API message.
