@@ -1,6 +1,7 @@
 package read
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	minReadRetryDelay  = 2 * time.Millisecond
 	maxReadRetryDelay  = 100 * time.Millisecond
 )
+
+// ErrNoLeader has the text of the ReadReply.Failure with which a replica that does not lead refuses a request. The
+// reply has no code, so the text is part of the peer protocol.
+var ErrNoLeader = errors.New("it has no reachable leader")
 
 // Peers sends frames to other nodes. *peers.Directory implements it.
 type Peers interface {
@@ -172,7 +177,7 @@ func (c *Coordinator) abandonSessions(pending *pendingRead) {
 func (c *Coordinator) handleUnreachableLeader(pending *pendingRead, group int) {
 	c.abandonSessions(pending)
 	c.peers.Probe(group)
-	c.retryRead(pending, group, "it has no reachable leader")
+	c.retryRead(pending, group, ErrNoLeader.Error())
 }
 
 // retryRead schedules the next attempt, or reports the failure of group once readTimeout has passed.
@@ -198,6 +203,8 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	case reply.IsFinal:
 		delete(c.attempts, pending.id)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
+	case reply.Failure == ErrNoLeader.Error():
+		c.handleUnreachableLeader(pending, group)
 	case reply.Failure != "":
 		c.abandonSessions(pending)
 		c.retryRead(pending, group, reply.Failure)

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -207,6 +208,17 @@ func TestReadProbesAGroupWithoutLeader(t *testing.T) {
 	if f.groups[0].probeCount != 0 || f.groups[1].probeCount == 0 {
 		t.Errorf("the groups got %d and %d probes, expected them only for group 1",
 			f.groups[0].probeCount, f.groups[1].probeCount)
+	}
+}
+
+func TestReadProbesAGroupWhosePresumedLeaderRefuses(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(accounts, 0)
+	id := slices.Collect(maps.Keys(f.coordinator.attempts))[0]
+	f.coordinator.ReceiveReply(1, &peerpb.ReadReply{Id: id, Failure: ErrNoLeader.Error()})
+	f.expectSnapshot(20, 100, 100)
+	if f.groups[1].probeCount != 1 {
+		t.Errorf("group 1 got %d probes, expected 1", f.groups[1].probeCount)
 	}
 }
 
