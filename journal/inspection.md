@@ -20,7 +20,9 @@ below a factor of two are mostly noise.
   contracts the command took 0.10 to 0.13 s instead of 0.02 s. An index of holders would have changed the snapshot and `Apply`.
 - **Dissents.** The only durable record of a mismatch is its error message, so that is parsed, beside the function that formats
   it. Late and ignored dissents are in no verdict; the leader keeps the last 1,024 under the transaction hash, which an audit
-  also yields.
+  also yields. A bit mask of the mismatching replicas was considered and not built. The outcomes that the first release stored have
+  only the message, so the parser would stay. The message is also the only place for each replica's description, which a mask cannot
+  hold. A mask would add a field to the decision, the transaction and the history, behind a format version, and remove no code.
 - **Fetch failures** are recorded only on the retry path, so a fetch that succeeds pays one comparison.
 - **Times.** Choices have no time in the record. The timeline leaves them without one rather than estimating.
 
