@@ -5,13 +5,11 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
-	core "github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
-	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
-// backend implements server.Backend by posting calls to the loop of the present replica instance.
+// backend implements routing.Node by posting calls to the loop of the present replica instance.
 type backend struct{ *node }
 
 // callReplica runs start on the loop and waits for its answer. If the replica stops first, the error has stopCode.
@@ -42,80 +40,43 @@ func callReplica[T any](ctx context.Context, n *node, stopCode reprisev1.ErrorCo
 	}
 }
 
+// callHandler is callReplica for a handler and its message.
+func callHandler[Request, Response any](
+	ctx context.Context, n *node, stopCode reprisev1.ErrorCode, handle replicaapi.Handler[Request, Response],
+	message Request,
+) (Response, error) {
+	return callReplica(ctx, n, stopCode, func(r *replica.Replica, done replicaapi.Callback[Response]) {
+		handle(r, message, done)
+	})
+}
+
+// queryReplica is callReplica for a function that answers at once and cannot fail.
+func queryReplica[T any](ctx context.Context, n *node, getAnswer func(*replica.Replica) T) (T, error) {
+	return callReplica(ctx, n, notLeader, func(r *replica.Replica, done replicaapi.Callback[T]) {
+		done(getAnswer(r), nil)
+	})
+}
+
 const (
 	notLeader      = reprisev1.ErrorCode_ERROR_CODE_NOT_LEADER
 	outcomeUnknown = reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 )
 
-func (b backend) Submit(ctx context.Context, request *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
-	writes := rpc.FromSubmitRequest(request)
-	prepared := leader.NewRequest(writes)
+func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
+	submitWrites := replicaapi.PrepareWrites(writes)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
-	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
-		r.Submit(prepared, func(results []core.WriteResult, err *reprisev1.Error) {
-			if err != nil {
-				done(nil, err)
-			} else {
-				done(rpc.ToSubmitResponse(writes, results), nil)
-			}
-		})
-	})
+	return callReplica(ctx, b.node, outcomeUnknown, submitWrites)
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
-	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.LookupResponse, *reprisev1.Error)) {
-		r.Lookup(request, done)
-	})
+	return callHandler(ctx, b.node, notLeader, replicaapi.LookUpTransactions, request)
 }
 
 func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {
-	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReadResponse, *reprisev1.Error)) {
-		r.Read(request, done)
-	})
+	return callHandler(ctx, b.node, notLeader, replicaapi.ReadSnapshot, request)
 }
 
 func (b backend) FindName(ctx context.Context, request *reprisev1.FindNameRequest) (bool, error) {
-	return callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) {
-		r.FindName(request, done)
-	})
-}
-
-func (b backend) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
-	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
-		r.StageDeployment(executable, done)
-	})
-}
-
-func (b backend) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
-	return callReplica(ctx, b.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.Deployment, *reprisev1.Error)) {
-		r.ActivateDeployment(id, done)
-	})
-}
-
-func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
-	status, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeStatus, *reprisev1.Error)) {
-		status := r.GetStatus()
-		status.Alarms = append(status.Alarms, b.listCertificateAlarms()...)
-		if alarm := b.configuration.Load().alarm; alarm != "" {
-			status.Alarms = append(status.Alarms, alarm)
-		}
-		done(status, nil)
-	})
-	if err == nil || ctx.Err() != nil {
-		return status, err
-	}
-	status = &reprisev1.NodeStatus{Group: uint32(b.config.Self.Group), Slot: uint32(b.config.Self.Slot), Role: "starting"}
-	if failure := b.lastFailure.Load(); failure != nil {
-		status.Reason = *failure
-	}
-	return status, nil
-}
-
-func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
-	response, err := b.Submit(ctx, rpc.ToSubmitRequest(writes))
-	if err != nil {
-		return nil, err
-	}
-	return rpc.FromSubmitResponse(writes, response)
+	return callHandler(ctx, b.node, notLeader, replicaapi.FindName, request)
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 // streamHeartbeatInterval is the longest silence on an outcome stream.
@@ -29,9 +32,9 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 	watch := &outcomeWatch{instance: b.instance.Load(), notified: make(chan struct{})}
 	if watch.instance != nil {
 		watch.instance.loop.Post(func() {
-			watch.cancel = watch.instance.replica.WatchOutcome(id, func(encodedBlock []byte) {
+			watch.cancel = watch.instance.replica.Outcomes.WatchOutcome(id, func(encodedBlock []byte) {
 				watch.encodedBlock = encodedBlock
-				watch.issuesCheckedCursors = watch.instance.replica.IssuesCheckedCursors()
+				watch.issuesCheckedCursors = watch.instance.replica.Outcomes.IssuesCheckedCursors()
 				close(watch.notified)
 			})
 		})
@@ -54,7 +57,8 @@ func (w *outcomeWatch) waitForChange(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// getBlock returns the block of the notification if it follows sequence. That spares two trips through a busy loop.
+// getBlock returns the block of the notification if it follows sequence. Reading the history instead would
+// take two further loop events.
 func (w *outcomeWatch) getBlock(sequence uint64, includeAudit bool) []*historypb.Block {
 	select {
 	case <-w.notified:
@@ -71,7 +75,7 @@ func (w *outcomeWatch) getBlock(sequence uint64, includeAudit bool) []*historypb
 	return []*historypb.Block{block}
 }
 
-func (w *outcomeWatch) close() {
+func (w *outcomeWatch) cancelWatch() {
 	select {
 	case <-w.notified:
 	default:
@@ -88,22 +92,22 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 		watch := b.watchOutcome(request.Id)
 		response, err := b.Lookup(ctx, lookup)
 		if err != nil {
-			watch.close()
+			watch.cancelWatch()
 			return nil, err
 		}
 		transaction := response.Transactions[0]
 		if transaction.Status != reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN || !time.Now().Before(deadline) {
-			watch.close()
+			watch.cancelWatch()
 			return transaction, nil
 		}
 		watch.waitForChange(ctx, deadline)
-		watch.close()
+		watch.cancelWatch()
 	}
 }
 
 func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
 	cursor, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
-		r.OpenOutcomeStream(request, done)
+		r.Outcomes.OpenOutcomeStream(request.Cursor, request.FromLatest, replicaapi.ConvertError(done))
 	})
 	batch := &reprisev1.OutcomeBatch{Cursor: cursor}
 	for err == nil {
@@ -123,7 +127,7 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 		if err != nil {
 			return nil, err
 		}
-		batch, err := replica.ConvertBlocks(b.config.Self.Group, cursor, page.blocks)
+		batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, page.blocks)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +136,7 @@ func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAud
 			batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
 		}
 		if !includeAudit {
-			replica.RemoveAudits(batch.Transactions)
+			replicaapi.RemoveAudits(batch.Transactions)
 		}
 		if len(batch.Transactions) > 0 || !time.Now().Before(deadline) {
 			return batch, nil
@@ -153,10 +157,10 @@ func (b backend) waitForHistoryPage(
 ) (historyPage, error) {
 	// The watch precedes the read, so no block falls between them.
 	watch := b.watchOutcome(replica.AnyTransaction)
-	defer watch.close()
+	defer watch.cancelWatch()
 	page, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(historyPage, *reprisev1.Error)) {
-		r.ReadOutcomes(sequence, includeAudit, func(blocks []*historypb.Block, err *reprisev1.Error) {
-			done(historyPage{blocks, r.IssuesCheckedCursors()}, err)
+		r.Outcomes.ReadOutcomes(sequence, includeAudit, func(blocks []*historypb.Block, err *request.Error) {
+			done(historyPage{blocks, r.Outcomes.IssuesCheckedCursors()}, rpc.ToAPIError(err))
 		})
 	})
 	if err != nil || len(page.blocks) > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
@@ -24,25 +25,21 @@ func (n *node) addBackupRoutes(routes *server.Routes) {
 type backupService struct{ *node }
 
 func (s backupService) GetBackupCut(ctx context.Context, _ *reprisev1.GetBackupCutRequest) (*reprisev1.BackupCut, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, (*replica.Replica).GetBackupCut))
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, replicaapi.GetBackupCut))
 }
 
 func (s backupService) BeginBackup(ctx context.Context, request *reprisev1.BeginBackupRequest) (*reprisev1.BackupCut, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.BackupCut, *reprisev1.Error)) {
-		r.BeginBackup(request.Epoch, done)
-	}))
+	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.BeginBackup, request.Epoch))
 }
 
 func (s backupService) GetCheckpoint(ctx context.Context, request *reprisev1.GetCheckpointRequest) (*reprisev1.GetCheckpointResponse, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.GetCheckpointResponse, *reprisev1.Error)) {
-		done(r.GetCheckpoint(request))
-	}))
+	return server.EncodeResult(callHandler(ctx, s.node, notLeader, replicaapi.GetCheckpoint, request))
 }
 
 func (s backupService) ReleaseCheckpoint(ctx context.Context, request *reprisev1.ReleaseCheckpointRequest) (*reprisev1.ReleaseCheckpointResponse, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*reprisev1.ReleaseCheckpointResponse, *reprisev1.Error)) {
-		r.ReleaseCheckpoint(request.Epoch)
-		done(&reprisev1.ReleaseCheckpointResponse{}, nil)
+	return server.EncodeResult(queryReplica(ctx, s.node, func(r *replica.Replica) *reprisev1.ReleaseCheckpointResponse {
+		r.Backups.DeleteCheckpoint(request.Epoch)
+		return &reprisev1.ReleaseCheckpointResponse{}
 	}))
 }
 
@@ -53,7 +50,7 @@ func (s backupService) DownloadFile(ctx context.Context, request *reprisev1.Down
 func (s backupService) sendFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
 	locateFile := func() (string, error) {
 		return callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
-			done(r.LocateCheckpointFile(request.Epoch, request.Path))
+			replicaapi.ConvertError(done)(r.Backups.LocateCheckpointFile(request.Epoch, request.Path))
 		})
 	}
 	path, err := locateFile()
@@ -87,7 +84,7 @@ func (s backupService) newReadError(cause error) error {
 func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.DownloadHistoryRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
 	for sequence := uint64(1); ; {
 		part, err := server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.HistoryPart, *reprisev1.Error)) {
-			r.ReadCheckpointHistory(request.Epoch, sequence, done)
+			r.Backups.ReadCheckpointHistory(request.Epoch, sequence, replicaapi.ConvertError(done))
 		}))
 		if err != nil || len(part.Data) == 0 {
 			return err
@@ -100,22 +97,9 @@ func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.D
 }
 
 func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, notLeader, getRestoreStatus))
-}
-
-func getRestoreStatus(r *replica.Replica, done func(*reprisev1.RestoreStatus, *reprisev1.Error)) {
-	r.GetRestoreStatus(func(status *reprisev1.RestoreStatus, err *reprisev1.Error) {
-		for _, declaration := range r.GetConfiguration().Endpoints {
-			if err == nil && !declaration.Idempotent {
-				status.NonIdempotentEndpoints = append(status.NonIdempotentEndpoints, declaration.Name)
-			}
-		}
-		done(status, err)
-	})
+	return server.EncodeResult(callReplica(ctx, s.node, notLeader, replicaapi.GetRestoreStatus))
 }
 
 func (s backupService) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) (*reprisev1.ResumeRestoreResponse, error) {
-	return server.EncodeResult(callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(*reprisev1.ResumeRestoreResponse, *reprisev1.Error)) {
-		r.ResumeRestore(request, done)
-	}))
+	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.ResumeRestore, request))
 }

@@ -8,11 +8,9 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	core "github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/groupview"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
@@ -40,49 +38,37 @@ func (s groupInspectionService) readReservations(ctx context.Context, request *r
 	for index, key := range request.Keys {
 		addresses[index] = keyspace.NewAddress(keyspace.Counter, request.Counter, key)
 	}
-	counters, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func([]replica.CounterCopy, *reprisev1.Error)) {
-		if err := inspector.CheckOwner(addresses); err != nil {
-			done(nil, err)
-			return
-		}
-		inspector.CopyCounters(addresses, done)
+	counters, err := callInspector(ctx, s.node, true, func(i *replica.Inspector, done callback[[]replica.CounterCopy]) {
+		i.CopyCounters(addresses, done)
 	})
 	return &reprisev1.ListReservationsResponse{Keys: groupview.AppendReservations(nil, s.getGroup(), counters)}, err
 }
 
 func (s groupInspectionService) scanReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
-	type slice struct {
-		counters []replica.CounterCopy
-		term     uint64
-		nextPart int
-	}
-	var last slice
+	var cursor replica.CounterCursor
 	if request.Cursor != "" {
-		if _, err := fmt.Sscanf(request.Cursor, reservationsCursorFormat, &last.term, &last.nextPart); err != nil || last.nextPart < 0 {
+		_, err := fmt.Sscanf(request.Cursor, reservationsCursorFormat, &cursor.Term, &cursor.NextPart)
+		if err != nil || cursor.NextPart < 0 {
 			return nil, validation.NewError("cursor", "it is not from a response of ListReservations")
 		}
 	}
 	response, prefix := &reprisev1.ListReservationsResponse{}, groupview.GetCounterPrefix(request.Counter)
-	for startTime := time.Now(); last.nextPart < memory.PartCount; {
+	for startTime := time.Now(); !cursor.IsAtEnd(); {
 		if len(response.Keys) >= maxSliceItems || time.Since(startTime) >= scanDuration {
-			response.Cursor = fmt.Sprintf(reservationsCursorFormat, last.term, last.nextPart)
+			response.Cursor = fmt.Sprintf(reservationsCursorFormat, cursor.Term, cursor.NextPart)
 			break
 		}
-		next, err := callInspector(ctx, s.node, last.nextPart == 0, func(inspector replica.Inspector, done func(slice, *reprisev1.Error)) {
-			if last.nextPart > 0 && inspector.Term != last.term {
-				done(slice{}, reprisev1.NewError(rpc.FailedPrecondition, "the leader of group %d has changed during the scan; start it again", s.getGroup()))
-				return
-			}
-			addresses, nextPart := inspector.State.ScanTentativeAddresses(prefix, last.nextPart, maxSliceCounters)
-			inspector.CopyCounters(addresses, func(counters []replica.CounterCopy, err *reprisev1.Error) {
-				done(slice{counters, inspector.Term, nextPart}, err)
-			})
-		})
+		copySlice := func(i *replica.Inspector, done callback[replica.CounterSlice]) {
+			i.ScanTentativeCounters(prefix, cursor, maxSliceCounters, done)
+		}
+		slice, err := callInspector(ctx, s.node, cursor.NextPart == 0, copySlice)
 		if err != nil {
 			return nil, err
 		}
-		next.counters = slices.DeleteFunc(next.counters, func(counter replica.CounterCopy) bool { return counter.Reserved == 0 && counter.PreparedCredit == 0 })
-		last, response.Keys = next, groupview.AppendReservations(response.Keys, s.getGroup(), next.counters)
+		counters := slices.DeleteFunc(slice.Counters, func(counter replica.CounterCopy) bool {
+			return counter.Reserved == 0 && counter.PreparedCredit == 0
+		})
+		cursor, response.Keys = slice.Next, groupview.AppendReservations(response.Keys, s.getGroup(), counters)
 	}
 	return response, nil
 }
@@ -91,17 +77,15 @@ func (s groupInspectionService) OpenExport(ctx context.Context, request *reprise
 	if err := validation.CheckCounterName(request.Counter); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	clock, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func(int64, *reprisev1.Error)) {
-		inspector.Leader.GetReadServer().OpenExport(request.Id, groupview.GetCounterPrefix(request.Counter),
-			func(clock int64, err *core.Error) { done(clock, rpc.ToAPIError(err)) })
+	clock, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[int64]) {
+		i.GetExportServer().OpenExport(request.Id, groupview.GetCounterPrefix(request.Counter), done)
 	})
 	return server.EncodeResult(&reprisev1.OpenExportResponse{Clock: clock}, err)
 }
 
 func (s groupInspectionService) ReadExport(ctx context.Context, request *reprisev1.ReadExportRequest) (response *reprisev1.ReadExportResponse, err error) {
-	page, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func(*read.ExportPage, *reprisev1.Error)) {
-		inspector.Leader.GetReadServer().ReadExport(request.Id, request.Timestamp, int(request.FirstShard),
-			func(page *read.ExportPage, err *core.Error) { done(page, rpc.ToAPIError(err)) })
+	page, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[*read.ExportPage]) {
+		i.GetExportServer().ReadExport(request.Id, request.Timestamp, int(request.FirstShard), done)
 	})
 	if err == nil {
 		response = groupview.ConvertExportPage(page)
@@ -110,8 +94,8 @@ func (s groupInspectionService) ReadExport(ctx context.Context, request *reprise
 }
 
 func (s groupInspectionService) CloseExport(ctx context.Context, request *reprisev1.CloseExportRequest) (*reprisev1.CloseExportResponse, error) {
-	return server.EncodeResult(copyState(ctx, s.node, false, func(inspector replica.Inspector) *reprisev1.CloseExportResponse {
-		inspector.Leader.GetReadServer().CloseExport(request.Id)
+	return server.EncodeResult(copyState(ctx, s.node, false, func(i *replica.Inspector) *reprisev1.CloseExportResponse {
+		i.GetExportServer().CloseExport(request.Id)
 		return &reprisev1.CloseExportResponse{}
 	}))
 }

@@ -7,11 +7,11 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/groupview"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
@@ -35,25 +35,35 @@ type groupInspectionService struct {
 
 func (s groupInspectionService) getGroup() int { return s.node.config.Self.Group }
 
-// callInspector runs start on the loop if this node serves, and waits for its answer. See replica.Replica.Inspect.
-func callInspector[T any](ctx context.Context, n *node, confirmsLeadership bool, start func(replica.Inspector, func(T, *reprisev1.Error))) (T, error) {
-	return callReplica(ctx, n, notLeader, func(r *replica.Replica, done func(T, *reprisev1.Error)) {
-		r.Inspect(confirmsLeadership, func(inspector replica.Inspector) { start(inspector, done) }, func(err *reprisev1.Error) { done(*new(T), err) })
+// callback receives the answer of a replica.
+type callback[T any] = func(T, *request.Error)
+
+// callInspector runs start on the loop if this node serves, and waits for its answer. See
+// replica.InspectionService.GetInspector.
+func callInspector[T any](
+	ctx context.Context, n *node, confirmsLeadership bool, start func(*replica.Inspector, callback[T]),
+) (T, error) {
+	return callReplica(ctx, n, notLeader, func(r *replica.Replica, done replicaapi.Callback[T]) {
+		r.Inspection.GetInspector(confirmsLeadership, func(i *replica.Inspector, err *request.Error) {
+			if err != nil {
+				done(*new(T), rpc.ToAPIError(err))
+			} else {
+				start(i, replicaapi.ConvertError(done))
+			}
+		})
 	})
 }
 
 // copyState is callInspector for a function that answers at once and cannot fail.
-func copyState[T any](ctx context.Context, n *node, confirmsLeadership bool, makeCopy func(replica.Inspector) T) (T, error) {
-	return callInspector(ctx, n, confirmsLeadership, func(inspector replica.Inspector, done func(T, *reprisev1.Error)) { done(makeCopy(inspector), nil) })
+func copyState[T any](ctx context.Context, n *node, confirmsLeadership bool, makeCopy func(*replica.Inspector) T) (T, error) {
+	return callInspector(ctx, n, confirmsLeadership, func(i *replica.Inspector, done callback[T]) {
+		done(makeCopy(i), nil)
+	})
 }
 
 func (s groupInspectionService) InspectHome(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (response *reprisev1.InspectHomeResponse, err error) {
-	home, err := callInspector(ctx, s.node, true, func(inspector replica.Inspector, done func(*replica.HomeCopy, *reprisev1.Error)) {
-		if err := inspector.CheckHome(request.Id); err != nil {
-			done(nil, err)
-			return
-		}
-		inspector.CopyHome(request.Id, done)
+	home, err := callInspector(ctx, s.node, true, func(i *replica.Inspector, done callback[*replica.HomeCopy]) {
+		i.CopyHome(request.Id, done)
 	})
 	if err == nil {
 		response, err = groupview.DescribeHome(s.getGroup(), request.Id, home)
@@ -62,50 +72,27 @@ func (s groupInspectionService) InspectHome(ctx context.Context, request *repris
 }
 
 func (s groupInspectionService) ReplayWaits(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (*reprisev1.ReplayWaitsResponse, error) {
-	step, err := callInspector(ctx, s.node, false, func(inspector replica.Inspector, done func([]byte, *reprisev1.Error)) {
-		inspector.ReplaySuspended(request.Id, func(step []byte) { done(step, nil) })
+	step, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[[]byte]) {
+		i.ReplaySuspended(request.Id, func(step []byte) { done(step, nil) })
 	})
 	return server.EncodeResult(&reprisev1.ReplayWaitsResponse{Waits: groupview.DescribeReplay(step)}, err)
 }
 
-func (s groupInspectionService) InspectParticipant(ctx context.Context, request *reprisev1.InspectParticipantRequest) (*reprisev1.InspectParticipantResponse, error) {
-	transaction := engine.TransactionReference{Home: int(request.HomeGroup), Number: request.Number}
-	participation, err := copyState(ctx, s.node, true, func(inspector replica.Inspector) engine.ParticipationCopy {
-		return inspector.State.CopyParticipation(transaction)
+func (s groupInspectionService) InspectParticipant(
+	ctx context.Context, request *reprisev1.InspectParticipantRequest,
+) (*reprisev1.InspectParticipantResponse, error) {
+	participant, err := copyState(ctx, s.node, true, func(i *replica.Inspector) replica.ParticipantCopy {
+		return i.CopyParticipant(int(request.HomeGroup), request.Number)
 	})
-	var holders []engine.LockHolder
-	if err == nil {
-		holders, err = s.findLockHolders(ctx, participation)
-	}
-	holders = slices.DeleteFunc(holders, func(holder engine.LockHolder) bool { return holder.Transaction == transaction })
-	return server.EncodeResult(groupview.DescribeParticipant(s.getGroup(), participation, holders), err)
-}
-
-// findLockHolders scans until it has found as many holders as the awaited locks have, or enough to show.
-func (s groupInspectionService) findLockHolders(ctx context.Context, participation engine.ParticipationCopy) (holders []engine.LockHolder, err error) {
-	var addresses [][]byte
-	holdCount := 0
-	for _, hold := range participation.Holds {
-		if hold.LockHoldCount > 0 {
-			addresses, holdCount = append(addresses, hold.Operation.Address), holdCount+hold.LockHoldCount
-		}
-	}
-	type slice struct {
-		holders  []engine.LockHolder
-		nextPart int
-	}
-	holdCount = min(holdCount, maxSliceItems)
-	for part, startTime := 0, time.Now(); err == nil && part < memory.PartCount && len(holders) < holdCount && time.Since(startTime) < lockScanDuration; {
-		var next slice
-		next, err = copyState(ctx, s.node, false, func(inspector replica.Inspector) (next slice) {
-			next.holders, next.nextPart = inspector.State.ScanLockHolders(addresses, part, maxSliceItems)
-			return next
+	deadline := time.Now().Add(lockScanDuration)
+	for err == nil && participant.LacksLockHolders(maxSliceItems) && time.Now().Before(deadline) {
+		// If ctx ends, the loop may run the closure after participant has been assigned.
+		previous := participant
+		participant, err = copyState(ctx, s.node, false, func(i *replica.Inspector) replica.ParticipantCopy {
+			return i.ScanLockHolders(previous, maxSliceItems)
 		})
-		if err == nil {
-			holders, part = append(holders, next.holders...), next.nextPart
-		}
 	}
-	return holders, err
+	return server.EncodeResult(groupview.DescribeParticipant(s.getGroup(), participant), err)
 }
 
 func (s groupInspectionService) ResolveTransactions(ctx context.Context, request *reprisev1.ResolveTransactionsRequest) (*reprisev1.ResolveTransactionsResponse, error) {
@@ -114,11 +101,8 @@ func (s groupInspectionService) ResolveTransactions(ctx context.Context, request
 	}
 	response := &reprisev1.ResolveTransactionsResponse{}
 	for numbers := range slices.Chunk(request.Numbers, groupview.MaxBlockers) {
-		ids, err := copyState(ctx, s.node, false, func(inspector replica.Inspector) (ids []string) {
-			for _, number := range numbers {
-				ids = append(ids, inspector.State.CopyTransaction(number).GetId())
-			}
-			return ids
+		ids, err := copyState(ctx, s.node, false, func(i *replica.Inspector) []string {
+			return i.ListTransactionIDs(numbers)
 		})
 		if err != nil {
 			return server.EncodeResult(response, err)
@@ -150,18 +134,9 @@ func (s groupInspectionService) ScanTransactions(ctx context.Context, request *r
 }
 
 func (s groupInspectionService) scanOpen(ctx context.Context, scan *groupview.Scan, timerLimit int) error {
-	isBeginning := scan.IsBeginning()
-	var cursor engine.ScanCursor
-	if !isBeginning {
-		cursor = scan.GetOpenCursor()
-	}
-	slice, err := copyState(ctx, s.node, isBeginning, func(inspector replica.Inspector) groupview.OpenSlice {
-		slice := groupview.OpenSlice{Cursor: cursor, Deployments: inspector.CopyDeployments()}
-		if isBeginning {
-			slice.Cursor = inspector.State.BeginScan()
-		}
-		slice.Transactions, slice.IsComplete = inspector.State.CopyScannedTransactions(&slice.Cursor, timerLimit, maxSliceBytes)
-		return slice
+	cursor := scan.GetOpenCursor()
+	slice, err := copyState(ctx, s.node, scan.IsBeginning(), func(i *replica.Inspector) replica.OpenSlice {
+		return i.ScanOpenTransactions(cursor, timerLimit, maxSliceBytes)
 	})
 	if err != nil {
 		return err
@@ -171,8 +146,8 @@ func (s groupInspectionService) scanOpen(ctx context.Context, scan *groupview.Sc
 
 func (s groupInspectionService) scanFinished(ctx context.Context, scan *groupview.Scan) error {
 	lastSequence := scan.GetLastSequence()
-	blocks, err := callInspector(ctx, s.node, scan.IsBeginning(), func(inspector replica.Inspector, done func([]*historypb.Block, *reprisev1.Error)) {
-		inspector.ReadBlocksBackward(lastSequence, scan.NeedsAudits, done)
+	blocks, err := callInspector(ctx, s.node, scan.IsBeginning(), func(i *replica.Inspector, done callback[[]*historypb.Block]) {
+		i.ReadBlocksBackward(lastSequence, scan.NeedsAudits, done)
 	})
 	if err != nil {
 		return err

@@ -1,33 +1,55 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/node/monitoring"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
+// getReplicaReport returns the replica's report, with the alarms of the process.
+func (n *node) getReplicaReport(ctx context.Context) (*replica.Report, error) {
+	report, err := queryReplica(ctx, n, (*replica.Replica).GetReport)
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range n.listCertificateAlarms() {
+		report.Alarms = append(report.Alarms, replica.Alarm{Kind: monitoring.CertificateAlarmKind, Text: text})
+	}
+	if text := n.configuration.Load().alarm; text != "" {
+		report.Alarms = append(report.Alarms, replica.Alarm{Kind: monitoring.ConfigurationAlarmKind, Text: text})
+	}
+	return report, nil
+}
+
+// getLastFailure returns why the replica last stopped, if it has.
+func (n *node) getLastFailure() string { return *cmp.Or(n.lastFailure.Load(), new("")) }
+
 // readReport waits until the loop answers or stops.
 func (n *node) readReport() *reprisev1.NodeReport {
-	report, err := callReplica(context.Background(), n, notLeader, func(r *replica.Replica, done func(*reprisev1.NodeReport, *reprisev1.Error)) {
-		report := r.GetReport()
-		report.State.ConfigurationHash = r.GetConfigurationHash()
-		done(report, nil)
-	})
+	replicaReport, err := n.getReplicaReport(context.Background())
+	if err != nil {
+		return monitoring.NewStartingReport(n.getLastFailure())
+	}
+	report, configured := replicaapi.NewNodeReport(replicaReport), n.configuration.Load()
+	report.State.Settings, report.State.EndpointsHash = configured.settings.String(), configured.hash
+	return report
+}
+
+func (b backend) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error) {
+	report, err := b.getReplicaReport(ctx)
 	if err == nil {
-		for _, text := range n.listCertificateAlarms() {
-			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.CertificateAlarmKind, Text: text})
-		}
-		configured := n.configuration.Load()
-		report.State.Settings, report.State.EndpointsHash = configured.settings.String(), configured.hash
-		if configured.alarm != "" {
-			report.State.Alarms = append(report.State.Alarms, &reprisev1.ReplicaAlarm{Kind: monitoring.ConfigurationAlarmKind, Text: configured.alarm})
-		}
-		return report
+		return replicaapi.NewNodeStatus(report), nil
 	}
-	if failure := n.lastFailure.Load(); failure != nil {
-		return monitoring.NewStartingReport(*failure)
+	if ctx.Err() != nil {
+		return nil, err
 	}
-	return monitoring.NewStartingReport("")
+	return &reprisev1.NodeStatus{
+		Group: uint32(b.config.Self.Group), Slot: uint32(b.config.Self.Slot),
+		Role: consensus.RoleStarting.String(), Reason: b.getLastFailure(),
+	}, nil
 }

@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/node/fetch"
+	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // With the server's own limit, these stay below the TimeoutStopSec of the systemd unit.
 const (
-	fetchDrainTimeout = fetch.DefaultTimeout + 2*time.Second
+	fetchDrainTimeout = topology.DefaultEndpointTimeout + 2*time.Second
 	writeDrainTimeout = time.Second
 	// handoverTimeout bounds the wait for a successor.
 	handoverTimeout      = time.Second
@@ -51,7 +51,7 @@ func (n *node) handOverLeadership(ctx context.Context) {
 			hasSteppedDown = true
 			r.StepDown()
 		}
-		return r.GetStatus().Role != "leader"
+		return r.GetReport().Consensus.Role != consensus.RoleLeader
 	})
 }
 
@@ -60,7 +60,7 @@ func (n *node) waitForReplica(ctx context.Context, subject string, timeout time.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		hasFinished, err := callReplica(ctx, n, notLeader, func(r *replica.Replica, done func(bool, *reprisev1.Error)) { done(isFinished(r), nil) })
+		hasFinished, err := queryReplica(ctx, n, isFinished)
 		if !hasFinished && ctx.Err() != nil {
 			n.config.Logger.Warn("stopping without waiting any longer", "for", subject, "timeout", timeout)
 			return

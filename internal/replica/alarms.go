@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"fmt"
+	"errors"
 	"math"
 	"time"
-
-	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/consensus"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 type alarmKind int
@@ -18,7 +14,7 @@ const (
 	alarmExecutor
 	alarmLostState
 	alarmShardMap
-	// These are derived from the state instead of being raised.
+	// listAlarms derives the following kinds from the state. They are never raised.
 	alarmExclusion
 	alarmStorage
 	alarmRestore
@@ -37,84 +33,40 @@ var AlarmKinds = [alarmKindCount]string{
 }
 
 const (
-	permanent = time.Duration(math.MaxInt64 / 2)
-	// alarmLogInterval limits the log lines of an alarm that is raised again and again.
+	permanentAlarmDuration = time.Duration(math.MaxInt64 / 2)
+	// eventAlarmDuration is how long a mismatched replay or a voided command is reported.
+	eventAlarmDuration = 10 * time.Minute
+	// alarmLogInterval limits the log lines of an alarm that is raised repeatedly.
 	alarmLogInterval = time.Second
 )
 
 // alarmSet holds the latest alarm of each kind.
-type alarmSet [alarmKindCount]struct {
-	text                 string
-	endTime, nextLogTime time.Duration
+type alarmSet struct {
+	environment
+	alarms [alarmKindCount]struct {
+		// cause is nil until the first alarm of the kind.
+		cause                error
+		endTime, nextLogTime time.Duration
+	}
 }
 
-func (r *Replica) raiseAlarm(kind alarmKind, duration time.Duration, text string) {
-	alarm, now := &r.alarms[kind], r.config.Loop.Now()
-	if alarm.text == "" || now >= alarm.nextLogTime {
+func newAlarmSet(env environment) *alarmSet { return &alarmSet{environment: env} }
+
+func (s *alarmSet) raiseAlarm(kind alarmKind, duration time.Duration, text string) {
+	alarm, now := &s.alarms[kind], s.loop.Now()
+	if alarm.cause == nil || now >= alarm.nextLogTime {
 		alarm.nextLogTime = now + alarmLogInterval
-		r.config.Logger.Error("alarm", "kind", AlarmKinds[kind], "cause", text)
+		s.logger.Error("alarm", "kind", AlarmKinds[kind], "cause", text)
 	}
-	alarm.text, alarm.endTime = text, now+duration
+	alarm.cause, alarm.endTime = errors.New(text), now+duration
 }
 
-// getAlarm returns the text of an active alarm, or "".
-func (r *Replica) getAlarm(kind alarmKind) string {
-	if alarm := &r.alarms[kind]; r.config.Loop.Now() < alarm.endTime {
-		return alarm.text
+// getCause returns nil unless an alarm of kind is active.
+func (s *alarmSet) getCause(kind alarmKind) error {
+	if alarm := &s.alarms[kind]; s.loop.Now() < alarm.endTime {
+		return alarm.cause
 	}
-	return ""
+	return nil
 }
 
-func (r *Replica) listAlarms() (alarms []*reprisev1.ReplicaAlarm) {
-	add := func(kind alarmKind, text string) {
-		if text != "" {
-			alarms = append(alarms, &reprisev1.ReplicaAlarm{Kind: AlarmKinds[kind], Text: text})
-		}
-	}
-	for kind := range alarmKindCount {
-		add(kind, r.getAlarm(kind))
-	}
-	if r.state != nil && r.state.GetExclusion() != nil {
-		exclusion := r.state.GetExclusion()
-		add(alarmExclusion, fmt.Sprintf("replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
-			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
-	}
-	add(alarmShardMap, r.describeShardMapFault())
-	add(alarmConfigurationDiffers, r.configurationVotes.describeDifference())
-	// One node reports the pause of its group.
-	if r.leader != nil && r.state.GetRestoration().GetHoldsTimers() {
-		add(alarmRestore, "the group was restored from a backup and is not yet running; see 'reprise restore status'")
-	}
-	if r.leader != nil {
-		r.addLeaderAlarms(add)
-	}
-	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
-	if status := r.consensus.GetStatus(); isVoter(status.Role) && !status.IsReceivingSnapshot {
-		add(alarmStorage, status.Reason)
-	}
-	return alarms
-}
-
-// addLeaderAlarms reports what keeps the group's transactions from committing although its replicas are sound.
-func (r *Replica) addLeaderAlarms(add func(alarmKind, string)) {
-	for _, deployment := range r.state.GetDeployments() {
-		if !deployment.Paused {
-			continue
-		}
-		if programs, _ := r.state.ListRoutes(deployment); len(programs) > 0 || deployment.OpenTransactionCount > 0 {
-			add(alarmPaused, fmt.Sprintf("deployment %.6x is paused with %d open transactions, whose deadlines still pass; see 'reprise deployment list'",
-				deployment.Digest, deployment.OpenTransactionCount))
-		}
-	}
-	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
-		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing, leader.EndpointSignatureInvalid: alarmSignature,
-	} {
-		for _, text := range r.leader.DescribeEndpointFaults(leader.EndpointFault(fault)) {
-			add(kind, text)
-		}
-	}
-}
-
-func isVoter(role consensus.Role) bool {
-	return role == consensus.RoleFollower || role == consensus.RoleLeader
-}
+func (s *alarmSet) isActive(kind alarmKind) bool { return s.getCause(kind) != nil }

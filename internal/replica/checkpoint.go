@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 )
@@ -22,25 +21,49 @@ const (
 	checkpointConfirmationTimeout = 5 * time.Second
 	// checkpointUseInterval is the time after a request during which another backup should not begin.
 	checkpointUseInterval = 10 * time.Second
-	// maxBackupStatusAge keeps a follower that has just failed from being selected.
-	maxBackupStatusAge = 2 * statusInterval
 )
+
+// Checkpoint describes the state of a group at the cut of a backup. Time and Retention are in microseconds.
+type Checkpoint struct {
+	FormatVersion                   uint32
+	Time, Retention                 int64
+	StateHash, OpenTransactionCount uint64
+	HistorySequence, HistoryHash    uint64
+	// Streams is indexed by group.
+	Streams                 []StreamPosition
+	StateFiles, Executables []CheckpointFile
+}
+
+// StreamPosition counts the chunks of messages to and from one group.
+type StreamPosition struct{ LastSent, LastAcknowledged, LastReceived uint64 }
+
+// CheckpointFile has a Path that is relative to the directory of its checkpoint.
+type CheckpointFile struct {
+	Path string
+	Size int64
+}
 
 // checkpointer writes this replica's checkpoint for a backup. One replica of a group does so, normally a
 // follower, so the majority that commits entries has no additional work. A replica has at most one checkpoint.
 type checkpointer struct {
-	*Replica
+	environment
+	fileSystem platform.FileSystem
+	directory  string
+	machine    *stateMachine
+	loader     *stateLoader
+	divergence *divergenceDetector
+
 	// current is nil if there is none. lastFailure says why the last one was deleted.
-	current     *checkpoint
+	current     *storedCheckpoint
 	lastFailure string
 }
 
-// checkpoint is a snapshot directory with hard links to the executables. The history is read from the store,
+// storedCheckpoint is a snapshot directory with hard links to the executables. The history is read from the store,
 // whose blocks never change apart from retention.
-type checkpoint struct {
+type storedCheckpoint struct {
 	epoch, index uint64
 	directory    string
-	description  *reprisev1.Checkpoint
+	description  *Checkpoint
 	// isWritten is set once no job uses the directory. isConfirmed is set once a peer has had the same hash of the
 	// whole state after the cut's entry, which keeps a damaged state out of a backup.
 	isWritten, isConfirmed bool
@@ -48,98 +71,89 @@ type checkpoint struct {
 	startTime, idleDeadline, inUseUntil time.Duration
 }
 
-func (c *checkpoint) isReady() bool { return c.isWritten && c.isConfirmed }
+func (c *storedCheckpoint) isReady() bool { return c.isWritten && c.isConfirmed }
 
-// attachReplica deletes what an earlier process has left behind.
-func (c *checkpointer) attachReplica(r *Replica) {
-	c.Replica, c.lastFailure = r, "the node has restarted, or has installed a later snapshot"
-	c.logRemoval(r.config.FileSystem.RemoveAll(filepath.Join(r.config.Directory, backupDirectoryName)))
+// newCheckpointer deletes the checkpoints that an earlier process has left in the data directory.
+func newCheckpointer(
+	env environment, fileSystem platform.FileSystem, directory string, machine *stateMachine, loader *stateLoader,
+	divergence *divergenceDetector,
+) *checkpointer {
+	c := &checkpointer{
+		environment: env, fileSystem: fileSystem, directory: directory, machine: machine, loader: loader,
+		divergence: divergence, lastFailure: "the node has restarted, or has installed a later snapshot",
+	}
+	c.logRemoval(fileSystem.RemoveAll(filepath.Join(directory, backupDirectoryName)))
+	return c
+}
+
+// findCheckpoint returns the checkpoint of an epoch, and records a use unless isProbe is set.
+func (c *checkpointer) findCheckpoint(epoch uint64, isProbe bool) (*storedCheckpoint, *request.Error) {
+	current := c.current
+	if current == nil || current.epoch != epoch {
+		reason := c.lastFailure
+		if current != nil {
+			reason = "it has the checkpoint of another backup"
+		}
+		return nil, request.NewError(request.NotFound,
+			"node %v has no checkpoint of epoch %d: %s", c.self, epoch, reason)
+	}
+	if now := c.loop.Now(); !isProbe {
+		current.idleDeadline, current.inUseUntil = now+checkpointIdleTimeout, now+checkpointUseInterval
+	}
+	return current, nil
 }
 
 func (c *checkpointer) logRemoval(err error) {
 	if err != nil {
-		c.config.Logger.Warn("cannot delete a backup checkpoint; the next start tries again", "error", err)
+		c.logger.Warn("cannot delete a backup checkpoint; the next start tries again", "error", err)
 	}
-}
-
-// selectSlot returns a random follower that can serve a backup, or else this replica.
-func (c *checkpointer) selectSlot() int {
-	storedDeployments := c.listStoredDeployments()
-	for _, slot := range c.config.Loop.Random().Perm(platform.GroupSize) {
-		peer := &c.monitor.members[slot]
-		if peer.status.GetVoter() && hasCompleteHistory(peer.status) && c.config.Loop.Now()-peer.receiveTime <= maxBackupStatusAge &&
-			slices.Equal(peer.status.StoredDeployments, storedDeployments) {
-			return slot
-		}
-	}
-	return c.config.Self.Slot
 }
 
 // handleCut is called between the entry at index and next, which cuts. A cut that is replayed long after its
 // time has no backup waiting for it.
-func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry) {
+func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry, retentionMicros int64) {
 	cut := next.BackupCut
 	c.discardCheckpoint(fmt.Sprintf("the backup of epoch %d has replaced it", cut.Epoch))
-	switch age := c.config.Loop.WallTime().Sub(time.UnixMicro(next.Time)); {
-	case int(cut.Slot) != c.config.Self.Slot:
+	switch age := c.loop.WallTime().Sub(time.UnixMicro(next.Time)); {
+	case int(cut.Slot) != c.self.Slot:
 		c.lastFailure = fmt.Sprintf("the node in slot %d has the checkpoint of epoch %d", cut.Slot, cut.Epoch)
 	case age > checkpointIdleTimeout:
 		c.lastFailure = fmt.Sprintf("by the node's clock, the cut was %v old when it was applied", age.Round(time.Second))
 	default:
-		now := c.config.Loop.Now()
-		c.current = &checkpoint{
-			epoch: cut.Epoch, index: index, description: c.describeState(), startTime: now, idleDeadline: now + checkpointIdleTimeout,
-			directory: filepath.Join(c.config.Directory, backupDirectoryName, fmt.Sprint(cut.Epoch)),
+		now := c.loop.Now()
+		c.current = &storedCheckpoint{
+			epoch: cut.Epoch, index: index, description: c.machine.describeCheckpoint(),
+			startTime: now, idleDeadline: now + checkpointIdleTimeout,
+			directory: filepath.Join(c.directory, backupDirectoryName, fmt.Sprint(cut.Epoch)),
 		}
-		c.config.Logger.Info("writing backup checkpoint", "epoch", cut.Epoch, "index", index)
+		c.current.description.Retention = retentionMicros
+		c.logger.Info("writing backup checkpoint", "epoch", cut.Epoch, "index", index)
 		c.writeFiles(c.current)
 	}
 }
 
-func (r *Replica) describeState() *reprisev1.Checkpoint {
-	state := r.state
-	description := &reprisev1.Checkpoint{
-		FormatVersion: state.GetFormatVersion(), TimeMicros: state.GetTime(), StateHash: state.GetHash(),
-		OpenTransactionCount: uint64(state.GetUsage().OpenTransactionCount), RetentionMicros: r.GetConfiguration().GetRetention(),
-	}
-	description.HistorySequence, description.HistoryHash = state.GetHistoryPosition()
-	for group := range r.config.GroupCount {
-		stream := state.GetStream(group)
-		description.Streams = append(description.Streams,
-			&reprisev1.StreamPosition{LastSent: stream.LastSent, LastAcknowledged: stream.LastAcknowledged, LastReceived: stream.LastReceived})
-	}
-	return description
-}
-
 // writeFiles lists the files once both the data checkpoint and the memory dump have ended.
-func (c *checkpointer) writeFiles(target *checkpoint) {
-	var failure error
-	remainingCount := 2
-	finishPart := func(err error) {
-		failure = errors.Join(failure, err)
-		remainingCount--
-		if remainingCount == 0 {
-			c.listFiles(target, failure)
-		}
-	}
-	frozen, required := c.state.Freeze(), map[executables.Digest]bool{}
+func (c *checkpointer) writeFiles(target *storedCheckpoint) {
+	finishPart := joinCompletions(2, func(err error) { c.listFiles(target, err) })
+	frozen, required := c.machine.state.Freeze(), map[executables.Digest]bool{}
 	var digests []executables.Digest
-	for _, deployment := range c.getDeployments() {
+	for _, deployment := range c.machine.getDeployments() {
 		// A deployment that was only staged may be stored nowhere.
 		digest := executables.Digest(deployment.Digest)
 		digests, required[digest] = append(digests, digest), deployment.Activation != 0
 	}
-	c.data.Checkpoint(filepath.Join(target.directory, checkpointDirectoryName), finishPart)
-	c.config.Loop.Submit(platform.QueueSnapshot, func() func() {
-		err := c.config.FileSystem.MakeDirectories(filepath.Join(target.directory, executables.Subdirectory))
+	c.machine.data.Checkpoint(filepath.Join(target.directory, checkpointDirectoryName), finishPart)
+	c.loop.Submit(platform.QueueSnapshot, func() func() {
+		err := c.fileSystem.MakeDirectories(filepath.Join(target.directory, executables.Subdirectory))
 		for _, digest := range digests {
 			path := executables.GetRelativePath(digest)
-			if linkErr := c.config.FileSystem.Link(filepath.Join(c.config.Directory, path), filepath.Join(target.directory, path)); required[digest] {
+			linkErr := c.fileSystem.Link(filepath.Join(c.directory, path), filepath.Join(target.directory, path))
+			if required[digest] {
 				err = errors.Join(err, linkErr)
 			}
 		}
 		if err == nil {
-			err = c.dumpMemory(frozen, filepath.Join(target.directory, memoryFileName))
+			err = c.loader.dumpMemory(frozen, target.directory)
 		}
 		return func() {
 			frozen.Release()
@@ -148,12 +162,12 @@ func (c *checkpointer) writeFiles(target *checkpoint) {
 	})
 }
 
-func (c *checkpointer) listFiles(target *checkpoint, err error) {
-	c.config.Loop.Submit(platform.QueueMaintenance, func() func() {
-		var files [3][]*reprisev1.CheckpointFile
+func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
+	c.loop.Submit(platform.QueueMaintenance, func() func() {
+		var files [3][]CheckpointFile
 		for i, subdirectory := range [...]string{"", checkpointDirectoryName, executables.Subdirectory} {
 			if err == nil {
-				files[i], err = listRegularFiles(c.config.FileSystem, target.directory, subdirectory)
+				files[i], err = listRegularFiles(c.fileSystem, target.directory, subdirectory)
 			}
 		}
 		return func() {
@@ -168,7 +182,7 @@ func (c *checkpointer) listFiles(target *checkpoint, err error) {
 	})
 }
 
-func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory string) (files []*reprisev1.CheckpointFile, err error) {
+func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory string) (files []CheckpointFile, err error) {
 	entries, err := fileSystem.List(filepath.Join(directory, subdirectory))
 	if err != nil {
 		return nil, err
@@ -187,22 +201,22 @@ func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory st
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, &reprisev1.CheckpointFile{Path: path, Size: size})
+		files = append(files, CheckpointFile{Path: path, Size: size})
 	}
 	return files, nil
 }
 
 // handleTick confirms the checkpoint, and enforces its time limits.
 func (c *checkpointer) handleTick() {
-	switch current, now := c.current, c.config.Loop.Now(); {
+	switch current, now := c.current, c.loop.Now(); {
 	case current == nil:
-	case c.monitor.isDiverged:
+	case c.divergence.isDiverged:
 		c.discardCheckpoint("the node's state differs from the majority's")
 	case now >= current.idleDeadline:
 		c.discardCheckpoint(fmt.Sprintf("it was not used for %v", checkpointIdleTimeout))
 	case now-current.startTime >= maxCheckpointAge:
 		c.discardCheckpoint(fmt.Sprintf("it has reached the age limit of %v", maxCheckpointAge))
-	case current.isConfirmed || c.monitor.isConfirmedAt(current.index+1):
+	case current.isConfirmed || c.divergence.isConfirmedAt(current.index+1):
 		current.isConfirmed = true
 	case now-current.startTime >= checkpointConfirmationTimeout:
 		c.discardCheckpoint(fmt.Sprintf("no peer has confirmed its state hash within %v", checkpointConfirmationTimeout))
@@ -213,16 +227,16 @@ func (c *checkpointer) handleTick() {
 func (c *checkpointer) discardCheckpoint(reason string) {
 	if discarded := c.current; discarded != nil {
 		c.current, c.lastFailure = nil, reason
-		c.config.Logger.Info("deleting backup checkpoint", "epoch", discarded.epoch, "reason", reason)
+		c.logger.Info("deleting backup checkpoint", "epoch", discarded.epoch, "reason", reason)
 		if discarded.isWritten {
 			c.removeFiles(discarded)
 		}
 	}
 }
 
-func (c *checkpointer) removeFiles(discarded *checkpoint) {
-	c.config.Loop.Submit(platform.QueueMaintenance, func() func() {
-		err := c.config.FileSystem.RemoveAll(discarded.directory)
+func (c *checkpointer) removeFiles(discarded *storedCheckpoint) {
+	c.loop.Submit(platform.QueueMaintenance, func() func() {
+		err := c.fileSystem.RemoveAll(discarded.directory)
 		return func() { c.logRemoval(err) }
 	})
 }

@@ -2,137 +2,133 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
-	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
+// configurationManager counts the votes on the group's configuration, passes the settings in effect to the Leader and
+// the history, and hands leadership over if this node's topology file is unsuitable.
+type configurationManager struct {
+	environment
+	machine    *stateMachine
+	history    *history.Store
+	statuses   *peerStatuses
+	leadership *leadership
+
+	votes    configurationVotes
+	handover configurationHandover
+}
+
+// configurationHandover is the progress of a leader that hands over to a peer whose file is in effect.
+type configurationHandover struct {
+	// leader is the Leader to which the other fields refer.
+	leader *leader.Leader
+	// lastSuitableTime is when leader last had no cause to hand over.
+	lastSuitableTime time.Duration
+	// cause is nil until the handover begins. It is then final for the term, because DrainFetches is.
+	cause     error
+	isDrained bool
+}
+
+// newConfigurationManager must be followed by setFile.
+func newConfigurationManager(
+	env environment, machine *stateMachine, store *history.Store, statuses *peerStatuses, leadership *leadership,
+) *configurationManager {
+	return &configurationManager{
+		environment: env, machine: machine, history: store, statuses: statuses, leadership: leadership,
+	}
+}
+
 // newFileConfiguration returns the parts of a topology file that affect results. The other settings only decide when
-// a node works and when it refuses a write that may be repeated.
+// a node works and when it refuses a write that may be repeated. settings must include the defaults.
 func newFileConfiguration(
 	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings,
 ) *enginepb.Configuration {
 	return &enginepb.Configuration{
 		Endpoints:          endpoints,
-		Retention:          cmp.Or(settings.Retention.GetMicroseconds(), history.DefaultRetention.Microseconds()),
-		AttestationTimeout: cmp.Or(settings.AttestationTimeout.GetMicroseconds(), DefaultAttestationTimeout.Microseconds()),
+		Retention:          settings.Retention.GetMicroseconds(),
+		AttestationTimeout: settings.AttestationTimeout.GetMicroseconds(),
 	}
 }
 
-// SetFileConfiguration takes the endpoints and the replicated settings of a reloaded file. They take effect once a
-// majority of the group has them.
-func (r *Replica) SetFileConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) {
-	r.prepareConfigurationHandover() // A difference begins now, not at the last tick.
-	votes := &r.configurationVotes
-	votes.file = newDigestedConfiguration(newFileConfiguration(topology.DeclareEndpoints(endpoints), settings))
-	votes.inlineSecretsHash = topology.HashInlineSecrets(endpoints)
-	r.updateConfiguration()
-	// Nodes that are reloaded together must not take themselves for a minority until the next regular status.
-	for slot := range platform.GroupSize {
-		if slot != r.config.Self.Slot && !r.stopped {
-			r.monitor.sendStatus(slot)
-		}
-	}
+// setFile replaces this node's vote.
+func (c *configurationManager) setFile(
+	endpoints []*enginepb.EndpointDeclaration, settings topology.Settings, inlineSecretsHash uint32,
+) {
+	c.prepareHandover() // A difference begins now, not at the last tick.
+	c.votes.file = newDigestedConfiguration(newFileConfiguration(endpoints, settings))
+	c.votes.inlineSecretsHash = inlineSecretsHash
 }
 
 // updateConfiguration counts the votes. It runs at each tick, and before a new leader's first entry.
-func (r *Replica) updateConfiguration() {
-	var statuses []*peerpb.Status
-	for slot := range platform.GroupSize {
-		if status := r.monitor.getStatus(slot); status != nil {
-			statuses = append(statuses, status)
-		}
+func (c *configurationManager) updateConfiguration() {
+	c.votes.countVotes(c.statuses.listStatuses())
+	if serving := c.leadership.leader; serving != nil && c.votes.agreed.content != nil {
+		serving.SetConfiguration(c.votes.agreed.content)
 	}
-	votes := &r.configurationVotes
-	votes.countVotes(statuses)
-	if r.leader != nil && votes.agreed.content != nil {
-		r.leader.SetConfiguration(votes.agreed.content)
-	}
-	r.followConfiguration()
-	r.prepareConfigurationHandover()
+	c.propagateSettings()
+	c.prepareHandover()
 }
 
-// configurationHandover is the progress of a leader that gives way to a peer with a better file.
-type configurationHandover struct {
-	// leader is the one to which the other fields refer.
-	leader *leader.Leader
-	// lastSuitableTime is when it last had no reason to give way.
-	lastSuitableTime time.Duration
-	// reason is final for the term, because DrainFetches is.
-	reason    string
-	isDrained bool
-}
-
-// prepareConfigurationHandover logs the replies to claimed requests, which a change of leader would turn into unknown
-// outcomes. It first waits for one status interval, in which peers that are reloaded with the leader report their files.
-func (r *Replica) prepareConfigurationHandover() {
-	handover, now := &r.configurationHandover, r.config.Loop.Now()
-	reason := r.configurationVotes.findReasonNotToLead()
-	if r.leader == nil || handover.leader != r.leader || (reason == "" && handover.reason == "") {
-		*handover = configurationHandover{leader: r.leader, lastSuitableTime: now}
+// prepareHandover logs the replies to claimed requests, which a change of leader would turn into unknown outcomes.
+// It first waits for one status interval, in which peers that are reloaded with the leader report their files.
+func (c *configurationManager) prepareHandover() {
+	handover, serving, now := &c.handover, c.leadership.leader, c.loop.Now()
+	cause := c.votes.checkEligibility()
+	if serving == nil || handover.leader != serving || (cause == nil && handover.cause == nil) {
+		*handover = configurationHandover{leader: serving, lastSuitableTime: now}
 		return
 	}
 	if now-handover.lastSuitableTime >= statusInterval {
-		handover.reason, handover.isDrained = cmp.Or(handover.reason, reason), r.leader.DrainFetches()
+		handover.cause, handover.isDrained = cmp.Or(handover.cause, cause), serving.DrainFetches()
 	}
 }
 
-// findConfigurationReason returns why this node's file keeps it from leading, or "".
-func (r *Replica) findConfigurationReason() string {
+// checkEligibility returns an error if this node's file keeps it from leading.
+func (c *configurationManager) checkEligibility() error {
 	switch {
-	case r.leader == nil:
-		return r.configurationVotes.findReasonNotToLead()
-	case r.configurationHandover.isDrained:
-		return r.configurationHandover.reason
+	case c.leadership.leader == nil:
+		return c.votes.checkEligibility()
+	case c.handover.isDrained:
+		return c.handover.cause
 	}
-	return ""
+	return nil
 }
 
-// followConfiguration passes on the settings in effect. It must follow each change of the state before the history
-// learns of that change, which would otherwise expire results by an outdated retention.
-func (r *Replica) followConfiguration() {
-	if r.state == nil {
+// propagateSettings passes on the settings in effect. It must follow each change of the state before the history
+// learns of that change.
+func (c *configurationManager) propagateSettings() {
+	state := c.machine.state
+	if state == nil {
 		return
 	}
-	votes := &r.configurationVotes
-	votes.setReplicated(r.state.GetConfiguration(), r.state.GetFormatVersion() >= formatversion.Configuration)
+	c.votes.setReplicated(state.GetConfiguration(), state.GetFormatVersion() >= formatversion.Configuration)
 	retention := history.UnlimitedRetention
-	if effective := votes.getEffective().content; effective != nil {
+	if effective := c.votes.getEffective().content; effective != nil {
 		retention = time.Duration(effective.Retention) * time.Microsecond
 	}
-	r.history.LimitExpiryTime(r.state.GetDeduplicationTimeLimit())
-	r.history.SetRetention(retention, r.state.GetTime())
-	if r.leader != nil {
-		r.leader.GetAttestationCollector().SetAttestationTimeout(r.getAttestationTimeout())
+	c.history.LimitExpiryTime(state.GetDeduplicationTimeLimit())
+	c.history.SetRetention(retention, state.GetTime())
+	if serving := c.leadership.leader; serving != nil {
+		serving.GetAttestationCollector().SetAttestationTimeout(c.getAttestationTimeout())
 	}
 }
 
-func (r *Replica) getAttestationTimeout() time.Duration {
-	votes := &r.configurationVotes
-	if effective := votes.getEffective().content; effective != nil {
+func (c *configurationManager) getAttestationTimeout() time.Duration {
+	if effective := c.votes.getEffective().content; effective != nil {
 		return time.Duration(effective.AttestationTimeout) * time.Microsecond
 	}
 	// One file alone may prolong the wait, but not shorten it.
-	return max(time.Duration(votes.file.content.AttestationTimeout)*time.Microsecond, DefaultAttestationTimeout)
+	fileTimeout := time.Duration(c.votes.file.content.AttestationTimeout) * time.Microsecond
+	return max(fileTimeout, topology.DefaultAttestationTimeout)
 }
 
-// GetConfiguration returns the configuration in effect, or that of the node's file if the group has none. The caller
-// must not modify it.
-func (r *Replica) GetConfiguration() *enginepb.Configuration {
-	return cmp.Or(r.configurationVotes.getEffective().content, r.configurationVotes.file.content)
-}
-
-// GetConfigurationHash identifies the replicated configuration. It is empty if the group has none.
-func (r *Replica) GetConfigurationHash() string {
-	if replicated := r.configurationVotes.replicated; replicated.content != nil {
-		return fmt.Sprintf("%016x", replicated.digest)
-	}
-	return ""
+// getConfiguration returns the configuration in effect, or that of the node's file if the group has none.
+func (c *configurationManager) getConfiguration() *enginepb.Configuration {
+	return cmp.Or(c.votes.getEffective().content, c.votes.file.content)
 }

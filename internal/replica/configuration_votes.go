@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -95,17 +96,17 @@ func (v *configurationVotes) getEffective() digestedConfiguration {
 	return v.agreed
 }
 
-// describeDifference returns why this node's file is not in effect, or "".
-func (v *configurationVotes) describeDifference() string {
+// checkFileInEffect returns an error if this node's file is not in effect.
+func (v *configurationVotes) checkFileInEffect() error {
 	effective := v.getEffective()
 	switch {
 	case effective.content == nil && v.isReplicating:
-		return "no majority of the group has the same endpoints and settings in its topology files; " +
-			"until then, fetches wait and no result expires"
+		return errors.New("no majority of the group has the same endpoints and settings in its topology files; " +
+			"until then, fetches wait and no result expires")
 	case effective.content == nil || effective.digest == v.file.digest:
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("the topology file differs from the group's configuration in %s; "+
+	return fmt.Errorf("the topology file differs from the group's configuration in %s; "+
 		"a change takes effect once a majority of the group has loaded it",
 		strings.Join(listDifferences(v.file.content, effective.content), ", "))
 }
@@ -140,26 +141,26 @@ func findDeclaration(configuration *enginepb.Configuration, name string) *engine
 	return configuration.Endpoints[index]
 }
 
-// findReasonNotToLead returns why a peer whose file is in effect should fetch instead of this node, or "".
-func (v *configurationVotes) findReasonNotToLead() string {
+// checkEligibility returns an error if a peer whose file is in effect should fetch instead of this node.
+func (v *configurationVotes) checkEligibility() error {
 	if v.hasMinoritySecrets {
-		return "its topology file has other queries or headers than the majority's"
+		return errors.New("its topology file has other queries or headers than the majority's")
 	}
 	effective := v.getEffective()
 	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
 	if effective.content == nil || isFileAccepted || !slices.Contains(v.peerDigests, effective.digest) {
-		return ""
+		return nil
 	}
 	if !v.isReplicating {
 		// Under this format version a leader fetches by its own file.
-		return "its topology file differs from the majority's"
+		return errors.New("its topology file differs from the majority's")
 	}
 	for _, declaration := range effective.content.Endpoints {
 		if !hasSecrets(findDeclaration(v.file.content, declaration.Name), declaration) {
-			return fmt.Sprintf("its topology file lacks the credentials of endpoint %q", declaration.Name)
+			return fmt.Errorf("its topology file lacks the credentials of endpoint %q", declaration.Name)
 		}
 	}
-	return ""
+	return nil
 }
 
 // hasSecrets reports whether local, which may be nil, has each secret that declaration needs, for the same server.

@@ -1,7 +1,9 @@
 package replica
 
 // RequestEntry makes the Leader propose an entry at its next flush.
-func (r *Replica) RequestEntry() { r.leader.RaiseFormatVersion(r.GetFormatVersion(), func(bool) {}) }
+func (r *Replica) RequestEntry() {
+	r.leadership.leader.RaiseFormatVersion(r.machine.getFormatVersion(), func(bool) {})
+}
 
 // StopWithError stops the replica as a failed read of the data store does.
 func (r *Replica) StopWithError(cause error) { r.stopForReplacement(cause) }

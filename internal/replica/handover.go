@@ -50,7 +50,11 @@ func (d machineDelays) isSlower(other machineDelays) bool {
 // handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
 // its group, whereas a majority outruns such a follower.
 type handoverPolicy struct {
-	*Replica
+	environment
+	consensus  handoverConsensus
+	statuses   *peerStatuses
+	leadership *leadership
+
 	stealPercent uint32
 	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
 	isStealMeasured bool
@@ -58,11 +62,20 @@ type handoverPolicy struct {
 	lastAdequateTime, lastOfferTime time.Duration
 }
 
-func (h *handoverPolicy) attachReplica(r *Replica) { h.Replica = r }
+// handoverConsensus is the part of consensus.Node that handoverPolicy uses.
+type handoverConsensus interface {
+	GetWriteDurations() (shortest, latest time.Duration)
+	OfferLeadership(slot int) bool
+}
 
-// SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
-func (r *Replica) SetStealPercent(percent uint32) {
-	r.handover.stealPercent, r.handover.isStealMeasured = percent, true
+func newHandoverPolicy(
+	env environment, node handoverConsensus, statuses *peerStatuses, leadership *leadership,
+) *handoverPolicy {
+	return &handoverPolicy{environment: env, consensus: node, statuses: statuses, leadership: leadership}
+}
+
+func (h *handoverPolicy) setStealPercent(percent uint32) {
+	h.stealPercent, h.isStealMeasured = percent, true
 }
 
 func (h *handoverPolicy) getOwnDelays() machineDelays {
@@ -82,23 +95,25 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 }
 
 func (h *handoverPolicy) handleTick() {
-	now, own := h.config.Loop.Now(), h.getOwnDelays()
+	now, own := h.loop.Now(), h.getOwnDelays()
 	peers := h.listFasterPeers(own)
-	if len(peers) == 0 || !h.IsServing() {
+	if len(peers) == 0 || !h.leadership.isServing() {
 		h.lastAdequateTime = now
 		return
 	}
 	// A handover would turn claimed requests, and their replies that are not yet in the log, into unknown outcomes.
-	if now-h.lastAdequateTime < minSlowerPeriod || now-max(h.leadership.electedTime, h.lastOfferTime) < minOfferInterval ||
-		h.leader.HasClaimedFetchWithin(minOfferInterval) {
+	if now-h.lastAdequateTime < minSlowerPeriod ||
+		now-max(h.leadership.electedTime, h.lastOfferTime) < minOfferInterval ||
+		h.leadership.leader.HasClaimedFetchWithin(minOfferInterval) {
 		return
 	}
 	h.lastOfferTime = now
 	// A peer whose disk is stalled or full still reports its earlier writes, but cannot lead.
 	for _, peer := range peers {
 		if h.consensus.OfferLeadership(peer.slot) {
-			h.config.Logger.Info("offering leadership to a node on a faster machine", "steal_percent", own.stealPercent,
-				"write_duration", own.shortestWriteDuration, "to_slot", peer.slot, "to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
+			h.logger.Info("offering leadership to a node on a faster machine", "steal_percent", own.stealPercent,
+				"write_duration", own.shortestWriteDuration, "to_slot", peer.slot,
+				"to_steal_percent", peer.stealPercent, "to_write_duration", peer.latestWriteDuration)
 			return
 		}
 	}
@@ -112,7 +127,7 @@ type peerDelays struct {
 // listFasterPeers returns the peers that are faster in one respect and slower in none, in ascending order of steal time.
 func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
-		status := h.monitor.getStatus(slot)
+		status := h.statuses.getStatus(slot)
 		if status == nil || !status.Voter || !status.HistoryComplete {
 			continue
 		}

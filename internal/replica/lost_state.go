@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
 )
 
 // receiptProbeInterval is the time between the probes of a group that has not reported its receipts.
@@ -19,7 +20,12 @@ const receiptProbeInterval = time.Second
 // once it is committed, so a leader that is current has at least that many. Two nodes must say otherwise, because
 // one may be damaged. An acknowledgment suffices alone, since a peer of its sender has confirmed it.
 type lostStateDetector struct {
-	*Replica
+	environment
+	machine    *stateMachine
+	peers      *peers.Directory
+	alarms     *alarmSet
+	leadership *leadership
+
 	// receivedCounts and hasReported are indexed by group.
 	receivedCounts [][platform.GroupSize]uint64
 	hasReported    []bool
@@ -27,25 +33,30 @@ type lostStateDetector struct {
 	isConfirming   bool
 }
 
-func (d *lostStateDetector) attachReplica(r *Replica) {
-	d.Replica, d.hasReported = r, make([]bool, r.config.GroupCount)
-	d.receivedCounts = make([][platform.GroupSize]uint64, r.config.GroupCount)
+func newLostStateDetector(
+	env environment, groupCount int, machine *stateMachine, directory *peers.Directory, alarms *alarmSet,
+	leadership *leadership,
+) *lostStateDetector {
+	return &lostStateDetector{
+		environment: env, machine: machine, peers: directory, alarms: alarms, leadership: leadership,
+		receivedCounts: make([][platform.GroupSize]uint64, groupCount), hasReported: make([]bool, groupCount),
+	}
 }
 
 // newProbeReply tells a node of group who leads this group, and what this group has received from it.
-func (d *lostStateDetector) newProbeReply(group int) *peerpb.Frame {
-	if d.state == nil || d.stopped || d.monitor.isDiverged {
+func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerpb.Frame {
+	if d.machine.state == nil || !isStateTrusted {
 		return &peerpb.Frame{}
 	}
-	return &peerpb.Frame{ReceivedSequence: new(d.state.GetStream(group).LastReceived)}
+	return &peerpb.Frame{ReceivedSequence: new(d.machine.state.GetStream(group).LastReceived)}
 }
 
 // handleTick repeats a new leader's probes of the groups that it has never written to, until they have answered.
 func (d *lostStateDetector) handleTick() {
-	if now := d.config.Loop.Now(); d.leader != nil && now >= d.nextProbeTime {
+	if now := d.loop.Now(); d.leadership.leader != nil && now >= d.nextProbeTime {
 		d.nextProbeTime = now + receiptProbeInterval
 		for group, hasReported := range d.hasReported {
-			if !hasReported && d.state.GetStream(group).LastSent == 0 {
+			if !hasReported && d.machine.state.GetStream(group).LastSent == 0 {
 				d.peers.Probe(group)
 			}
 		}
@@ -54,13 +65,13 @@ func (d *lostStateDetector) handleTick() {
 
 func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Frame) {
 	group := from.Group
-	if d.leader == nil || group == d.config.Self.Group {
+	if d.leadership.leader == nil || group == d.self.Group {
 		return
 	}
 	if frame.ReceivedSequence != nil {
 		d.receivedCounts[group][from.Slot] = *frame.ReceivedSequence
 	}
-	lastSent := d.state.GetStream(group).LastSent
+	lastSent := d.machine.state.GetStream(group).LastSent
 	if max(frame.GetReceivedSequence(), frame.AcknowledgedSequence) <= lastSent {
 		d.hasReported[group] = d.hasReported[group] || frame.ReceivedSequence != nil
 		return
@@ -73,14 +84,15 @@ func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Fra
 	}
 	// A leader that was deposed without knowing it gets such reports too.
 	d.isConfirming = true
-	d.consensus.ReadIndex(func(err error) {
+	d.leadership.consensus.ReadIndex(func(err error) {
 		d.isConfirming = false
-		if sentCount := d.state.GetStream(group).LastSent; err == nil && sentCount < receivedCount {
-			d.raiseAlarm(alarmLostState, permanent, fmt.Sprintf(
-				"group %d has lost committed state and does not serve: it has sent %d chunks to group %d, which has received %d; "+
-					"restart its nodes with their original disks, or restore the cluster from a backup",
-				d.config.Self.Group, sentCount, group, receivedCount))
-			d.stopLeading()
+		if sentCount := d.machine.state.GetStream(group).LastSent; err == nil && sentCount < receivedCount {
+			d.alarms.raiseAlarm(alarmLostState, permanentAlarmDuration, fmt.Sprintf(
+				"group %d has lost committed state and does not serve: it has sent %d chunks to group %d, "+
+					"which has received %d; restart its nodes with their original disks, "+
+					"or restore the cluster from a backup",
+				d.self.Group, sentCount, group, receivedCount))
+			d.leadership.stopLeading()
 		}
 	})
 }

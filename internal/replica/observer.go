@@ -19,12 +19,12 @@ type Observer interface {
 	ObserveApplied(index uint64)
 }
 
-// getLeaderLog returns the log to which the Leader proposes.
-func (r *Replica) getLeaderLog() leader.Log {
-	if r.config.Observer == nil {
-		return r.consensus
+// newObservedLog returns log itself if observer is nil.
+func newObservedLog(log leader.Log, observer Observer) leader.Log {
+	if observer == nil {
+		return log
 	}
-	return observedLog{r.consensus, r.config.Observer}
+	return observedLog{log, observer}
 }
 
 type observedLog struct {

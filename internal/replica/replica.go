@@ -1,13 +1,15 @@
 // Package replica assembles one member of a group: consensus, the state machine, the stores, replay and,
 // while it leads, the leader's work. It runs on a platform.Loop and does I/O only through package
 // platform, so a node and the simulator run the same code.
+//
+// Replica constructs the components and calls them in a fixed order: for each frame (Receive), entry (Apply), tick
+// (handleTick) and batch of events (Flush). A component knows only the arguments of its constructor. Requests enter
+// through the services, whose answers package replicaapi converts to API messages.
 package replica
 
 import (
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -17,125 +19,76 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/kv"
-	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/history"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
-	"github.com/gendry-freight/reprise/internal/topology"
+	"github.com/gendry-freight/reprise/internal/replica/read"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// The defaults of topology.Settings.
-const (
-	DefaultAttestationTimeout  = 50 * time.Millisecond
-	DefaultBatchInterval       = 6 * time.Millisecond
-	DefaultMaxOpenTransactions = 10_000_000
-	DefaultMaxBacklog          = 16_384
-	DefaultMaxOutboxBytes      = 32 << 20
-)
-
-// Config is the environment of a replica.
-type Config struct {
-	ClusterID  string
-	Self       platform.NodeID
-	GroupCount int
-	// Settings, Endpoints and InlineSecretsHash are those of the node's topology file.
-	Settings          topology.Settings
-	Endpoints         []*enginepb.EndpointDeclaration
-	InlineSecretsHash uint32
-	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
-	// once it has verified that.
-	StoreShardMap func() error
-	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
-	ListTopologyConflicts func() []topology.Conflict
-
-	Loop     platform.Loop
-	Network  platform.Network
-	Executor platform.Executor
-	Fetcher  platform.Fetcher
-	Logger   *slog.Logger
-	// FlushNetwork, unless nil, writes the messages that Network has queued.
-	FlushNetwork func()
-	// Observer is nil outside the simulator.
-	Observer Observer
-	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.
-	AddressHashBits int
-	// InitialFormatVersion, unless zero, limits the format version at which a new group starts. Tests of upgrades set it.
-	InitialFormatVersion uint32
-	// Statistics may be nil.
-	Statistics *Statistics
-
-	FileSystem platform.FileSystem
-	Directory  string
-	Engine     kv.Engine
-	// PaceSnapshot, unless nil, wraps the destination of each memory dump.
-	PaceSnapshot func(io.Writer) io.Writer
-	// SegmentBytes is the size of a log segment. Zero selects the default.
-	SegmentBytes int64
-	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.
-	MarkerFileSystem   platform.FileSystem
-	MarkerPath, BootID string
-}
-
-// Replica is confined to its loop, except for Close. Every done callback runs on the loop, unless the
-// loop stops first.
+// Replica is confined to its loop, except for Close, and so are its services. Every done callback runs on the loop,
+// unless the loop stops first. Only consensus calls the methods of consensus.Application.
 type Replica struct {
+	Transactions *TransactionService
+	Outcomes     *OutcomeService
+	Reads        *ReadService
+	Deployments  *DeploymentService
+	Backups      *BackupService
+	Restores     *RestoreService
+	Upgrades     *UpgradeService
+	Inspection   *InspectionService
+
 	config Config
-	// stopped is set once the loop has been told to restart.
-	stopped bool
-
-	consensus   *consensus.Node
-	transfer    *transfer.Service
-	history     *history.Store
-	executables *executables.Store
-	peers       *peers.Directory
-	clock       *groupclock.Clock
-
-	// state and data are nil until the first snapshot is loaded.
-	state *engine.State
-	data  *datastore.Store
-	// openData lists the data stores that Close must shut down.
-	openData     *dataRegistry
-	appliedIndex uint64
-	// stagingCount counts the executables that are being stored but are not yet registered. cleanedRevision is
-	// the deployment revision for which the unused executables were last deleted.
-	stagingCount    int
-	cleanedRevision uint64
+	// isStopped is set once the loop has been told to restart.
+	isStopped bool
 	// entry is reused for each log entry.
-	entry enginepb.Entry
+	entry        enginepb.Entry
+	appliedIndex uint64
+	// appliedHash is the state hash that this replica confirms to the leader.
+	appliedHash peerpb.StateHash
 	// hasUnflushedEntries is set when entries were applied after the components were last flushed.
 	hasUnflushedEntries bool
 
-	// leader is nil unless this replica leads in leaderTerm.
-	leader     *leader.Leader
-	leaderTerm uint64
-	leadership leadershipState
+	consensus       *consensus.Node
+	transfer        *transfer.Service
+	history         *history.Store
+	executables     *executables.Store
+	peers           *peers.Directory
+	clock           *groupclock.Clock
+	replayTasks     *taskqueue.Queue
+	replayer        *attestation.Replayer
+	readCoordinator *read.Coordinator
 
-	shardMap           *keyspace.ShardMap
-	shardMapVotes      shardMapVotes
-	isShardMapVerified bool
-	// shardMapRefusal, unless empty, says why the group serves no request.
-	shardMapRefusal       string
-	configurationVotes    configurationVotes
-	configurationHandover configurationHandover
-
-	monitor   groupMonitor
-	handover  handoverPolicy
-	replayer  replayer
-	lostState lostStateDetector
-	reads     readCoordinator
-	backups   checkpointer
-	watchers  watcherSet
-	alarms    alarmSet
+	machine       *stateMachine
+	loader        *stateLoader
+	alarms        *alarmSet
+	watchers      watcherSet
+	statuses      *peerStatuses
+	shardMap      *shardMapGuard
+	leadership    *leadership
+	divergence    *divergenceDetector
+	confirmation  *snapshotConfirmation
+	replicator    *executableReplicator
+	configuration *configurationManager
+	handover      *handoverPolicy
+	lostState     *lostStateDetector
+	checkpoints   *checkpointer
 }
 
 // Open starts a replica from its directory. It is called on the loop.
 func Open(config Config) (*Replica, error) {
-	r := &Replica{config: config, clock: groupclock.New(config.Loop), openData: &dataRegistry{}}
-	r.transfer = transfer.New(transfer.Config{Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Directory: config.Directory})
+	config.Settings = config.Settings.ApplyDefaults()
+	env := environment{config.Self, config.Loop, config.Logger}
+	r := &Replica{
+		config: config, clock: groupclock.New(config.Loop), machine: &stateMachine{}, loader: newStateLoader(config),
+		alarms: newAlarmSet(env), watchers: watcherSet{}, statuses: newPeerStatuses(env),
+	}
+	r.transfer = transfer.New(transfer.Config{
+		Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Directory: config.Directory,
+	})
 	r.executables = executables.New(executables.Config{
 		Loop: config.Loop, FileSystem: config.FileSystem, Directory: config.Directory,
 		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
@@ -143,66 +96,149 @@ func Open(config Config) (*Replica, error) {
 	r.peers = peers.New(config.Self, config.GroupCount, config.Network, func(payload []byte) {
 		config.Loop.After(0, func() { r.receiveFrame(config.Self, payload) })
 	})
-	r.shardMap = keyspace.NewInitialShardMap(config.GroupCount)
-	r.shardMapVotes = newShardMapVotes(config.Self.Group, r.shardMap)
-	r.configurationVotes.file = newDigestedConfiguration(newFileConfiguration(config.Endpoints, config.Settings))
-	r.configurationVotes.inlineSecretsHash = config.InlineSecretsHash
-	r.replayer.attachReplica(r)
-	r.reads.attachReplica(r)
-	r.lostState.attachReplica(r)
-	r.handover.attachReplica(r)
+	if err := r.openConsensus(); err != nil {
+		return nil, err
+	}
+	// The shard map is checked first, so that a wrong topology leaves the history untouched.
+	err := r.checkStoredLog()
+	if err == nil {
+		err = r.openHistory()
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.consensus.Close())
+	}
+	r.createComponents(env)
+	r.createServices(env)
+	config.Loop.After(0, r.handleTick)
+	return r, nil
+}
 
-	var err error
+func (r *Replica) openConsensus() (err error) {
+	config := &r.config
 	r.consensus, err = consensus.Open(consensus.Config{
 		ClusterID: config.ClusterID, Self: config.Self, Loop: config.Loop, Network: config.Network,
 		FileSystem: config.FileSystem, Directory: config.Directory,
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
-		Transfer: r.transfer, Application: application{r}, Logger: config.Logger,
-		ExpectsProposal:  func() bool { return r.leader != nil && r.leader.CanDeferCommitIndex() },
+		Transfer: r.transfer, Application: r, Logger: config.Logger,
+		ExpectsProposal:  func() bool { return r.IsLeading() && r.leadership.leader.CanDeferCommitIndex() },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})
-	if err != nil {
-		return nil, err
+	return err
+}
+
+// checkStoredLog compares the topology with the IDs and keys in the log of a directory that has no record of its
+// shard map. It precedes Apply, whose results under a wrong map would contradict the stored history.
+func (r *Replica) checkStoredLog() error {
+	if r.config.StoreShardMap == nil {
+		return nil
 	}
-	if config.StoreShardMap == nil {
-		r.markShardMapVerified()
-	} else if err := r.checkStoredLog(); err != nil {
-		return nil, errors.Join(err, r.consensus.Close())
-	}
-	r.history, err = history.Open(history.Config{
-		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Engine: config.Engine,
-		Directory: filepath.Join(config.Directory, history.Subdirectory), Retention: history.UnlimitedRetention,
-		Logger: config.Logger, OnCorruption: r.stopForReplacement,
-	})
-	if err != nil {
-		if errors.Is(err, platform.ErrCorrupt) {
-			err = errors.Join(err, consensus.MarkCorrupt(config.FileSystem, config.Directory, err))
+	// Damage is left to the replay of the log, which rebuilds the replica.
+	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
+	state := engine.New(r.config.Self.Group, r.config.GroupCount)
+	for _, payload := range payloads {
+		entry := &enginepb.Entry{}
+		if err := entry.UnmarshalVTUnsafe(payload); err != nil {
+			break
 		}
-		return nil, errors.Join(err, r.consensus.Close())
+		if err := state.CheckOwnership(entry); err != nil {
+			return fmt.Errorf("%w: in the log of %s, %w", keyspace.ErrShardMapMismatch, r.config.Directory, err)
+		}
 	}
-	r.backups.attachReplica(r)
-	r.monitor.attachReplica(r)
-	return r, nil
+	return nil
 }
 
-func (r *Replica) getLeaderSettings() topology.Settings {
-	settings := r.config.Settings.ApplyDefaults()
-	settings.AttestationTimeout = topology.Duration(r.getAttestationTimeout())
-	return settings
+func (r *Replica) openHistory() (err error) {
+	config := &r.config
+	r.history, err = history.Open(history.Config{
+		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem,
+		Engine: config.Engine, Directory: filepath.Join(config.Directory, history.Subdirectory),
+		Retention: history.UnlimitedRetention, Logger: config.Logger, OnCorruption: r.stopForReplacement,
+	})
+	if errors.Is(err, platform.ErrCorrupt) {
+		err = errors.Join(err, consensus.MarkCorrupt(config.FileSystem, config.Directory, err))
+	}
+	return err
 }
 
-// stopForReplacement replaces the replica by a new one: from its peers if its data is corrupt, and from its disk otherwise.
+// createComponents passes each component only earlier ones, so their references have no cycle.
+func (r *Replica) createComponents(env environment) {
+	config, shardMap := &r.config, keyspace.NewInitialShardMap(r.config.GroupCount)
+	r.shardMap = newShardMapGuard(env, shardMap, r.machine, r.peers, config.StoreShardMap, config.ListTopologyConflicts)
+	r.leadership = newLeadership(env, r.consensus, r.history, r.shardMap, r.alarms, r.watchers)
+	r.divergence = newDivergenceDetector(env, r.statuses, r.alarms, func() {
+		r.leadership.stopLeading()
+		r.consensus.StepDown()
+	})
+	r.confirmation = newSnapshotConfirmation(r.divergence.isConfirmedAt)
+	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
+	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)
+	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)
+	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
+	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
+	r.checkpoints = newCheckpointer(env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence)
+	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
+	r.createReplayer()
+}
+
+func (r *Replica) createReplayer() {
+	r.replayTasks = r.newTaskQueue(0)
+	r.replayTasks.EnableDropping()
+	r.replayer = attestation.NewReplayer(attestation.ReplayerConfig{
+		Tasks: r.replayTasks,
+		FindTransaction: func(number uint64) *engine.Transaction {
+			if r.isStopped || r.machine.state == nil || r.divergence.hasApplyFailed() {
+				return nil
+			}
+			return r.machine.state.FindTransaction(number)
+		},
+		IsBehindLog:  func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
+		SendToLeader: func(frame *peerpb.Frame) { r.peers.SendToLeader(r.config.Self.Group, frame) },
+		ReportMismatch: func(id, description string) {
+			r.config.Statistics.recordMismatch()
+			r.alarms.raiseAlarm(alarmMismatch, eventAlarmDuration,
+				fmt.Sprintf("the replay of transaction %q differs from the log: %s", id, description))
+		},
+	})
+}
+
+func (r *Replica) createServices(env environment) {
+	r.Transactions = newTransactionService(env, r.leadership, r.machine, r.history, r.shardMap, r.config.Statistics)
+	r.Outcomes = newOutcomeService(env, r.leadership, r.machine, r.history, r.watchers)
+	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
+	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Fetcher)
+	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
+	r.Restores = newRestoreService(env, r.leadership, r.machine, r.clock, r.configuration)
+	r.Upgrades = newUpgradeService(env, r.leadership, r.machine, r.statuses)
+	r.Inspection = newInspectionService(env, r.leadership, r.machine, r.history, r.shardMap, r.replayTasks)
+}
+
+func (r *Replica) newTaskQueue(interval time.Duration) *taskqueue.Queue {
+	machine, store := r.machine, r.executables
+	return taskqueue.New(taskqueue.Config{
+		Loop: r.config.Loop, Executor: r.config.Executor, Interval: interval,
+		IsRemoved: func(deployment uint32) bool { return machine.state.GetDeployment(deployment) == nil },
+		FindExecutable: func(deployment uint32) (string, bool) {
+			return store.Find(executables.Digest(machine.state.GetDeployment(deployment).Digest))
+		},
+	})
+}
+
+// stopForReplacement replaces the replica by a new one: from its peers if cause matches platform.ErrCorrupt, and from
+// its disk otherwise.
 func (r *Replica) stopForReplacement(cause error) {
-	if r.stopped {
+	if r.isStopped {
 		return
 	}
-	r.stopped = true
+	r.isStopped = true
 	if errors.Is(cause, platform.ErrCorrupt) {
 		r.consensus.Rebuild(cause)
 	} else {
 		r.config.Loop.Restart(cause)
 	}
 }
+
+// GetNodeID returns the group and the slot of this replica.
+func (r *Replica) GetNodeID() platform.NodeID { return r.config.Self }
 
 // Receive handles a message from another node.
 func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
@@ -225,59 +261,66 @@ func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
 		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
 		return
 	}
-	if r.shardMapVotes.isForeign(frame) {
-		r.raiseAlarm(alarmShardMap, statusTimeout, fmt.Sprintf("node %v has the shard map %016x, expected that of %v",
-			from, frame.GetShardMapDigest(), r.shardMap))
+	// No part of a frame may take effect before this check.
+	mayUnblockLeader, err := r.shardMap.checkFrame(from, frame)
+	if err != nil {
+		r.alarms.raiseAlarm(alarmShardMap, statusTimeout, err.Error())
 		return
 	}
-	isNewVote := r.shardMapVotes.recordFrame(from, frame)
-	if isNewVote && r.isNewGroup() {
+	if mayUnblockLeader {
 		r.updateLeadership()
 	}
-	frame.ReadRequests = r.refuseReads(from, frame.ReadRequests)
+	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
 	leaderChanged := r.peers.LearnLeader(from, frame)
 	if frame.Status != nil && from.Group == r.config.Self.Group {
-		r.monitor.receiveStatus(from.Slot, frame.Status)
+		r.receiveStatus(from.Slot, frame.Status)
 	}
-	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group && !r.replayer.isBehind() {
-		r.replayer.fetches.replayRequested(r.appliedIndex, frame.FetchReplayRequests)
+	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group {
+		r.replayer.ReplayRequestedFetches(r.appliedIndex, frame.FetchReplayRequests)
 	}
 	for _, reply := range frame.ReadReplies {
-		r.reads.receiveReply(from.Group, reply)
+		r.readCoordinator.ReceiveReply(from.Group, reply)
 	}
-	if frame.Probe || (r.leader == nil && len(frame.Chunks) > 0) {
-		r.peers.Send(from, r.lostState.newProbeReply(from.Group))
+	if frame.Probe || (!r.IsLeading() && len(frame.Chunks) > 0) {
+		r.peers.Send(from, r.lostState.newProbeReply(from.Group, !r.isStopped && !r.divergence.isDiverged))
 	}
 	r.lostState.observeFrame(from, frame)
-	if r.leader != nil {
-		r.leader.Receive(from, frame, leaderChanged)
+	// The Leader comes last, because the calls above can start or stop it.
+	if r.IsLeading() {
+		r.leadership.leader.Receive(from, frame, leaderChanged)
 	}
 }
 
 // Flush must be called after each batch of loop events.
 func (r *Replica) Flush() {
-	// Workers, endpoints and followers can start on their share while this node applies entries. A stopped replica's
-	// state may hold the results of a failed read, which must not reach another group.
-	if r.leader != nil && !r.stopped {
-		r.leader.Flush()
+	// The Leader precedes consensus, so that workers, endpoints and followers start on their share while this node
+	// applies entries. A stopped replica's state may hold the results of a failed read, which must not leave the node.
+	if r.IsLeading() && !r.isStopped {
+		r.leadership.leader.Flush()
 	}
+	// Consensus sends the proposals and applies the committed entries, which can stop the replica or end the term.
 	r.consensus.Flush()
-	if r.stopped {
+	if r.isStopped {
 		return
 	}
+	// The applied entries have produced tasks, fetches and proposals. A second pass starts them now instead of after
+	// the next batch of events.
 	r.hasUnflushedEntries = false
-	r.replayer.tasks.Flush()
-	if r.leader != nil {
-		r.leader.Flush()
+	r.replayTasks.Flush()
+	if r.IsLeading() {
+		r.leadership.leader.Flush()
 		r.consensus.Flush()
 	}
+	// The frames come last, so that each node gets the parts of all components in one frame.
 	r.peers.Flush()
+	// The second pass may have applied further entries. An empty event makes the loop call Flush again, after the
+	// events that are waiting; repeating the pass here could starve those.
 	if r.hasUnflushedEntries {
 		r.config.Loop.After(0, func() {})
 	}
 }
 
-// Close releases the replica's files after its loop and its jobs have stopped.
+// Close closes the replica's files after its loop and its jobs have stopped.
 func (r *Replica) Close() error {
-	return errors.Join(r.consensus.Close(), r.history.Close(), r.openData.shutDown())
+	return errors.Join(r.consensus.Close(), r.history.Close(), r.loader.shutDownStores())
 }

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 const (
@@ -15,65 +20,152 @@ const (
 	comparedHashCount = 16
 )
 
-// GetReport returns the parts of a node's report that the replica knows. Its cost does not depend on the size of the state.
-func (r *Replica) GetReport() *reprisev1.NodeReport {
-	status := r.GetStatus()
-	state := &reprisev1.ReplicaState{
-		Role: status.Role, Reason: status.Reason, Serving: status.Serving, LeaderSlot: status.LeaderSlot, Term: status.Term,
-		CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, SnapshotIndex: status.SnapshotIndex,
-		HistoryComplete: status.HistoryComplete, OpenTransactionCount: status.OpenTransactionCount,
-		Alarms: r.listAlarms(), UnreadyCause: r.findUnreadyCause(),
+// Report is the status of a replica. The API's NodeStatus and ReplicaState document the fields.
+type Report struct {
+	Self platform.NodeID
+	// Consensus.Reason also says why the replica avoids leadership.
+	Consensus                    consensus.Status
+	IsServing, IsHistoryComplete bool
+	Alarms                       []Alarm
+	// ReadinessError is nil for a current member of a working group.
+	ReadinessError error
+	// ConfigurationDigest identifies the replicated configuration. It is zero if the group has none.
+	ConfigurationDigest uint64
+
+	// StateHash, Usage and HeldTransactionCount are zero unless IsStateLoaded is set.
+	IsStateLoaded        bool
+	StateHash            uint64
+	Usage                engine.Usage
+	HeldTransactionCount uint64
+	// AuditHashes are the latest ones that the replicas compare. The caller must not modify them.
+	AuditHashes []*peerpb.StateHash
+
+	// The backlogs and SkippedReplicas are set only by a leader.
+	WriteBacklog, TransactionBacklog int
+	SkippedReplicas                  []attestation.SkippedReplica
+}
+
+// Alarm is an active alarm. The kinds of a replica's alarms are in AlarmKinds.
+type Alarm struct{ Kind, Text string }
+
+// GetReport returns the status of the replica. Its cost does not depend on the size of the state.
+func (r *Replica) GetReport() *Report {
+	report := &Report{
+		Self: r.config.Self, Consensus: r.consensus.GetStatus(), IsServing: r.IsServing(), Alarms: r.listAlarms(),
+		ReadinessError: r.checkReadiness(), ConfigurationDigest: r.configuration.votes.replicated.digest,
+		AuditHashes: r.divergence.listLatestHashes(r.config.Self.Slot, comparedHashCount),
 	}
-	if r.state != nil {
-		usage := r.state.GetUsage()
-		state.StateBytes, state.BufferedMessageBytes, state.OutboxBytes = uint64(usage.RecordBytes), uint64(usage.MessageBytes), uint64(usage.OutboxBytes)
-		for _, deployment := range r.state.GetDeployments() {
-			state.HeldTransactionCount += deployment.HeldTransactionCount
+	if err := r.checkEligibility(); err != nil {
+		report.Consensus.Reason = cmp.Or(report.Consensus.Reason, "the node avoids leadership: "+err.Error())
+	}
+	if state := r.machine.state; state != nil {
+		report.IsStateLoaded, report.IsHistoryComplete = true, r.history.IsComplete()
+		report.StateHash, report.Usage = state.GetAttestedHash(), state.GetUsage()
+		for _, deployment := range state.GetDeployments() {
+			report.HeldTransactionCount += deployment.HeldTransactionCount
 		}
 	}
-	if r.leader != nil {
-		writeCount, transactionCount := r.leader.GetBacklog()
-		state.WriteBacklog, state.TransactionBacklog = uint64(writeCount), uint64(transactionCount)
-		for _, skipped := range r.leader.GetAttestationCollector().ListSkippedReplicas() {
-			state.SkippedReplicas = append(state.SkippedReplicas, &reprisev1.SkippedReplica{
-				Slot: uint32(skipped.Slot), Reason: reprisev1.SkipReason(skipped.Reason), Detail: skipped.Detail,
-			})
-		}
-	}
-	report := &reprisev1.NodeReport{State: state}
-	hashes := r.monitor.members[r.config.Self.Slot].stateHashes
-	for _, hash := range hashes[max(0, len(hashes)-comparedHashCount):] {
-		report.StateHashes = append(report.StateHashes, &reprisev1.IndexedStateHash{Index: hash.Index, Hash: hash.Hash})
+	if serving := r.leadership.leader; serving != nil {
+		report.WriteBacklog, report.TransactionBacklog = serving.GetBacklog()
+		report.SkippedReplicas = serving.GetAttestationCollector().ListSkippedReplicas()
 	}
 	return report
 }
 
-// findUnreadyCause returns why the replica is not a current member of a working group, or "". The text is public,
+// checkReadiness returns an error unless the replica is a current member of a working group. The text is public,
 // so it includes no alarm and no reason: they can name transactions, keys and files.
-func (r *Replica) findUnreadyCause() string {
+func (r *Replica) checkReadiness() error {
 	status := r.consensus.GetStatus()
 	isLeader := status.Role == consensus.RoleLeader
 	switch {
-	case r.monitor.isDiverged:
-		return "the state differs from the majority's"
+	case r.divergence.isDiverged:
+		return errors.New("the state differs from the majority's")
 	case status.IsReceivingSnapshot:
-		return "a snapshot is being received"
+		return errors.New("a snapshot is being received")
 	case status.Role == consensus.RoleCandidate || (isVoter(status.Role) && status.LeaderSlot == platform.NoSlot):
-		return "no leader is known"
+		return errors.New("no leader is known")
 	case !isVoter(status.Role):
-		return fmt.Sprintf("the role is %v, expected follower or leader", status.Role)
-	case isLeader && r.leader == nil:
-		return "the node is elected but does not serve yet"
-	case !isLeader && r.monitor.getStatus(status.LeaderSlot) == nil:
-		return fmt.Sprintf("the leader has sent no status for %v", statusTimeout)
+		return fmt.Errorf("the role is %v, expected follower or leader", status.Role)
+	case isLeader && !r.IsLeading():
+		return errors.New("the node is elected but does not serve yet")
+	case !isLeader && r.statuses.getStatus(status.LeaderSlot) == nil:
+		return fmt.Errorf("the leader has sent no status for %v", statusTimeout)
 	}
 	// A follower's commit index is limited by its own log, so it does not show how far the leader is ahead.
 	leaderIndex := status.CommitIndex
-	if hashes := r.monitor.members[status.LeaderSlot].stateHashes; len(hashes) > 0 {
-		leaderIndex = max(leaderIndex, hashes[len(hashes)-1].Index)
+	for _, hash := range r.divergence.listLatestHashes(status.LeaderSlot, 1) {
+		leaderIndex = max(leaderIndex, hash.Index)
 	}
 	if leaderIndex > status.AppliedIndex+maxReadyLag {
-		return fmt.Sprintf("the lag is %d log entries, and the limit is %d", leaderIndex-status.AppliedIndex, maxReadyLag)
+		return fmt.Errorf("the lag is %d log entries, and the limit is %d",
+			leaderIndex-status.AppliedIndex, maxReadyLag)
 	}
-	return ""
+	return nil
+}
+
+type alarmList []Alarm
+
+func (l *alarmList) addAlarm(kind alarmKind, text string) {
+	*l = append(*l, Alarm{AlarmKinds[kind], text})
+}
+
+// addCause has no effect if cause is nil.
+func (l *alarmList) addCause(kind alarmKind, cause error) {
+	if cause != nil {
+		l.addAlarm(kind, cause.Error())
+	}
+}
+
+func (r *Replica) listAlarms() (list alarmList) {
+	state, status := r.machine.state, r.consensus.GetStatus()
+	for kind := range alarmKindCount {
+		list.addCause(kind, r.alarms.getCause(kind))
+	}
+	if state != nil && state.GetExclusion() != nil {
+		exclusion := state.GetExclusion()
+		list.addAlarm(alarmExclusion, fmt.Sprintf(
+			"replica %d/%d was repeatedly the only dissenter and is excluded from attesting %d deployments",
+			r.config.Self.Group, exclusion.Slot, len(exclusion.Deployments)))
+	}
+	list.addCause(alarmShardMap, r.shardMap.findFault(status.Role))
+	list.addCause(alarmConfigurationDiffers, r.configuration.votes.checkFileInEffect())
+	// Only the leader reports the alarms that concern the whole group.
+	if r.IsLeading() {
+		list.addGroupAlarms(state, r.leadership.leader)
+	}
+	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
+	if isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
+		list.addAlarm(alarmStorage, status.Reason)
+	}
+	return list
+}
+
+// addGroupAlarms reports what keeps the group's transactions from committing although its replicas are healthy.
+func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) {
+	if state.GetRestoration().GetHoldsTimers() {
+		l.addAlarm(alarmRestore,
+			"the group was restored from a backup and is not yet running; see 'reprise restore status'")
+	}
+	for _, deployment := range state.GetDeployments() {
+		if !deployment.Paused {
+			continue
+		}
+		if programs, _ := state.ListRoutes(deployment); len(programs) > 0 || deployment.OpenTransactionCount > 0 {
+			l.addAlarm(alarmPaused, fmt.Sprintf("deployment %.6x is paused with %d open transactions, "+
+				"whose deadlines still pass; see 'reprise deployment list'",
+				deployment.Digest, deployment.OpenTransactionCount))
+		}
+	}
+	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
+		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing,
+		leader.EndpointSignatureInvalid: alarmSignature,
+	} {
+		for _, text := range serving.DescribeEndpointFaults(leader.EndpointFault(fault)) {
+			l.addAlarm(kind, text)
+		}
+	}
+}
+
+func isVoter(role consensus.Role) bool {
+	return role == consensus.RoleFollower || role == consensus.RoleLeader
 }

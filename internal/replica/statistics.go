@@ -8,11 +8,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	core "github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/replica/activity"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
 // Programs choose their own abort codes. The first maxProgramCodeCount are counted separately, and further ones, like
@@ -29,11 +28,12 @@ const (
 // is counted twice: not by two replicas, and not when a log is replayed. The entries that are in flight when a
 // leader is deposed are not counted at all.
 type Counts struct {
-	Activity *reprisev1.Activity
+	StartCount, CommitCount, FullyAttestedCommitCount, AbortCount uint64
+	OutcomeLatency, LogCommitLatency                              LatencyHistogram
 	// AbortCounts has each built-in code from the start, so that the first abort is an increase.
 	AbortCounts map[string]uint64
 	// WriteErrorCounts counts the writes that a leader has answered with an error.
-	WriteErrorCounts map[reprisev1.ErrorCode]uint64
+	WriteErrorCounts map[request.Code]uint64
 	// TermChangeCount counts the new terms in which an entry was applied.
 	TermChangeCount uint64
 	// MismatchCount counts this node's replays that differed from the log.
@@ -55,7 +55,7 @@ type Statistics struct {
 // NewStatistics returns Statistics whose counts are zero.
 func NewStatistics() *Statistics {
 	s := &Statistics{
-		counts:      Counts{Activity: activity.New(), WriteErrorCounts: map[reprisev1.ErrorCode]uint64{}},
+		counts:      Counts{WriteErrorCounts: map[request.Code]uint64{}},
 		abortCounts: map[string]*uint64{otherAbortCode: new(uint64)},
 	}
 	for _, code := range abortcode.BuiltIn {
@@ -69,7 +69,6 @@ func (s *Statistics) GetCounts() Counts {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	counts := s.counts
-	counts.Activity = activity.Clone(counts.Activity)
 	counts.AbortCounts, counts.WriteErrorCounts = map[string]uint64{}, maps.Clone(counts.WriteErrorCounts)
 	for code, count := range s.abortCounts {
 		counts.AbortCounts[code] = *count
@@ -77,17 +76,15 @@ func (s *Statistics) GetCounts() Counts {
 	return counts
 }
 
-// recordEntry is called for each applied entry that has a payload, before the leader handles it.
-func (r *Replica) recordEntry(entry *enginepb.Entry, result *engine.Result) {
-	s := r.config.Statistics
-	if s == nil {
-		return
-	}
+// recordEntry is called for each applied entry that has a payload. serving is nil unless this replica leads.
+func (s *Statistics) recordEntry(
+	term uint64, serving *leader.Leader, entry *enginepb.Entry, result *engine.Result, now time.Duration,
+) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordTermLocked(r.consensus.GetStatus().Term)
-	if r.leader != nil {
-		s.recordOwnEntryLocked(entry, result, r.config.Loop.Now(), r.leader.GetCommitDelay())
+	s.recordTermLocked(term)
+	if serving != nil {
+		s.recordOwnEntryLocked(entry, result, now, serving.GetCommitDelay())
 	}
 }
 
@@ -104,8 +101,8 @@ func (s *Statistics) recordTermLocked(term uint64) {
 
 // recordOwnEntryLocked counts an entry that this node proposed commitDelay before now.
 func (s *Statistics) recordOwnEntryLocked(entry *enginepb.Entry, result *engine.Result, now, commitDelay time.Duration) {
-	total := s.counts.Activity
-	activity.ObserveLatency(total.LogCommitLatency, commitDelay, 1)
+	total := &s.counts
+	total.LogCommitLatency.ObserveLatency(commitDelay, 1)
 	total.StartCount += uint64(len(entry.Starts))
 	total.FullyAttestedCommitCount += uint64(result.FullyAttestedCommitCount)
 	s.sampler.adaptPeriod(now, len(entry.Starts)+len(result.Resumed))
@@ -125,7 +122,7 @@ func (s *Statistics) recordOwnEntryLocked(entry *enginepb.Entry, result *engine.
 		// A deadline or a cancellation ends a wait, whose length says nothing about the cluster.
 		resumptionTime, isSampled := s.sampler.takeResumptionTime(outcome.Id)
 		if isSampled && outcome.ErrorCode != abortcode.Deadline && outcome.ErrorCode != abortcode.Cancelled {
-			activity.ObserveLatency(total.OutcomeLatency, now-resumptionTime, s.sampler.getPeriod())
+			total.OutcomeLatency.ObserveLatency(now-resumptionTime, s.sampler.getPeriod())
 		}
 	}
 }
@@ -143,8 +140,8 @@ func (s *Statistics) countAbortLocked(code string) {
 	*count++
 }
 
-func (r *Replica) recordWriteErrors(results []core.WriteResult) {
-	s := r.config.Statistics
+// recordWriteErrors has no effect if s is nil.
+func (s *Statistics) recordWriteErrors(results []request.WriteResult) {
 	if s == nil {
 		return
 	}
@@ -152,14 +149,14 @@ func (r *Replica) recordWriteErrors(results []core.WriteResult) {
 	defer s.mutex.Unlock()
 	for _, result := range results {
 		if result.Error != nil {
-			s.counts.WriteErrorCounts[reprisev1.ErrorCode(result.Error.Code)]++
+			s.counts.WriteErrorCounts[result.Error.Code]++
 		}
 	}
-	s.counts.Activity.OverloadCount = s.counts.WriteErrorCounts[reprisev1.ErrorCode_ERROR_CODE_OVERLOADED]
 }
 
-func (r *Replica) recordMismatch() {
-	if s := r.config.Statistics; s != nil {
+// recordMismatch has no effect if s is nil.
+func (s *Statistics) recordMismatch() {
+	if s != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.counts.MismatchCount++

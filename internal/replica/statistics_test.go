@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // countedEntry is an entry with its result.
@@ -41,7 +42,7 @@ func (e *countedEntry) recordInto(s *Statistics, now time.Duration) {
 }
 
 func getOutcomeLatency(s *Statistics) (count, sumMicros uint64) {
-	histogram := s.GetCounts().Activity.OutcomeLatency
+	histogram := s.GetCounts().OutcomeLatency
 	for _, bucketCount := range histogram.Counts {
 		count += bucketCount
 	}
@@ -136,7 +137,7 @@ func BenchmarkRecordEntry(b *testing.B) {
 	s := NewStatistics()
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		entries[index%len(entries)].recordInto(s, time.Duration(index)*DefaultBatchInterval)
+		entries[index%len(entries)].recordInto(s, time.Duration(index)*topology.DefaultBatchInterval)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/entrySize, "ns/contract")
 }

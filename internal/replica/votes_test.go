@@ -4,18 +4,17 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
-	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func newBankConfiguration(url string) digestedConfiguration {
 	endpoints := topology.DeclareEndpoints(map[string]topology.Endpoint{"bank": {URL: url}})
-	return newDigestedConfiguration(newFileConfiguration(endpoints, topology.Settings{}))
+	return newDigestedConfiguration(newFileConfiguration(endpoints, topology.Settings{}.ApplyDefaults()))
 }
 
 func TestConfigurationNeedsAMajority(t *testing.T) {
@@ -53,8 +52,8 @@ func TestConfigurationNeedsAMajority(t *testing.T) {
 			if votes.agreed.digest != test.expectedAgreed.digest {
 				t.Errorf("the agreed configuration is %v, expected %v", votes.agreed.content, test.expectedAgreed.content)
 			}
-			if reason := votes.findReasonNotToLead(); (reason != "") != test.avoidsLeadership {
-				t.Errorf("the reason not to lead is %q, expected one: %t", reason, test.avoidsLeadership)
+			if err := votes.checkEligibility(); (err != nil) != test.avoidsLeadership {
+				t.Errorf("checkEligibility returned %v, expected an error: %t", err, test.avoidsLeadership)
 			}
 		})
 	}
@@ -80,21 +79,22 @@ func TestShardMapNeedsAVerifiedMajorityOfEachGroup(t *testing.T) {
 
 func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 	const key = "key"
-	shardMap, messages := keyspace.NewInitialShardMap(3), []*reprisev1.MessageRequest{{Name: "n", Key: []string{key}}}
+	shardMap := keyspace.NewInitialShardMap(3)
 	for group := range shardMap.GetGroupCount() {
 		isOwner := shardMap.GetHome(key) == group
-		for _, request := range []*reprisev1.SubmitRequest{
-			{Starts: []*reprisev1.StartRequest{{Id: key}}}, {Cancellations: []*reprisev1.CancelRequest{{Id: key}}},
-			{Sends: messages}, {Publications: messages},
+		for _, write := range []request.Write{
+			{Kind: request.Start, ID: key}, {Kind: request.Cancellation, ID: key},
+			{Kind: request.Send, Name: "n", Key: []string{key}},
+			{Kind: request.Publication, Name: "n", Key: []string{key}},
 		} {
-			if err := leader.NewRequest(rpc.FromSubmitRequest(request)).CheckOwnership(shardMap, group); (err == nil) != isOwner {
-				t.Errorf("group %d has the error %v for %v", group, err, request)
+			if err := leader.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group); (err == nil) != isOwner {
+				t.Errorf("group %d has the error %v for %v", group, err, write)
 			}
 		}
-		r := &Replica{config: Config{Self: platform.NodeID{Group: group}}, shardMap: shardMap, leader: &leader.Leader{}}
-		read := &peerpb.ReadRequest{Addresses: [][]byte{keyspace.NewAddress(keyspace.Counter, "n", key)}}
-		if refusal := r.findReadRefusal(read); (refusal == "") != isOwner {
-			t.Errorf("group %d has the refusal %q for a read", group, refusal)
+		guard := &shardMapGuard{environment: environment{self: platform.NodeID{Group: group}}, shardMap: shardMap}
+		addresses := [][]byte{keyspace.NewAddress(keyspace.Counter, "n", key)}
+		if refusal := guard.checkRead(addresses, true); (refusal == nil) != isOwner {
+			t.Errorf("group %d has the refusal %v for a read", group, refusal)
 		}
 	}
 }

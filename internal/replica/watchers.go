@@ -13,33 +13,27 @@ const AnyTransaction = ""
 // watcherSet holds one-time notifications by transaction ID.
 type watcherSet map[string][]*func([]byte)
 
-// WatchOutcome calls notify once, when this leader ends a transaction with the given id or stops leading.
-// notify gets the block with the outcome, which it must not modify, or nil.
-// cancel removes the watch, and is called on the loop.
-func (r *Replica) WatchOutcome(id string, notify func(encodedBlock []byte)) (cancel func()) {
-	if r.watchers == nil {
-		r.watchers = watcherSet{}
-	}
-	r.watchers[id] = append(r.watchers[id], &notify)
+func (w watcherSet) addWatcher(id string, notify func(encodedBlock []byte)) (cancel func()) {
+	w[id] = append(w[id], &notify)
 	return func() {
-		r.watchers[id] = slices.DeleteFunc(r.watchers[id], func(other *func([]byte)) bool { return other == &notify })
-		if len(r.watchers[id]) == 0 {
-			delete(r.watchers, id)
+		w[id] = slices.DeleteFunc(w[id], func(other *func([]byte)) bool { return other == &notify })
+		if len(w[id]) == 0 {
+			delete(w, id)
 		}
 	}
 }
 
-// notifyWatchers reports the outcomes of the entry that the leader has just applied, once it is confirmed.
-func (r *Replica) notifyWatchers(result *engine.Result) {
+// notifyOutcomes reports the outcomes of the entry that the leader has just applied, once it is confirmed.
+func (w watcherSet) notifyOutcomes(result *engine.Result, awaitConfirmation func(func(isConfirmed bool))) {
 	encodedBlock, outcomes := result.EncodedBlock, result.Block.Outcomes
 	if encodedBlock == nil {
 		return
 	}
-	watchers := r.watchers.takeWatchers(AnyTransaction)
-	for i := 0; i < len(outcomes) && len(r.watchers) > 0; i++ {
-		watchers = append(watchers, r.watchers.takeWatchers(outcomes[i].Id)...)
+	watchers := w.takeWatchers(AnyTransaction)
+	for i := 0; i < len(outcomes) && len(w) > 0; i++ {
+		watchers = append(watchers, w.takeWatchers(outcomes[i].Id)...)
 	}
-	r.leader.AwaitConfirmation(func(isConfirmed bool) {
+	awaitConfirmation(func(isConfirmed bool) {
 		if !isConfirmed {
 			encodedBlock = nil
 		}

@@ -16,8 +16,8 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/node/console"
+	"github.com/gendry-freight/reprise/internal/node/monitoring/activity"
 	"github.com/gendry-freight/reprise/internal/node/server"
-	"github.com/gendry-freight/reprise/internal/replica/activity"
 )
 
 // buildMockStatus returns the status of 48 groups at a given second. Each group commits 100 transactions per second

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/node/groupview"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -37,7 +38,7 @@ func FuzzListCursor(f *testing.F) {
 				scan.GetLastSequence()
 				testkit.RequireNoError(t, scan.AddBlocks(blocks))
 			} else if !scan.IsBeginning() {
-				testkit.RequireNoError(t, scan.AddOpen(groupview.OpenSlice{Cursor: scan.GetOpenCursor()}))
+				testkit.RequireNoError(t, scan.AddOpen(replica.OpenSlice{Cursor: *scan.GetOpenCursor()}))
 			}
 			l.buffers[group] = scan.Finish()
 		}

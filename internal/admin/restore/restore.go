@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/admin/backup"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
@@ -64,7 +65,7 @@ func (s *Source) GetNodeBytes(group int) int64 {
 // GetRetention returns the longest retention of any group, including the default of one that had set none.
 func (s *Source) GetRetention() (retention time.Duration) {
 	for _, group := range s.Groups {
-		retention = max(retention, cmp.Or(time.Duration(group.RetentionMicros)*time.Microsecond, history.DefaultRetention))
+		retention = max(retention, cmp.Or(time.Duration(group.RetentionMicros)*time.Microsecond, topology.DefaultRetention))
 	}
 	return retention
 }
@@ -78,9 +79,9 @@ func (s *Source) CheckTopology(target *topology.Topology) error {
 		return fmt.Errorf("the topology's cluster_id is %q, but a cluster that is restored from this backup needs the new ID %q, optionally followed by \"-LABEL\"",
 			target.ClusterID, s.GetRestoredClusterID())
 	}
-	if retention := s.GetRetention(); target.Settings.Retention == 0 && retention > history.DefaultRetention {
+	if retention := s.GetRetention(); target.Settings.Retention == 0 && retention > topology.DefaultRetention {
 		return fmt.Errorf("the source cluster had the retention %v, and the default of %v would delete older results; set retention in the topology's [settings]",
-			retention, history.DefaultRetention)
+			retention, topology.DefaultRetention)
 	}
 	return nil
 }
@@ -204,12 +205,26 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	if err != nil {
 		return fmt.Errorf("load the state of group %d: %w", group, err)
 	}
-	if cut := backup.NewCut(loaded.Describe()); !reflect.DeepEqual(cut, part.Cut) {
+	if cut := newCut(loaded.DescribeCheckpoint()); !reflect.DeepEqual(cut, part.Cut) {
 		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
 	} else {
 		err = use(loaded)
 	}
 	return errors.Join(err, loaded.Close())
+}
+
+func newCut(checkpoint *replica.Checkpoint) backup.Cut {
+	cut := backup.NewCut(&reprisev1.Checkpoint{
+		FormatVersion: checkpoint.FormatVersion, TimeMicros: checkpoint.Time, StateHash: checkpoint.StateHash,
+		HistorySequence: checkpoint.HistorySequence, HistoryHash: checkpoint.HistoryHash,
+		OpenTransactionCount: checkpoint.OpenTransactionCount,
+	})
+	for _, stream := range checkpoint.Streams {
+		cut.SentChunks = append(cut.SentChunks, stream.LastSent)
+		cut.AcknowledgedChunks = append(cut.AcknowledgedChunks, stream.LastAcknowledged)
+		cut.ReceivedChunks = append(cut.ReceivedChunks, stream.LastReceived)
+	}
+	return cut
 }
 
 func (s *Source) extractFiles(ctx context.Context, sourceDirectory string, files []backup.File, targetDirectory string) error {

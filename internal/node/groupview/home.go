@@ -46,8 +46,9 @@ func DescribeHome(group int, id string, home *replica.HomeCopy) (*reprisev1.Insp
 	if home.Attestations != nil {
 		description.Hash = hex.EncodeToString(home.Hash[:])
 		for slot, answer := range home.Attestations {
-			description.Attestations = append(description.Attestations,
-				&reprisev1.ReplicaAttestation{Slot: uint32(slot), State: reprisev1.AttestationState(answer.State), Detail: toValidText(answer.Detail)})
+			description.Attestations = append(description.Attestations, &reprisev1.ReplicaAttestation{
+				Slot: uint32(slot), State: reprisev1.AttestationState(answer.State), Detail: toValidText(answer.Detail),
+			})
 		}
 	}
 	if err := addExecution(description, record, completion); err != nil {

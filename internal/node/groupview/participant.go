@@ -8,14 +8,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // MaxBlockers bounds the blockers of one wait.
 const MaxBlockers = 16
 
-// DescribeParticipant returns a participant's share of a description. holders are other transactions' locks.
-func DescribeParticipant(group int, participation engine.ParticipationCopy, holders []engine.LockHolder) *reprisev1.InspectParticipantResponse {
+// DescribeParticipant returns a participant's share of a description.
+func DescribeParticipant(group int, participant replica.ParticipantCopy) *reprisev1.InspectParticipantResponse {
+	participation := participant.Participation
 	response := &reprisev1.InspectParticipantResponse{
 		Participant: &reprisev1.ParticipantDescription{Group: uint32(group), PrepareTimestamp: participation.PrepareTimestamp},
 	}
@@ -32,8 +34,9 @@ func DescribeParticipant(group int, participation engine.ParticipationCopy, hold
 		if hold.Prepared != nil {
 			addBlocker(wait, *hold.Prepared, "prepared")
 		}
-		for _, holder := range holders {
+		for _, holder := range participant.LockHolders {
 			switch {
+			case holder.Transaction == participant.Transaction:
 			case wait.Kind != reprisev1.WaitKind_WAIT_KIND_LOCK || !bytes.Equal(holder.Address, hold.Operation.Address):
 			case holder.Exclusive:
 				addBlocker(wait, holder.Transaction, "exclusive")

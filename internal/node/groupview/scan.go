@@ -117,22 +117,17 @@ func (s *Scan) addMatch(summary *reprisev1.TransactionSummary, position *reprise
 	s.response.Transactions, s.response.Positions = append(s.response.Transactions, summary), append(s.response.Positions, position)
 }
 
-// OpenSlice is the result of engine.State.CopyScannedTransactions.
-type OpenSlice struct {
-	Transactions []engine.ScannedTransaction
-	Cursor       engine.ScanCursor
-	IsComplete   bool
-	Deployments  map[uint32]replica.DeploymentCopy
-}
-
-// GetOpenCursor returns where the next OpenSlice begins. IsBeginning must be false.
-func (s *Scan) GetOpenCursor() engine.ScanCursor {
+// GetOpenCursor returns where the next replica.OpenSlice begins, or nil at the beginning.
+func (s *Scan) GetOpenCursor() *engine.ScanCursor {
+	if s.IsBeginning() {
+		return nil
+	}
 	c := s.rest.Coordinates
-	return engine.ScanCursor{Next: memory.Item{Key: c[0], Rank: c[1], Value: c[2]}, LastTime: c[3], LastNumber: c[4]}
+	return &engine.ScanCursor{Next: memory.Item{Key: c[0], Rank: c[1], Value: c[2]}, LastTime: c[3], LastNumber: c[4]}
 }
 
 // AddOpen adds the matches of a slice until the response is full.
-func (s *Scan) AddOpen(slice OpenSlice) error {
+func (s *Scan) AddOpen(slice replica.OpenSlice) error {
 	newPosition := func(next memory.Item) *reprisev1.ScanPosition {
 		return &reprisev1.ScanPosition{Order: int64(next.Key), Coordinates: []uint64{next.Key, next.Rank, next.Value, slice.Cursor.LastTime, slice.Cursor.LastNumber}}
 	}

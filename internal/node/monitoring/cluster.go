@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/monitoring/activity"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/activity"
 	"github.com/gendry-freight/reprise/internal/rpc"
 )
 

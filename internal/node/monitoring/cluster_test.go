@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/monitoring/activity"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/activity"
+	"github.com/gendry-freight/reprise/internal/replica"
 )
 
 func newHealthyAnswers() (answers [platform.GroupSize]nodeAnswer) {
@@ -141,7 +143,9 @@ func TestActivityNeverDecreases(t *testing.T) {
 	} {
 		report := newHealthyAnswers()[step.slot].report
 		report.State.StartTimeMicros, report.Activity.CommitCount = step.startTime, step.commitCount
-		activity.ObserveLatency(report.Activity.OutcomeLatency, time.Millisecond, step.commitCount)
+		var counts replica.Counts
+		counts.OutcomeLatency.ObserveLatency(time.Millisecond, step.commitCount)
+		report.Activity.OutcomeLatency = replicaapi.NewActivity(counts).OutcomeLatency
 		group.setReport(step.slot, report)
 		total, bucket := cluster.getStatus().Activity, slices.Index(activity.BucketBoundsMicros, 1000)
 		if latency := total.OutcomeLatency; total.CommitCount != step.expectedTotal || latency.Counts[bucket] != step.expectedTotal || latency.SumMicros != 1000*step.expectedTotal {

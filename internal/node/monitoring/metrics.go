@@ -13,8 +13,9 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/programtext"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/monitoring/activity"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/activity"
 )
 
 // CertificateAlarmKind is the kind of the alarm that a node, not its replica, raises before its certificate expires.
@@ -83,25 +84,25 @@ func (w metricWriter) writeSizes(state *reprisev1.ReplicaState) {
 
 func (w metricWriter) writeCounts(counts replica.Counts) {
 	const outcomesName, outcomesHelp = "reprise_outcomes_total", "Transactions that ended while this node led."
-	w.writeCounter("reprise_starts_total", "Transactions that started while this node led.", counts.Activity.StartCount)
-	w.writeCounter(outcomesName, outcomesHelp, counts.Activity.CommitCount, "status", "committed", "code", "")
+	w.writeCounter("reprise_starts_total", "Transactions that started while this node led.", counts.StartCount)
+	w.writeCounter(outcomesName, outcomesHelp, counts.CommitCount, "status", "committed", "code", "")
 	for code, count := range counts.AbortCounts {
 		w.writeCounter(outcomesName, outcomesHelp, count, "status", "aborted", "code", code)
 	}
 	w.writeCounter("reprise_fully_attested_commits_total",
-		"Commits that all five replicas attested while this node led.", counts.Activity.FullyAttestedCommitCount)
+		"Commits that all five replicas attested while this node led.", counts.FullyAttestedCommitCount)
 	for number := range reprisev1.ErrorCode_name {
 		if code := reprisev1.ErrorCode(number); code != reprisev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
 			w.writeCounter("reprise_write_errors_total", "Writes that this node, as leader, answered with an error.",
-				counts.WriteErrorCounts[code], "code", programtext.FormatEnum(code))
+				counts.WriteErrorCounts[request.Code(code)], "code", programtext.FormatEnum(code))
 		}
 	}
 	w.writeCounter("reprise_term_changes_total", "New terms in which this node applied an entry.", counts.TermChangeCount)
 	w.writeCounter("reprise_replay_dissents_total", "Replays on this node that differed from the log.", counts.MismatchCount)
 	w.writeHistogram("reprise_log_commit_duration_seconds", "Time from the proposal of a log entry until the leader has applied it.",
-		counts.Activity.LogCommitLatency)
+		counts.LogCommitLatency)
 	w.writeHistogram("reprise_outcome_latency_seconds", "Time from a transaction's start or last resumption to its outcome, from a weighted sample.",
-		counts.Activity.OutcomeLatency)
+		counts.OutcomeLatency)
 }
 
 // writeValue takes labels as pairs of a name and a value.
@@ -129,7 +130,7 @@ func (w metricWriter) writeFlag(name, help string, isSet bool, labels ...string)
 	w.writeGauge(name, help, value, labels...)
 }
 
-func (w metricWriter) writeHistogram(name, help string, histogram *reprisev1.LatencyHistogram) {
+func (w metricWriter) writeHistogram(name, help string, histogram replica.LatencyHistogram) {
 	const microsPerSecond = float64(time.Second / time.Microsecond)
 	var totalCount uint64
 	buckets := map[float64]uint64{}

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/buildinfo"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
@@ -87,6 +88,6 @@ func (m *Monitor) getReport() (report *reprisev1.NodeReport, counts replica.Coun
 	report.State.Version, report.State.StartTimeMicros = m.version, m.startTime.UnixMicro()
 	report.State.Disk, _ = m.disk.getValue()
 	counts = m.Statistics.GetCounts()
-	report.Activity = counts.Activity
+	report.Activity = replicaapi.NewActivity(counts)
 	return report, counts, loopDelay
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
@@ -28,7 +29,7 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 	checkBackup, unreadCount, uncutCount := c.Checker.BeginBackup(), len(c.groups), len(c.groups)
 	requestCut := func(group int) {
 		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.BackupCut, *reprisev1.Error)) {
-			r.BeginBackup(backup.Epoch, reply)
+			replicaapi.BeginBackup(r, backup.Epoch, reply)
 		}, func(cut *reprisev1.BackupCut) {
 			backup.Cuts[group] = cut
 			c.pollCheckpoint(backup, group, maxCheckpointPollCount)
@@ -40,7 +41,7 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 	}
 	var highestEpoch uint64
 	for group := range c.groups {
-		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, (*replica.Replica).GetBackupCut, func(cut *reprisev1.BackupCut) {
+		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, replicaapi.GetBackupCut, func(cut *reprisev1.BackupCut) {
 			highestEpoch = max(highestEpoch, cut.Epoch)
 			unreadCount--
 			if unreadCount > 0 {
@@ -57,7 +58,7 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 
 func (c *Cluster) pollCheckpoint(backup *Backup, group, remainingCount int) {
 	callNode(c, c.groups[group][backup.Cuts[group].Slot], requestTimeout, func(r *replica.Replica, reply func(*reprisev1.GetCheckpointResponse, *reprisev1.Error)) {
-		reply(r.GetCheckpoint(&reprisev1.GetCheckpointRequest{Epoch: backup.Epoch}))
+		replicaapi.GetCheckpoint(r, &reprisev1.GetCheckpointRequest{Epoch: backup.Epoch}, reply)
 	}, func(response *reprisev1.GetCheckpointResponse, err *reprisev1.Error) {
 		if checkpoint := response.GetCheckpoint(); checkpoint != nil {
 			backup.Checkpoints[group] = checkpoint

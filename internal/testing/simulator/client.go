@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 )
@@ -78,11 +79,11 @@ func (c *Cluster) drawBackoff() time.Duration {
 
 var errNoReply = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node did not reply")
 
-// request runs on a replica's loop, and calls reply once.
-type request[T any] func(r *replica.Replica, reply func(T, *reprisev1.Error))
+// replicaCall runs on a replica's loop, and calls reply once.
+type replicaCall[T any] func(r *replica.Replica, reply func(T, *reprisev1.Error))
 
 // callNode makes one attempt and calls done once, with errNoReply at the timeout. node may be nil.
-func callNode[T any](c *Cluster, node *Node, timeout time.Duration, start request[T], done func(T, *reprisev1.Error)) {
+func callNode[T any](c *Cluster, node *Node, timeout time.Duration, start replicaCall[T], done func(T, *reprisev1.Error)) {
 	isDone := false
 	finish := func(value T, err *reprisev1.Error) {
 		if !isDone {
@@ -107,7 +108,7 @@ func callNode[T any](c *Cluster, node *Node, timeout time.Duration, start reques
 }
 
 // callUntilSuccess repeats a request until it has no error. Finish waits for it. done may be nil.
-func callUntilSuccess[T any](c *Cluster, drawNode func() *Node, timeout time.Duration, start request[T], done func(T)) {
+func callUntilSuccess[T any](c *Cluster, drawNode func() *Node, timeout time.Duration, start replicaCall[T], done func(T)) {
 	c.clients.pendingCount++
 	callNode(c, drawNode(), timeout, start, func(value T, err *reprisev1.Error) {
 		c.clients.pendingCount--
@@ -130,10 +131,11 @@ func (c *Cluster) ReadAt(node *Node, keys []*reprisev1.ReadKey, done func(*repri
 	callNode(c, node, coordinatorTimeout, c.newRead(keys), done)
 }
 
-func (c *Cluster) newRead(keys []*reprisev1.ReadKey) request[*reprisev1.ReadResponse] {
+func (c *Cluster) newRead(keys []*reprisev1.ReadKey) replicaCall[*reprisev1.ReadResponse] {
 	return func(r *replica.Replica, reply func(*reprisev1.ReadResponse, *reprisev1.Error)) {
 		checkResponse := c.Checker.BeginRead(keys)
-		r.Read(&reprisev1.ReadRequest{Keys: keys}, func(response *reprisev1.ReadResponse, err *reprisev1.Error) {
+		query := &reprisev1.ReadRequest{Keys: keys}
+		replicaapi.ReadSnapshot(r, query, func(response *reprisev1.ReadResponse, err *reprisev1.Error) {
 			if err == nil {
 				checkResponse(response)
 			}
@@ -152,10 +154,11 @@ func (c *Cluster) LookupAt(node *Node, ids []string, done func(*reprisev1.Lookup
 	callNode(c, node, coordinatorTimeout, c.newLookup(ids), done)
 }
 
-func (c *Cluster) newLookup(ids []string) request[*reprisev1.LookupResponse] {
+func (c *Cluster) newLookup(ids []string) replicaCall[*reprisev1.LookupResponse] {
 	return func(r *replica.Replica, reply func(*reprisev1.LookupResponse, *reprisev1.Error)) {
 		checkResponse := c.Checker.BeginLookup(ids)
-		r.Lookup(&reprisev1.LookupRequest{Ids: ids, IncludeAudit: true}, func(response *reprisev1.LookupResponse, err *reprisev1.Error) {
+		query := &reprisev1.LookupRequest{Ids: ids, IncludeAudit: true}
+		replicaapi.LookUpTransactions(r, query, func(response *reprisev1.LookupResponse, err *reprisev1.Error) {
 			if err == nil {
 				checkResponse(response)
 			}
@@ -173,10 +176,10 @@ func (c *Cluster) deployVersion(version int, onActivation func(group int)) {
 	for group := range c.groups {
 		drawNode := func() *Node { return c.drawTarget(group) }
 		callUntilSuccess(c, drawNode, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
-			r.StageDeployment(getExecutable(version), reply)
+			replicaapi.StageDeployment(r, getExecutable(version), reply)
 		}, func(staged *reprisev1.Deployment) {
 			callUntilSuccess(c, drawNode, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
-				r.ActivateDeployment(staged.Id, func(active *reprisev1.Deployment, err *reprisev1.Error) {
+				replicaapi.ActivateDeployment(r, staged.Id, func(active *reprisev1.Deployment, err *reprisev1.Error) {
 					if digest := sha256.Sum256(getExecutable(version)); err == nil {
 						c.Checker.ObserveActivation(group, digest[:])
 					}
@@ -203,17 +206,18 @@ func (c *Cluster) OnOutcome(id string, callback func(*reprisev1.Transaction)) {
 func (c *Cluster) followOutcomes(group int, cursor uint64) {
 	callNode(c, c.drawTarget(group), requestTimeout, func(r *replica.Replica, reply func(*reprisev1.OutcomeBatch, *reprisev1.Error)) {
 		readBatch := func() {
-			r.ReadOutcomes(cursor, true, func(blocks []*historypb.Block, refusal *reprisev1.Error) {
-				batch, err := replica.ConvertBlocks(group, cursor, blocks)
+			handleBlocks := func(blocks []*historypb.Block, refusal *reprisev1.Error) {
+				batch, err := replicaapi.ConvertBlocks(group, cursor, blocks)
 				if err != nil {
 					checker.Fail(checker.CheckReply, "the outcome stream of group %d fails: %v", group, err)
 				}
 				c.Checker.ObserveOutcomes(group, cursor, batch)
 				reply(batch, refusal)
-			})
+			}
+			r.Outcomes.ReadOutcomes(cursor, true, replicaapi.ConvertError(handleBlocks))
 		}
-		if r.IsServing() && r.GetOutcomeCursor() <= cursor {
-			r.WatchOutcome(replica.AnyTransaction, func([]byte) { readBatch() })
+		if r.IsServing() && r.Outcomes.GetOutcomeCursor() <= cursor {
+			r.Outcomes.WatchOutcome(replica.AnyTransaction, func([]byte) { readBatch() })
 		} else {
 			readBatch()
 		}

@@ -77,7 +77,7 @@ func (c *Cluster) Finish() {
 func (c *Cluster) checkHistory(node *Node, ids []string) {
 	lastIndex := c.Checker.GetLastIndex(node.ID.Group)
 	callUntilSuccess(c, func() *Node { return node }, requestTimeout, func(r *replica.Replica, reply func(bool, *reprisev1.Error)) {
-		if r.GetStatus().AppliedIndex < lastIndex {
+		if r.GetReport().Consensus.AppliedIndex < lastIndex {
 			reply(false, errNoReply)
 			return
 		}

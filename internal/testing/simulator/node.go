@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/replica"
@@ -111,7 +112,7 @@ func (n *Node) GetReplica() *replica.Replica {
 // GetStatus returns the status of the replica, whose role is "stopped" if there is none.
 func (n *Node) GetStatus() *reprisev1.NodeStatus {
 	if running := n.GetReplica(); running != nil {
-		return running.GetStatus()
+		return replicaapi.NewNodeStatus(running.GetReport())
 	}
 	return &reprisev1.NodeStatus{Group: uint32(n.ID.Group), Slot: uint32(n.ID.Slot), Role: "stopped"}
 }

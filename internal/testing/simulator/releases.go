@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
@@ -21,7 +22,8 @@ func GetDeploymentID(version int) string {
 // ChangeDeployment repeats an action on a version in one group until it succeeds. done may be nil.
 func (c *Cluster) ChangeDeployment(group, version int, action reprisev1.DeploymentAction, done func(*reprisev1.Deployment)) {
 	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.Deployment, *reprisev1.Error)) {
-		r.ChangeDeployment(&reprisev1.ChangeDeploymentRequest{Id: GetDeploymentID(version), Action: action}, func(changed *reprisev1.Deployment, err *reprisev1.Error) {
+		change := &reprisev1.ChangeDeploymentRequest{Id: GetDeploymentID(version), Action: action}
+		replicaapi.ChangeDeployment(r, change, func(changed *reprisev1.Deployment, err *reprisev1.Error) {
 			if action == deploy.Remove && err.GetCode() == reprisev1.ErrorCode_ERROR_CODE_NOT_FOUND {
 				err = nil // An earlier attempt has succeeded.
 			}
@@ -44,7 +46,7 @@ func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
 	requestChunk = func(cursor string) {
 		request := &reprisev1.MigrateTransactionsRequest{Id: GetDeploymentID(version), DryRun: isDryRun, Cursor: cursor}
 		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, coordinatorTimeout, func(r *replica.Replica, reply func(*reprisev1.MigrateTransactionsResponse, *reprisev1.Error)) {
-			r.MigrateTransactions(request, reply)
+			replicaapi.MigrateTransactions(r, request, reply)
 		}, func(chunk *reprisev1.MigrateTransactionsResponse) {
 			migration.MigratedCount += chunk.MigratedCount
 			for _, failure := range chunk.Failures {

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
@@ -27,7 +28,7 @@ func (c *Cluster) getManifest(version int) *programpb.Manifest {
 // RaiseFormatVersion starts to raise one group to the latest format version. done may be nil.
 func (c *Cluster) RaiseFormatVersion(group int, done func(activeVersion uint32)) {
 	raise := func(r *replica.Replica, reply func(uint32, *reprisev1.Error)) {
-		r.RaiseFormatVersion(formatversion.Latest, reply)
+		r.Upgrades.RaiseFormatVersion(formatversion.Latest, replicaapi.ConvertError(reply))
 	}
 	callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, raise, done)
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
-	core "github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
@@ -121,11 +121,11 @@ func (c *Cluster) sendBatch(group int) {
 }
 
 // SubmitAt makes one attempt to perform writes at node, whose group must be their home or owner.
-func (c *Cluster) SubmitAt(node *Node, request *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+func (c *Cluster) SubmitAt(node *Node, message *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 	callNode(c, node, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
-		checkReply := c.Checker.BeginSubmit(node.ID.Group, request)
-		batch := rpc.FromSubmitRequest(request)
-		r.Submit(leader.NewRequest(batch), func(results []core.WriteResult, err *reprisev1.Error) {
+		checkReply := c.Checker.BeginSubmit(node.ID.Group, message)
+		batch := rpc.FromSubmitRequest(message)
+		replicaapi.PrepareWrites(batch)(r, func(results []request.WriteResult, err *reprisev1.Error) {
 			var response *reprisev1.SubmitResponse
 			if err == nil {
 				response = rpc.ToSubmitResponse(batch, results)

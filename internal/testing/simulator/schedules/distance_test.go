@@ -29,8 +29,8 @@ type skipReasons = map[int]reprisev1.SkipReason
 func (s *scenario) requireSkipped(expected skipReasons) {
 	s.t.Helper()
 	actual := skipReasons{}
-	for _, skipped := range s.WaitForLeader(0).GetReplica().GetReport().State.SkippedReplicas {
-		actual[int(skipped.Slot)] = skipped.Reason
+	for _, skipped := range s.WaitForLeader(0).GetReplica().GetReport().SkippedReplicas {
+		actual[skipped.Slot] = reprisev1.SkipReason(skipped.Reason)
 	}
 	s.require(maps.Equal(actual, expected), "the skipped replicas are %v, expected %v", actual, expected)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -176,7 +175,7 @@ func TestCommitsResumeInTime(t *testing.T) {
 }
 
 func TestFaultyFollowerDoesNotAddAttestationWait(t *testing.T) {
-	const wait = 10 * replica.DefaultAttestationTimeout
+	const wait = 10 * topology.DefaultAttestationTimeout
 	for name, inject := range map[string]func(*scenario, *simulator.Node){
 		"dead":         func(_ *scenario, follower *simulator.Node) { stopNodes(follower) },
 		"paused":       func(_ *scenario, follower *simulator.Node) { follower.Pause() },

@@ -67,25 +67,25 @@ func (v *shardMapVotes) findMajorityConflict(condition func(topology.Conflict) b
 	return topology.Conflict{}, false
 }
 
-// describeExclusion returns why this group is not part of the cluster, or "".
-func (v *shardMapVotes) describeExclusion(isNewGroup bool) string {
+// checkMembership returns an error if this group is not part of the cluster.
+func (v *shardMapVotes) checkMembership(isNewGroup bool) error {
 	conflict, exists := v.findMajorityConflict(func(conflict topology.Conflict) bool {
 		// Nodes that merely list further groups must not stop a group that has data.
 		return conflict.GroupCount <= v.group || isNewGroup
 	})
 	if !exists {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("group %d does not serve: its topology has %d groups, but group %d belongs to a cluster of %d; "+
+	return fmt.Errorf("group %d does not serve: its topology has %d groups, but group %d belongs to a cluster of %d; "+
 		"groups cannot be added to or removed from a cluster",
 		v.group, v.shardMap.GetGroupCount(), conflict.Node.Group, conflict.GroupCount)
 }
 
-// describeConflict names a node with another topology, or returns "".
-func (v *shardMapVotes) describeConflict() string {
+// checkConflicts returns an error if a node has another topology.
+func (v *shardMapVotes) checkConflicts() error {
 	if len(v.conflicts) == 0 {
-		return ""
+		return nil
 	}
-	return fmt.Sprintf("node %v is refused: its topology has %d groups, and that of this node %d",
+	return fmt.Errorf("node %v is refused: its topology has %d groups, and that of this node %d",
 		v.conflicts[0].Node, v.conflicts[0].GroupCount, v.shardMap.GetGroupCount())
 }

@@ -1,16 +1,46 @@
-package replica
+package replicaapi
 
 import (
 	"encoding/hex"
+	"strings"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 )
+
+// LookUpTransactions is the Handler of Lookup.
+func LookUpTransactions(r *replica.Replica, query *reprisev1.LookupRequest, done Callback[*reprisev1.LookupResponse]) {
+	buildResponse := func(statuses []replica.TransactionStatus) *reprisev1.LookupResponse {
+		transactions := make([]*reprisev1.Transaction, len(statuses))
+		for i, status := range statuses {
+			transactions[i] = convertTransactionStatus(r.GetNodeID().Group, query.Ids[i], status)
+		}
+		if !query.IncludeAudit {
+			RemoveAudits(transactions)
+		}
+		return &reprisev1.LookupResponse{Transactions: transactions}
+	}
+	r.Transactions.LookUpTransactions(query.Ids, query.IncludeAudit, convertAnswer(done, buildResponse))
+}
+
+func convertTransactionStatus(group int, id string, status replica.TransactionStatus) *reprisev1.Transaction {
+	transaction := &reprisev1.Transaction{Id: id, Group: uint32(group), Deployment: status.DeploymentID}
+	if status.IsOpen {
+		transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_OPEN
+	}
+	if status.IsHeld {
+		transaction.Held, transaction.Diagnostic = new(true), strings.ToValidUTF8(status.Diagnostic, "\ufffd")
+	}
+	if finished := status.Finished; finished.Outcome != nil {
+		fillTransaction(transaction, finished.Outcome, finished.Audit)
+	}
+	return transaction
+}
 
 // ConvertBlocks returns the batch of the outcome stream for the blocks of a group that follow cursor. If there
 // are any, the batch has the plain cursor of the last one.
@@ -24,7 +54,8 @@ func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*repris
 			if i < len(block.Audits) {
 				audit = &historypb.Audit{}
 				if err := audit.UnmarshalVTUnsafe(block.Audits[i]); err != nil {
-					return nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INTERNAL, "the audit of transaction %q does not decode: %v", outcome.Id, err)
+					return nil, reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_INTERNAL,
+						"the audit of transaction %q does not decode: %v", outcome.Id, err)
 				}
 			}
 			transactions[i].Id, transactions[i].Group = outcome.Id, uint32(group)
@@ -35,29 +66,19 @@ func ConvertBlocks(group int, cursor uint64, blocks []*historypb.Block) (*repris
 	return batch, nil
 }
 
-func newPayload(encoded []byte) *reprisev1.Payload {
-	return apipayload.New(encoded)
-}
-
-// mayBeExpired reports whether outcome has none of the details that retention removes. A program can abort with an
-// empty message, so only the absence of the audit proves the expiry.
-func mayBeExpired(outcome *historypb.Outcome) bool {
-	return outcome != nil && len(outcome.Result) == 0 && outcome.ErrorMessage == ""
-}
-
-// fillTransaction copies a stored outcome into its API form. audit may be nil, but if mayBeExpired(outcome), only
+// fillTransaction copies a stored outcome into its API form. audit may be nil, but if the outcome may be expired, only
 // because the history has none.
 func fillTransaction(transaction *reprisev1.Transaction, outcome *historypb.Outcome, audit *historypb.Audit) {
 	transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED
 	if outcome.ErrorCode != "" {
 		transaction.Status = reprisev1.TransactionStatus_TRANSACTION_STATUS_ABORTED
 	}
-	transaction.Result, transaction.Timestamp = newPayload(outcome.Result), outcome.Timestamp
+	transaction.Result, transaction.Timestamp = apipayload.New(outcome.Result), outcome.Timestamp
 	transaction.ErrorCode, transaction.ErrorMessage = outcome.ErrorCode, outcome.ErrorMessage
 	transaction.ReleasePending = outcome.ReleasePending
 	if audit != nil {
 		transaction.Audit = convertAudit(outcome, audit)
-	} else if mayBeExpired(outcome) {
+	} else if replica.MayBeExpired(outcome) {
 		transaction.MarkExpired()
 	}
 }
@@ -69,16 +90,12 @@ func RemoveAudits(transactions []*reprisev1.Transaction) {
 	}
 }
 
-// hashAudit returns the hash that the replicas attested.
-func hashAudit(id string, audit *historypb.Audit) engine.Digest {
-	return engine.HashTransaction(engine.HashExecution(audit.Deployment, id, audit.Program, audit.Input, audit.Record), audit.Completion)
-}
-
 func convertAudit(outcome *historypb.Outcome, audit *historypb.Audit) *reprisev1.Audit {
-	hash := hashAudit(outcome.Id, audit)
+	hash := replica.HashAudit(outcome.Id, audit)
 	converted := &reprisev1.Audit{
-		Program: audit.Program, Deployment: hex.EncodeToString(audit.Deployment), Input: newPayload(audit.Input),
-		Record: audit.Record, Completion: audit.Completion, Hash: hex.EncodeToString(hash[:]), StartTimeMicros: audit.StartTime,
+		Program: audit.Program, Deployment: hex.EncodeToString(audit.Deployment), StartTimeMicros: audit.StartTime,
+		Input: apipayload.New(audit.Input), Record: audit.Record, Completion: audit.Completion,
+		Hash: hex.EncodeToString(hash[:]),
 	}
 	for slot := range uint32(platform.GroupSize) {
 		if audit.Attesters&(1<<slot) != 0 {
@@ -91,8 +108,10 @@ func convertAudit(outcome *historypb.Outcome, audit *historypb.Audit) *reprisev1
 		return converted
 	}
 	for _, effect := range completion.Effects {
-		if name, keyParts := keyspace.SplitAddress(effect.Address); effect.Kind == programpb.EffectKind_EFFECT_KIND_ADD && len(keyParts) == 1 {
-			converted.CounterChanges = append(converted.CounterChanges, &reprisev1.CounterChange{Counter: name, Key: keyParts[0], Delta: effect.Delta})
+		name, keyParts := keyspace.SplitAddress(effect.Address)
+		if effect.Kind == programpb.EffectKind_EFFECT_KIND_ADD && len(keyParts) == 1 {
+			converted.CounterChanges = append(converted.CounterChanges,
+				&reprisev1.CounterChange{Counter: name, Key: keyParts[0], Delta: effect.Delta})
 		}
 	}
 	return converted

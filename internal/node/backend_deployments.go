@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+)
+
+func (b backend) ListDeployments(ctx context.Context, _ *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+	return callReplica(ctx, b.node, notLeader, replicaapi.ListDeployments)
+}
+
+func (b backend) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.ChangeDeployment, request)
+}
+
+func (b backend) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.MigrateTransactions, request)
+}
+
+func (b backend) StageDeployment(ctx context.Context, executable []byte) (*reprisev1.Deployment, error) {
+	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.StageDeployment, executable)
+}
+
+func (b backend) ActivateDeployment(ctx context.Context, id string) (*reprisev1.Deployment, error) {
+	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.ActivateDeployment, id)
+}

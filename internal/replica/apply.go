@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// Apply implements consensus.Application. It has three phases: decodeEntry, applyToState and distributeResult.
+func (r *Replica) Apply(index, _ uint64, data []byte) {
+	if r.isStopped || r.divergence.hasApplyFailed() {
+		return
+	}
+	r.appliedIndex = index
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveEntry(index, data)
+	}
+	if len(data) == 0 {
+		return
+	}
+	// Applying takes milliseconds under load. The messages with the new commit index must not wait for it.
+	r.flushFrames()
+	entry := &r.entry
+	if err := decodeEntry(entry, index, data); err != nil {
+		r.stopForReplacement(err)
+		return
+	}
+	// The cut precedes the entry, whose chunks may already belong to the next backup epoch.
+	if r.machine.state.BeginsBackupEpoch(entry) {
+		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention())
+	}
+	result := r.applyToState(index, entry)
+	// No component may see a result that rests on a failed read of the data store or on a wrong shard map.
+	if err := r.machine.data.Err(); err != nil {
+		r.stopForReplacement(fmt.Errorf("applying log entry %d: %w", index, err))
+		return
+	}
+	if result == nil {
+		return
+	}
+	r.handleOwnershipError(index, result.OwnershipError)
+	if !r.isStopped {
+		r.distributeResult(index, entry, result)
+	}
+}
+
+func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {
+	entry.ResetVT()
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		return fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err)
+	}
+	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {
+		return fmt.Errorf("applying log entry %d: %w", index, err)
+	}
+	return nil
+}
+
+// applyToState returns nil if State.Apply has panicked. The replica then applies and serves nothing, but keeps its
+// vote: only its peers can tell damaged state from a bug, which would stop them all and must not erase their data.
+func (r *Replica) applyToState(index uint64, entry *enginepb.Entry) *engine.Result {
+	defer func() {
+		failure := recover()
+		if err, isError := failure.(error); isError && errors.Is(err, platform.ErrDamagedMemory) {
+			r.stopForReplacement(err)
+		} else if failure != nil {
+			r.config.Logger.Error("Apply has panicked",
+				"index", index, "failure", failure, "stack", string(debug.Stack()))
+			r.divergence.recordApplyFailure(index, failure)
+		}
+	}()
+	return r.machine.state.Apply(entry)
+}
+
+// handleOwnershipError deals with the Result.OwnershipError of the entry at index. It may stop the replica.
+func (r *Replica) handleOwnershipError(index uint64, err error) {
+	switch {
+	case err == nil:
+	case !r.machine.state.IsShardMapReplicated():
+		r.stopForReplacement(fmt.Errorf("%w: in log entry %d, %w", keyspace.ErrShardMapMismatch, index, err))
+	case r.IsLeading():
+		// Every replica voids the command alike, so only its acknowledgment must be prevented.
+		r.stopForReplacement(fmt.Errorf("this leader has proposed a void command in log entry %d: %w", index, err))
+	default:
+		r.alarms.raiseAlarm(alarmShardMap, eventAlarmDuration,
+			fmt.Sprintf("a command of log entry %d is void: %v", index, err))
+	}
+}
+
+// distributeResult passes the result of the entry at index to the components.
+func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *engine.Result) {
+	state := r.machine.state
+	// The configuration precedes the history, which would otherwise expire results by an outdated retention.
+	r.configuration.propagateSettings()
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveApplied(index)
+	}
+	r.hasUnflushedEntries = true
+	r.clock.ObserveEntry(entry.Time)
+	// The statistics precede Leader.HandleApplied, which discards the time of the entry's proposal.
+	if r.config.Statistics != nil {
+		term := r.consensus.GetStatus().Term
+		r.config.Statistics.recordEntry(term, r.leadership.leader, entry, result, r.config.Loop.Now())
+	}
+
+	stateHash := state.GetAttestedHash()
+	if !r.IsLeading() && state.GetFormatVersion() >= formatversion.Confirmations {
+		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
+		r.appliedHash.Index, r.appliedHash.Hash = index, stateHash
+		r.sendConfirmation()
+		r.flushFrames()
+	}
+	if entry.FullAudit {
+		r.divergence.recordOwnHash(index, state.GetHash())
+		r.confirmation.recordFullAudit(index)
+	} else if entry.Audit {
+		r.divergence.recordOwnHash(index, stateHash)
+	}
+	// The history precedes the Leader. An ID that has just left the state would otherwise be in neither, and could
+	// be admitted again.
+	if result.EncodedBlock != nil {
+		r.history.Append(result.Block.Sequence, result.EncodedBlock)
+	}
+	r.history.VerifyNotAhead(state.GetTime())
+	if r.isStopped {
+		return
+	}
+	if result.DeploymentsChanged {
+		r.replicator.requireExecutables()
+	}
+	// The replays precede the Leader, so that the workers run while it handles the entry.
+	if len(result.Fetches) > 0 && entry.FetchAttesters&(1<<r.config.Self.Slot) != 0 {
+		r.replayer.ReplayIssuedFetches(index, result.Fetches)
+	}
+	if len(result.Replays) > 0 && (!r.IsLeading() || !attestation.HasExecuted(entry)) {
+		r.replayer.ReplayTransactions(state, index, stateHash, result.Replays)
+	}
+	r.replayTasks.Flush()
+	if serving := r.leadership.leader; serving != nil {
+		serving.HandleApplied(index, entry, result, stateHash)
+		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
+		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
+	}
+}
+
+// sendConfirmation tells the leader the state hash after the last applied entry. A replica that is far behind
+// sends none, since a peer has long confirmed that entry.
+func (r *Replica) sendConfirmation() {
+	index := r.appliedHash.Index
+	if index != 0 && !r.IsLeading() && !r.divergence.isDiverged && !r.isFarBehindCommitIndex(index) {
+		r.peers.SendToLeader(r.config.Self.Group, &peerpb.Frame{Confirmation: &r.appliedHash})
+	}
+}
+
+func (r *Replica) isFarBehindCommitIndex(index uint64) bool {
+	return r.consensus.GetStatus().CommitIndex > index+attestation.MaxEntryLag
+}
+
+func (r *Replica) flushFrames() {
+	r.peers.Flush()
+	if r.config.FlushNetwork != nil {
+		r.config.FlushNetwork()
+	}
+}

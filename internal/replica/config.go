@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// Config is the environment of a replica.
+type Config struct {
+	ClusterID  string
+	Self       platform.NodeID
+	GroupCount int
+	// Settings, Endpoints and InlineSecretsHash are those of the node's topology file.
+	Settings          topology.Settings
+	Endpoints         []*enginepb.EndpointDeclaration
+	InlineSecretsHash uint32
+	// StoreShardMap is nil if Directory is known to have the shard map of GroupCount. Otherwise the replica calls it
+	// once it has verified that.
+	StoreShardMap func() error
+	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
+	ListTopologyConflicts func() []topology.Conflict
+
+	Loop     platform.Loop
+	Network  platform.Network
+	Executor platform.Executor
+	Fetcher  platform.Fetcher
+	Logger   *slog.Logger
+	// FlushNetwork, unless nil, writes the messages that Network has queued.
+	FlushNetwork func()
+	// Observer is nil outside the simulator.
+	Observer Observer
+	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.
+	AddressHashBits int
+	// InitialFormatVersion, unless zero, limits the format version at which a new group starts. Tests of upgrades set it.
+	InitialFormatVersion uint32
+	// Statistics may be nil.
+	Statistics *Statistics
+
+	FileSystem platform.FileSystem
+	Directory  string
+	Engine     kv.Engine
+	// PaceSnapshot, unless nil, wraps the destination of each memory dump.
+	PaceSnapshot func(io.Writer) io.Writer
+	// SegmentBytes is the size of a log segment. Zero selects the default.
+	SegmentBytes int64
+	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.
+	MarkerFileSystem   platform.FileSystem
+	MarkerPath, BootID string
+}
+
+// environment is the part of Config that most components need.
+type environment struct {
+	self   platform.NodeID
+	loop   platform.Loop
+	logger *slog.Logger
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+)
+
+const (
+	statusInterval = 200 * time.Millisecond
+	// statusTimeout is the age of a status at which its sender counts as down.
+	statusTimeout = 2 * time.Second
+	// maxBackupStatusAge keeps a follower that has just failed from being selected for a backup.
+	maxBackupStatusAge = 2 * statusInterval
+	// roundTripSampleCount statuses span one second.
+	roundTripSampleCount = 5
+)
+
+// peerStatuses holds the latest status of each other replica of the group, and the round trip to it.
+type peerStatuses struct {
+	environment
+	peers [platform.GroupSize]peerStatus
+}
+
+type peerStatus struct {
+	status      *peerpb.Status
+	receiveTime time.Duration
+	roundTrip   roundTripEstimate
+	// isBehind is set if status was more than maxReadyLag entries behind this replica when it arrived.
+	isBehind bool
+}
+
+func newPeerStatuses(env environment) *peerStatuses { return &peerStatuses{environment: env} }
+
+// recordStatus requires that status.EchoedMonotonicTime is a time of this loop. appliedIndex is this replica's.
+func (s *peerStatuses) recordStatus(slot int, status *peerpb.Status, appliedIndex uint64) {
+	peer := &s.peers[slot]
+	peer.status, peer.receiveTime = status, s.loop.Now()
+	if echoedTime := time.Duration(status.EchoedMonotonicTime); echoedTime != 0 {
+		peer.roundTrip.addSample(echoedTime, peer.receiveTime-time.Duration(status.EchoDelay))
+	}
+	peer.isBehind = status.AppliedIndex != nil && *status.AppliedIndex+maxReadyLag < appliedIndex
+}
+
+func (s *peerStatuses) getStatusAge(slot int) time.Duration {
+	return s.loop.Now() - s.peers[slot].receiveTime
+}
+
+// getStatus returns the status of a peer, or nil if it has sent none within statusTimeout.
+func (s *peerStatuses) getStatus(slot int) *peerpb.Status {
+	if s.getStatusAge(slot) <= statusTimeout {
+		return s.peers[slot].status
+	}
+	return nil
+}
+
+// listStatuses returns the results of getStatus that are not nil, in order of slot.
+func (s *peerStatuses) listStatuses() (statuses []*peerpb.Status) {
+	for slot := range s.peers {
+		if status := s.getStatus(slot); status != nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// countPeers returns the number of other replicas whose recent status satisfies condition.
+func (s *peerStatuses) countPeers(condition func(*peerpb.Status) bool) (count int) {
+	for _, status := range s.listStatuses() {
+		if condition(status) {
+			count++
+		}
+	}
+	return count
+}
+
+func hasCompleteHistory(status *peerpb.Status) bool {
+	return status.HistoryComplete && !status.Diverged
+}
+
+// describeMember tells the leader whether a replica can attest, and how far away it is.
+func (s *peerStatuses) describeMember(slot int) attestation.Member {
+	peer, status := &s.peers[slot], s.getStatus(slot)
+	member := attestation.Member{RoundTrip: peer.roundTrip.minimum, SkipReason: attestation.SkipCatchingUp}
+	switch {
+	case slot == s.self.Slot:
+		return attestation.Member{}
+	case status == nil:
+		member.SkipReason, member.SkipDetail = attestation.SkipDown, "it sends no status to the leader"
+	case status.Diverged:
+		member.SkipDetail = "its state differs from the majority's, and it waits to be rebuilt"
+	case peer.isBehind:
+		member.SkipDetail = "it is far behind the log"
+	case !status.Voter:
+		member.SkipDetail = "it is not yet a voter"
+	default:
+		member.SkipReason = attestation.NotSkipped
+	}
+	return member
+}
+
+// selectBackupSlot returns a random follower that has storedDeployments and can serve a backup, or else this replica.
+func (s *peerStatuses) selectBackupSlot(storedDeployments []uint32) int {
+	for _, slot := range s.loop.Random().Perm(platform.GroupSize) {
+		status := s.peers[slot].status
+		if status.GetVoter() && hasCompleteHistory(status) && s.getStatusAge(slot) <= maxBackupStatusAge &&
+			slices.Equal(status.StoredDeployments, storedDeployments) {
+			return slot
+		}
+	}
+	return s.self.Slot
+}
+
+// roundTripEstimate is the minimum of the latest samples, so that the stalls of a process are not taken for distance.
+type roundTripEstimate struct {
+	samples               []time.Duration
+	minimum, lastSendTime time.Duration
+}
+
+// addSample ignores further echoes of one status: all that have queued up during a stall would include that stall.
+func (e *roundTripEstimate) addSample(sendTime, returnTime time.Duration) {
+	if sendTime <= e.lastSendTime {
+		return
+	}
+	e.lastSendTime = sendTime
+	e.samples = append(getLastElements(e.samples, roundTripSampleCount-1), max(returnTime-sendTime, 0))
+	e.minimum = slices.Min(e.samples)
+}
+
+// getLastElements returns at most count elements.
+func getLastElements[T any](elements []T, count int) []T {
+	return elements[max(0, len(elements)-count):]
+}

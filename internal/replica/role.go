@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/clusterid"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const (
+	// clockAgreementTimeout is how long a new leader waits for a majority of clocks that agree, before it
+	// accepts a majority that does not.
+	clockAgreementTimeout = 2 * time.Second
+	// executorFailureTimeout is how long workers may fail before the replica gives up leadership, and
+	// executorBackoff how long it then avoids leadership.
+	executorFailureTimeout = 2 * time.Second
+	executorBackoff        = 10 * time.Second
+)
+
+// ChangeRole implements consensus.Application.
+func (r *Replica) ChangeRole() { r.updateLeadership() }
+
+// updateLeadership keeps one Leader for the whole of a won term, also through a failed handover: a second
+// one would not know the entries that the first has in flight.
+func (r *Replica) updateLeadership() {
+	if r.isStopped {
+		return
+	}
+	status, l := r.consensus.GetStatus(), r.leadership
+	r.peers.SetOwnLeader(status.Term, status.LeaderSlot)
+	if status.Role != consensus.RoleLeader || status.Term != l.term {
+		l.stopLeading()
+	}
+	if status.Role != consensus.RoleLeader || status.Term == l.term {
+		return
+	}
+	now := r.config.Loop.Now()
+	if l.electedTerm != status.Term {
+		l.electedTerm, l.electedTime = status.Term, now
+		r.shardMap.requestVotes()
+	}
+	if len(r.shardMap.listAwaitedGroups()) > 0 {
+		return
+	}
+	isSampled, agrees := r.clock.GetQuality()
+	isClockReady := agrees || (isSampled && now-l.electedTime >= clockAgreementTimeout)
+	if status.Serving {
+		r.history.VerifyNotAhead(math.MaxInt64)
+	}
+	isStateUsable := r.history.IsComplete() && !r.divergence.isDiverged && !r.alarms.isActive(alarmLostState)
+	if status.Serving && isClockReady && isStateUsable {
+		r.startLeading(status.Term)
+	}
+}
+
+func (r *Replica) startLeading(term uint64) {
+	config, settings, l := &r.config, r.config.Settings, r.leadership
+	settings.AttestationTimeout = topology.Duration(r.configuration.getAttestationTimeout())
+	l.term, l.tasks = term, r.newTaskQueue(settings.GetWorkerBatchInterval())
+	r.clock.BeginTerm()
+	l.leader = leader.New(leader.Config{
+		ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
+		Settings: settings, Loop: config.Loop, Log: newObservedLog(r.consensus, config.Observer),
+		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock,
+		Peers: r.peers, Tasks: l.tasks, Fetcher: config.Fetcher, Logger: config.Logger,
+		FormatVersion:    r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
+		SelectBackupSlot: func() int { return r.statuses.selectBackupSlot(r.replicator.listStoredDeployments()) },
+		DescribeMember:   r.statuses.describeMember,
+	})
+	// The Leader needs the agreed configuration before it proposes its first entry.
+	r.configuration.updateConfiguration()
+	r.hasUnflushedEntries = true
+	config.Logger.Info("serving as leader", "term", term)
+}
+
+// CanLead implements consensus.Application.
+func (r *Replica) CanLead() bool { return r.checkEligibility() == nil }
+
+// checkEligibility returns an error if this replica should not lead.
+func (r *Replica) checkEligibility() error {
+	switch {
+	case r.machine.state == nil:
+		return errors.New("its state is not loaded")
+	case r.divergence.isDiverged:
+		return errors.New("its state differs from the majority's")
+	case !r.history.IsComplete():
+		return errors.New("its history is incomplete")
+	case r.machine.isExcluded(r.config.Self.Slot):
+		return errors.New("it is excluded from attesting")
+	case !r.replicator.hasActiveExecutables():
+		return errors.New("it lacks an executable")
+	}
+	return cmp.Or(r.configuration.checkEligibility(), r.alarms.getCause(alarmExecutor))
+}
+
+// CanVote implements consensus.Application. It lets a rebuilt replica vote before its history is complete, as long as
+// three peers have a complete history.
+func (r *Replica) CanVote() bool {
+	return r.machine.state != nil && r.replicator.hasActiveExecutables() &&
+		(r.history.IsComplete() || r.statuses.countPeers(hasCompleteHistory) >= platform.Majority)
+}
+
+// StepDown hands leadership to another replica, if this one has it.
+func (r *Replica) StepDown() { r.consensus.StepDown() }
+
+// IsLeading reports whether this replica does the work of a leader. It may not know yet that it was deposed.
+func (r *Replica) IsLeading() bool { return r.leadership.leader != nil }
+
+// IsServing reports whether this replica leads its group and accepts requests.
+func (r *Replica) IsServing() bool { return r.leadership.isServing() }
+
+// DrainFetches is Leader.DrainFetches. It returns true if this replica does not lead.
+func (r *Replica) DrainFetches() (isDrained bool) {
+	return !r.IsLeading() || r.leadership.leader.DrainFetches()
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
+	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+)
+
+// outcomeBatchBytes is the amount of history behind one batch of the outcome stream.
+const outcomeBatchBytes = 2 << 20
+
+// OutcomeService serves the group's outcome stream.
+type OutcomeService struct {
+	environment
+	leadership *leadership
+	machine    *stateMachine
+	history    *history.Store
+	watchers   watcherSet
+}
+
+func newOutcomeService(
+	env environment, leadership *leadership, machine *stateMachine, store *history.Store, watchers watcherSet,
+) *OutcomeService {
+	return &OutcomeService{env, leadership, machine, store, watchers}
+}
+
+// WatchOutcome calls notify once, when this leader ends a transaction with the given id or stops leading.
+// notify gets the block with the outcome, which it must not modify, or nil.
+// cancel removes the watch, and is called on the loop.
+func (s *OutcomeService) WatchOutcome(id string, notify func(encodedBlock []byte)) (cancel func()) {
+	return s.watchers.addWatcher(id, notify)
+}
+
+// IssuesCheckedCursors reports whether every node that can lead this group understands checked cursors.
+func (s *OutcomeService) IssuesCheckedCursors() bool {
+	return s.machine.getFormatVersion() >= formatversion.CheckedCursors
+}
+
+// OpenOutcomeStream returns the cursor at which a stream begins, or refuses one that is not in this group's history.
+func (s *OutcomeService) OpenOutcomeStream(cursor uint64, fromLatest bool, done func(uint64, *request.Error)) {
+	// Without the read index, a deposed leader would refuse the cursors of its successor.
+	runAfterReadIndex(s.leadership, done, func() {
+		lastSequence, lastHash := s.machine.state.GetHistoryPosition()
+		switch sequence := outcomecursor.GetSequence(cursor); {
+		case fromLatest:
+			done(s.newCursor(lastSequence, lastHash), nil)
+		case cursor == 0:
+			done(0, nil)
+		case sequence > lastSequence:
+			done(0, s.newCursorError(cursor, "is beyond the end of"))
+		case sequence == 0 || !outcomecursor.IsChecked(cursor) && !s.acceptsPlainCursor(cursor):
+			done(0, s.newCursorError(cursor, foreignCursorProblem))
+		default:
+			s.verifyCursor(cursor, done)
+		}
+	})
+}
+
+const foreignCursorProblem = "is not a position in"
+
+// acceptsPlainCursor reports whether this history can have issued cursor, in a stream or in a backup's manifest.
+func (s *OutcomeService) acceptsPlainCursor(cursor uint64) bool {
+	return cursor <= s.machine.state.GetLastVersion2HistorySequence() ||
+		cursor == s.machine.state.GetRestoration().GetHistorySequence()
+}
+
+// verifyCursor compares a checked cursor with its block, and replaces a plain one by the form that the group issues.
+func (s *OutcomeService) verifyCursor(cursor uint64, done func(uint64, *request.Error)) {
+	sequence, refusal := outcomecursor.GetSequence(cursor), s.newCursorError(cursor, foreignCursorProblem)
+	s.history.ReadBlocks(sequence-1, 0, false, func(blocks []*historypb.Block, err error) {
+		if err == nil && len(blocks) == 0 {
+			err = fmt.Errorf("the history lacks block %d", sequence)
+		}
+		if err != nil {
+			done(0, s.leadership.newUnavailableError(err))
+			return
+		}
+		hash := historyhash.HashBlock(blocks[0])
+		if outcomecursor.IsChecked(cursor) && cursor != outcomecursor.NewChecked(sequence, hash) {
+			done(0, refusal)
+			return
+		}
+		done(s.newCursor(sequence, hash), nil)
+	})
+}
+
+func (s *OutcomeService) newCursor(sequence, blockHash uint64) uint64 {
+	if !s.IssuesCheckedCursors() {
+		return sequence
+	}
+	return outcomecursor.NewChecked(sequence, blockHash)
+}
+
+func (s *OutcomeService) newCursorError(cursor uint64, problem string) *request.Error {
+	advice := "check that it is from this group and cluster, or continue with cursor 0 and skip the known IDs"
+	if restoration := s.machine.state.GetRestoration(); restoration != nil {
+		backupEnd := "this group's history_sequence in the backup's manifest"
+		if restoration.HistorySequence != 0 {
+			backupEnd = fmt.Sprint("cursor ", restoration.HistorySequence)
+		}
+		advice = fmt.Sprintf("if it is from this group of the source cluster, discard the outcomes after backup %s, "+
+			"which the restore has undone, and continue with %s", restoration.BackupId, backupEnd)
+	}
+	return request.NewError(request.FailedPrecondition,
+		"cursor: %d %s the history of group %d; %s", cursor, problem, s.self.Group, advice)
+}
+
+// GetOutcomeCursor returns the plain cursor behind the latest outcome. The replica must serve.
+func (s *OutcomeService) GetOutcomeCursor() uint64 {
+	sequence, _ := s.machine.state.GetHistoryPosition()
+	return sequence
+}
+
+// ReadOutcomes returns the next blocks of the history behind a plain cursor, or none. Any goroutine may keep them.
+func (s *OutcomeService) ReadOutcomes(
+	cursor uint64, includeAudit bool, done func([]*historypb.Block, *request.Error),
+) {
+	if err := s.leadership.checkServing(); err != nil {
+		done(nil, err)
+		return
+	}
+	done = holdAnswer(s.leadership, request.NotLeader, done)
+	s.history.ReadBlocks(cursor, outcomeBatchBytes, includeAudit, func(blocks []*historypb.Block, err error) {
+		if err != nil {
+			done(nil, s.leadership.newUnavailableError(err))
+			return
+		}
+		if !includeAudit && slices.ContainsFunc(blocks, NeedsAudits) {
+			s.ReadOutcomes(cursor, true, done)
+			return
+		}
+		done(blocks, nil)
+	})
+}
+
+// NeedsAudits reports whether the audits of block are needed to detect expiry.
+func NeedsAudits(block *historypb.Block) bool {
+	return slices.ContainsFunc(block.Outcomes, MayBeExpired)
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+)
+
+// overdueTimersPerEvent bounds the time for which GetRestoreStatus occupies the loop.
+const overdueTimersPerEvent = 1024
+
+// RestoreService reports and ends the pause of a group that was restored from a backup.
+type RestoreService struct {
+	environment
+	leadership    *leadership
+	machine       *stateMachine
+	clock         *groupclock.Clock
+	configuration *configurationManager
+}
+
+func newRestoreService(
+	env environment, leadership *leadership, machine *stateMachine, clock *groupclock.Clock,
+	configuration *configurationManager,
+) *RestoreService {
+	return &RestoreService{env, leadership, machine, clock, configuration}
+}
+
+// RestoreStatus is the pause of a restored group.
+type RestoreStatus struct {
+	Group                  int
+	BackupID               string
+	BackupTime             int64
+	IsPaused, HoldsTimers  bool
+	OpenTransactionCount   int
+	FormatVersion          uint32
+	NonIdempotentEndpoints []string
+	// Overdue is zero unless HoldsTimers is set.
+	Overdue engine.OverdueScan
+}
+
+// GetRestoreStatus returns the pause of this group, as of some moment after the call.
+func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Error)) {
+	runAfterReadIndex(s.leadership, done, func() {
+		state := s.machine.state
+		restoration := state.GetRestoration()
+		status := &RestoreStatus{
+			Group: s.self.Group, BackupID: restoration.GetBackupId(), BackupTime: restoration.GetBackupTime(),
+			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(),
+			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: state.GetFormatVersion(),
+		}
+		if status.HoldsTimers {
+			status.Overdue = *state.BeginOverdueScan(s.clock.GetTime())
+		}
+		s.completeStatus(status, done)
+	})
+}
+
+// completeStatus counts the overdue timers in several loop events, and then adds the endpoints.
+func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*RestoreStatus, *request.Error)) {
+	isComplete := !status.HoldsTimers || s.machine.state.ContinueOverdueScan(&status.Overdue, overdueTimersPerEvent)
+	if !isComplete {
+		s.loop.After(0, func() { s.completeStatus(status, done) })
+		return
+	}
+	for _, declaration := range s.configuration.getConfiguration().Endpoints {
+		if !declaration.Idempotent {
+			status.NonIdempotentEndpoints = append(status.NonIdempotentEndpoints, declaration.Name)
+		}
+	}
+	done(status, nil)
+}
+
+// ResumeRestore ends the pause of a restored group. It has no effect once the timers are running.
+func (s *RestoreService) ResumeRestore(holdsTimers, repeatsRequests bool, done func(*request.Error)) {
+	if err := s.leadership.checkServing(); err != nil {
+		done(err)
+		return
+	}
+	if s.machine.state.GetRestoration() == nil {
+		done(request.NewError(request.FailedPrecondition, "group %d was not restored from a backup", s.self.Group))
+		return
+	}
+	resumption := &enginepb.Resumption{HoldsTimers: holdsTimers, RepeatsRequests: repeatsRequests}
+	s.leadership.leader.ResumeRestore(resumption, func(isApplied bool) {
+		if !isApplied {
+			done(s.leadership.newLostLeaderError("ended its pause"))
+			return
+		}
+		s.logger.Info("resumed after a restore", "hold_timers", holdsTimers, "repeat_requests", repeatsRequests)
+		done(nil)
+	})
+}

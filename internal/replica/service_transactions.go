@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+)
+
+// A look-up polls while an ID is reserved, because the parent's commit may already have been acknowledged.
+const (
+	reservedIDPollInterval = 10 * time.Millisecond
+	reservedIDTimeout      = 2 * time.Second
+)
+
+// TransactionService accepts writes and looks up transactions.
+type TransactionService struct {
+	environment
+	leadership *leadership
+	machine    *stateMachine
+	history    *history.Store
+	shardMap   *shardMapGuard
+	statistics *Statistics
+}
+
+func newTransactionService(
+	env environment, leadership *leadership, machine *stateMachine, store *history.Store, shardMap *shardMapGuard,
+	statistics *Statistics,
+) *TransactionService {
+	return &TransactionService{env, leadership, machine, store, shardMap, statistics}
+}
+
+// SubmitWrites performs validated writes whose home or owner is this group. The results have the indexes of the writes.
+func (s *TransactionService) SubmitWrites(batch *leader.Request, done func([]request.WriteResult, *request.Error)) {
+	err := s.leadership.checkServing()
+	if err == nil {
+		err = s.shardMap.checkWrites(batch)
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
+	s.leadership.leader.Submit(batch, func(results []request.WriteResult) {
+		s.statistics.recordWriteErrors(results)
+		answer(results, nil)
+	})
+}
+
+// TransactionStatus is the result of a look-up. It is zero for an unknown ID.
+type TransactionStatus struct {
+	IsOpen, IsHeld bool
+	// Diagnostic describes the panic of a held transaction. It need not be valid UTF-8.
+	Diagnostic string
+	// DeploymentID is set for a held transaction, and with includeAudit for every open one.
+	DeploymentID string
+	// Finished has an outcome if the transaction has finished. It can have an audit without includeAudit; see
+	// MayBeExpired.
+	Finished history.Entry
+}
+
+// LookUpTransactions returns the status of each of ids, whose home must be this group, as of some moment after the
+// call.
+func (s *TransactionService) LookUpTransactions(
+	ids []string, includeAudit bool, done func([]TransactionStatus, *request.Error),
+) {
+	s.pollTransactions(ids, includeAudit, s.loop.Now()+reservedIDTimeout, done)
+}
+
+// pollTransactions waits until deadline for each reserved ID to be started or freed.
+func (s *TransactionService) pollTransactions(
+	ids []string, includeAudit bool, deadline time.Duration, done func([]TransactionStatus, *request.Error),
+) {
+	if err := cmp.Or(s.leadership.checkServing(), s.shardMap.checkHome(ids...)); err != nil {
+		done(nil, err)
+		return
+	}
+	answer := holdAnswer(s.leadership, request.NotLeader, done)
+	runAfterReadIndex(s.leadership, answer, func() {
+		s.readStatuses(ids, includeAudit, func(statuses []TransactionStatus, reservedIndexes []int, err error) {
+			switch {
+			case err != nil:
+				answer(nil, s.leadership.newUnavailableError(err))
+			case len(reservedIndexes) == 0:
+				answer(statuses, nil)
+			case s.loop.Now() < deadline:
+				s.loop.After(reservedIDPollInterval, func() { s.pollTransactions(ids, includeAudit, deadline, done) })
+			default:
+				answer(nil, leader.NewReservedIDError(ids[reservedIndexes[0]]))
+			}
+		})
+	})
+}
+
+// readStatuses looks in the state first and then in the history, which is the order in which a transaction passes
+// through them. reservedIndexes lists the ids that are in neither, but are reserved.
+func (s *TransactionService) readStatuses(
+	ids []string, includeAudit bool, done func(statuses []TransactionStatus, reservedIndexes []int, err error),
+) {
+	state, statuses := s.machine.state, make([]TransactionStatus, len(ids))
+	var closedIDs []string
+	var closedIndexes, reservedIndexes []int
+	for i, id := range ids {
+		if number, isOpen := state.FindTransactionNumber(id); isOpen {
+			statuses[i] = describeOpenTransaction(state, number, includeAudit)
+			continue
+		}
+		closedIDs, closedIndexes = append(closedIDs, id), append(closedIndexes, i)
+		if state.FindIDReservation(id) != nil {
+			reservedIndexes = append(reservedIndexes, i)
+		}
+	}
+	s.findOutcomes(closedIDs, includeAudit, func(entries []history.Entry, err error) {
+		for i, entry := range entries {
+			statuses[closedIndexes[i]].Finished = entry
+		}
+		isFinished := func(index int) bool { return statuses[index].Finished.Outcome != nil }
+		done(statuses, slices.DeleteFunc(reservedIndexes, isFinished), err)
+	})
+}
+
+func describeOpenTransaction(state *engine.State, number uint64, includeDeployment bool) TransactionStatus {
+	status := TransactionStatus{IsOpen: true}
+	if !includeDeployment && !state.HasHeldTransactions() {
+		return status // The record need not be decoded.
+	}
+	t := state.FindTransaction(number)
+	if t.IsHeld() {
+		status.IsHeld, status.Diagnostic = true, strings.Clone(t.Ending.Diagnostic)
+	}
+	if includeDeployment || t.IsHeld() {
+		status.DeploymentID = hex.EncodeToString(state.GetDeployment(t.Deployment).GetDigest())
+	}
+	return status
+}
+
+// findOutcomes also returns the audits if an outcome may be expired.
+func (s *TransactionService) findOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error)) {
+	s.history.FindOutcomes(ids, includeAudit, func(entries []history.Entry, err error) {
+		needsAudit := func(entry history.Entry) bool { return MayBeExpired(entry.Outcome) }
+		if !includeAudit && slices.ContainsFunc(entries, needsAudit) {
+			s.history.FindOutcomes(ids, true, done)
+		} else {
+			done(entries, err)
+		}
+	})
+}
+
+// MayBeExpired reports whether outcome has none of the details that retention removes. A program can abort with an
+// empty message, so only the absence of the audit proves the expiry. The replica therefore always reads the audit of
+// such an outcome.
+func MayBeExpired(outcome *historypb.Outcome) bool {
+	return outcome != nil && len(outcome.Result) == 0 && outcome.ErrorMessage == ""
+}
+
+// HashAudit returns the hash that the replicas attested for the transaction with the given id.
+func HashAudit(id string, audit *historypb.Audit) engine.Digest {
+	executionHash := engine.HashExecution(audit.Deployment, id, audit.Program, audit.Input, audit.Record)
+	return engine.HashTransaction(executionHash, audit.Completion)
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/read"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// checkedLogBytes hold thousands of IDs, or the entries of an idle week.
+const checkedLogBytes = 64 << 20
+
+// shardMapGuard keeps a replica from serving a shard that another group owns. journal/shard-map.md has the argument.
+type shardMapGuard struct {
+	environment
+	shardMap *keyspace.ShardMap
+	machine  *stateMachine
+	peers    *peers.Directory
+	// storeShardMap and listConflicts are Config.StoreShardMap and Config.ListTopologyConflicts.
+	storeShardMap func() error
+	listConflicts func() []topology.Conflict
+
+	votes      shardMapVotes
+	isVerified bool
+	// refusal, unless nil, says why the group serves no request.
+	refusal error
+}
+
+func newShardMapGuard(
+	env environment, shardMap *keyspace.ShardMap, machine *stateMachine, directory *peers.Directory,
+	storeShardMap func() error, listConflicts func() []topology.Conflict,
+) *shardMapGuard {
+	g := &shardMapGuard{
+		environment: env, shardMap: shardMap, machine: machine, peers: directory,
+		storeShardMap: storeShardMap, listConflicts: listConflicts, votes: newShardMapVotes(env.self.Group, shardMap),
+	}
+	if storeShardMap == nil {
+		g.markVerified()
+	}
+	return g
+}
+
+// checkFrame returns an error if the sender of frame has another map, and otherwise counts its vote. mayUnblockLeader
+// is set for a further vote that a new group has received.
+func (g *shardMapGuard) checkFrame(from platform.NodeID, frame *peerpb.Frame) (mayUnblockLeader bool, err error) {
+	if g.votes.isForeign(frame) {
+		return false, fmt.Errorf("node %v has the shard map %016x, expected that of %v",
+			from, frame.GetShardMapDigest(), g.shardMap)
+	}
+	isNewVote := g.votes.recordFrame(from, frame)
+	return isNewVote && g.machine.isNewGroup(), nil
+}
+
+// handleTick returns an error if the replica must stop.
+func (g *shardMapGuard) handleTick(status consensus.Status) error {
+	if g.listConflicts != nil {
+		g.votes.conflicts = g.listConflicts()
+	}
+	if !g.isVerified {
+		if err := g.verifyShardMap(status); err != nil {
+			return err
+		}
+	}
+	// A refusal outlasts an outage of the nodes that have caused it.
+	refusal := g.votes.checkMembership(g.machine.isNewGroup())
+	if refusal != nil || len(g.votes.listUnconfirmedGroups()) == 0 {
+		g.refusal = refusal
+	}
+	if status.Role == consensus.RoleLeader || g.refusal != nil {
+		g.requestVotes()
+	}
+	return nil
+}
+
+// verifyShardMap lets a directory without a record adopt the map once its group has confirmed it. An empty
+// directory that is started with a wrong topology therefore stays usable.
+func (g *shardMapGuard) verifyShardMap(status consensus.Status) error {
+	conflict, exists := g.votes.findMajorityConflict(func(conflict topology.Conflict) bool {
+		return conflict.Node.Group == g.self.Group
+	})
+	if exists {
+		return fmt.Errorf("%w: it has %d groups, but a majority of group %d has %d",
+			keyspace.ErrShardMapMismatch, g.shardMap.GetGroupCount(), g.self.Group, conflict.GroupCount)
+	}
+	// A leader has applied the whole log under the map.
+	isConfirmed := status.Role == consensus.RoleLeader && status.Serving
+	if status.LeaderSlot != platform.NoSlot && status.LeaderSlot != g.self.Slot {
+		isConfirmed = g.votes.hasConfirmed(platform.NodeID{Group: g.self.Group, Slot: status.LeaderSlot})
+	}
+	if !isConfirmed || g.machine.state == nil {
+		return nil
+	}
+	if err := g.storeShardMap(); err != nil {
+		// The next start verifies the map again.
+		g.logger.Warn("storing the shard map failed", "error", err)
+	}
+	g.markVerified()
+	return nil
+}
+
+func (g *shardMapGuard) markVerified() {
+	g.isVerified = true
+	g.peers.SetShardMapDigest(g.shardMap.GetDigest())
+}
+
+// listAwaitedGroups returns the groups that must confirm the map before this group writes its first entry, or ends
+// a refusal. Until all have, one of them may own this group's shards under another map.
+func (g *shardMapGuard) listAwaitedGroups() []int {
+	if !g.machine.isNewGroup() && g.refusal == nil {
+		return nil
+	}
+	return g.votes.listUnconfirmedGroups()
+}
+
+func (g *shardMapGuard) requestVotes() {
+	for _, group := range g.listAwaitedGroups() {
+		g.peers.Probe(group)
+	}
+}
+
+// findFault returns the cause of the derived alarm, or nil.
+func (g *shardMapGuard) findFault(role consensus.Role) error {
+	if g.refusal != nil {
+		return g.refusal
+	}
+	if groups := g.listAwaitedGroups(); len(groups) > 0 && role == consensus.RoleLeader {
+		return fmt.Errorf(
+			"group %d is new, and serves once a majority of each of the groups %v runs with the same topology",
+			g.self.Group, groups)
+	}
+	return g.votes.checkConflicts()
+}
+
+func newOwnershipError(cause error) *request.Error {
+	if cause == nil {
+		return nil
+	}
+	return request.NewError(request.FailedPrecondition, "%v", cause)
+}
+
+// checkWrites returns an error unless this group is the home or owner of all writes of batch.
+func (g *shardMapGuard) checkWrites(batch *leader.Request) *request.Error {
+	return newOwnershipError(batch.CheckOwnership(g.shardMap, g.self.Group))
+}
+
+// checkHome returns an error unless this group is the home of all ids.
+func (g *shardMapGuard) checkHome(ids ...string) (err *request.Error) {
+	for i := 0; i < len(ids) && err == nil; i++ {
+		err = newOwnershipError(g.shardMap.CheckHome(ids[i], g.self.Group))
+	}
+	return err
+}
+
+// checkOwner returns an error unless this group owns all addresses.
+func (g *shardMapGuard) checkOwner(addresses [][]byte) (err *request.Error) {
+	for i := 0; i < len(addresses) && err == nil; i++ {
+		err = newOwnershipError(g.shardMap.CheckOwner(addresses[i], g.self.Group))
+	}
+	return err
+}
+
+// checkRead returns an error if this replica must not serve a read of addresses.
+func (g *shardMapGuard) checkRead(addresses [][]byte, isLeading bool) error {
+	if err := g.checkOwner(addresses); err != nil {
+		return err
+	}
+	if g.refusal == nil && !isLeading {
+		return read.ErrNoLeader
+	}
+	return g.refusal
+}
+
+// refuseReads answers the requests that this replica must not serve, and returns the others.
+func (g *shardMapGuard) refuseReads(
+	from platform.NodeID, requests []*peerpb.ReadRequest, isLeading bool,
+) []*peerpb.ReadRequest {
+	accepted := requests[:0]
+	for _, readRequest := range requests {
+		if err := g.checkRead(readRequest.Addresses, isLeading); err != nil {
+			reply := &peerpb.ReadReply{Id: readRequest.Id, Failure: err.Error()}
+			g.peers.Send(from, &peerpb.Frame{ReadReplies: []*peerpb.ReadReply{reply}})
+		} else {
+			accepted = append(accepted, readRequest)
+		}
+	}
+	return accepted
+}

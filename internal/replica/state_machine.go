@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// stateMachine is the replicated state. The components share a pointer to it, because a snapshot replaces its fields.
+// Only Replica writes to it.
+type stateMachine struct {
+	// state and data are nil until the first snapshot is loaded.
+	state      *engine.State
+	data       *datastore.Store
+	groupCount int
+}
+
+func (m *stateMachine) getDeployments() []*enginepb.Deployment {
+	if m.state == nil {
+		return nil
+	}
+	return m.state.GetDeployments()
+}
+
+// isNewGroup reports whether the group has never applied an entry.
+func (m *stateMachine) isNewGroup() bool { return m.state != nil && m.state.GetTime() == 0 }
+
+// getFormatVersion returns 0 before the first entry.
+func (m *stateMachine) getFormatVersion() uint32 {
+	if m.state == nil || m.isNewGroup() {
+		return 0
+	}
+	return m.state.GetFormatVersion()
+}
+
+func (m *stateMachine) isExcluded(slot int) bool {
+	exclusion := m.state.GetExclusion()
+	return exclusion != nil && int(exclusion.Slot) == slot
+}
+
+// describeCheckpoint leaves out the files and the retention.
+func (m *stateMachine) describeCheckpoint() *Checkpoint {
+	description := &Checkpoint{
+		FormatVersion: m.state.GetFormatVersion(), Time: m.state.GetTime(), StateHash: m.state.GetHash(),
+		OpenTransactionCount: uint64(m.state.GetUsage().OpenTransactionCount),
+	}
+	description.HistorySequence, description.HistoryHash = m.state.GetHistoryPosition()
+	for group := range m.groupCount {
+		stream := m.state.GetStream(group)
+		description.Streams = append(description.Streams,
+			StreamPosition{stream.LastSent, stream.LastAcknowledged, stream.LastReceived})
+	}
+	return description
+}

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// handleTick runs the periodic work of the components, once per statusInterval.
+func (r *Replica) handleTick() {
+	r.replicator.requireExecutables()
+	r.replicator.deleteUnusedExecutables()
+	r.checkExecutor()
+	if err := r.shardMap.handleTick(r.consensus.GetStatus()); err != nil {
+		r.stopForReplacement(err)
+	}
+	r.configuration.updateConfiguration()
+	if err := r.divergence.handleTick(); err != nil {
+		r.stopForReplacement(err)
+	}
+	// The checks above come first, so that a replica that fails one confirms nothing and does not begin to lead.
+	if r.isStopped {
+		return
+	}
+	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
+	r.checkpoints.handleTick()
+	r.updateLeadership()
+	r.handover.handleTick()
+	r.lostState.handleTick()
+	// The statuses come last, so that they include the changes of this tick.
+	r.broadcastStatus()
+	// The confirmation that followed Apply may have been lost.
+	r.sendConfirmation()
+	r.config.Loop.After(statusInterval, r.handleTick)
+}
+
+// checkExecutor raises an alarm if workers keep failing, and looks for damage to the executables.
+func (r *Replica) checkExecutor() {
+	for _, tasks := range []*taskqueue.Queue{r.replayTasks, r.leadership.tasks} {
+		if tasks == nil {
+			continue
+		}
+		if err := tasks.GetFailure(executorFailureTimeout); err != nil && !r.alarms.isActive(alarmExecutor) {
+			r.alarms.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
+			r.executables.Recheck()
+		}
+	}
+}
+
+func (r *Replica) broadcastStatus() {
+	for slot := range platform.GroupSize {
+		if slot != r.config.Self.Slot {
+			r.sendStatus(slot)
+		}
+	}
+}
+
+func (r *Replica) sendStatus(slot int) {
+	consensusStatus := r.consensus.GetStatus()
+	status := &peerpb.Status{
+		StateHashes:       r.divergence.listLatestHashes(r.config.Self.Slot, reportedHashCount),
+		StoredDeployments: r.replicator.listStoredDeployments(),
+		HistoryComplete:   r.machine.state != nil && r.history.IsComplete(),
+		Diverged:          r.divergence.isDiverged,
+		MaxFormatVersion:  formatversion.GetMax(),
+		Voter:             consensusStatus.VoterSlots&(1<<r.config.Self.Slot) != 0,
+		EchoDelay:         int64(r.statuses.getStatusAge(slot)),
+		AppliedIndex:      new(consensusStatus.AppliedIndex),
+		AwaitsFullAudit:   r.confirmation.awaitsFullAudit(),
+	}
+	if r.IsServing() {
+		status.LeaderDeploymentRevision = r.machine.state.GetDeploymentRevision()
+	}
+	r.clock.FillStatus(slot, status)
+	r.handover.fillStatus(status)
+	r.configuration.votes.fillStatus(status)
+	r.peers.Send(platform.NodeID{Group: r.config.Self.Group, Slot: slot}, &peerpb.Frame{Status: status})
+}
+
+func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
+	// The clock comes first, because it converts status.EchoedMonotonicTime to a time of this loop.
+	r.clock.ReceiveStatus(slot, status)
+	r.statuses.recordStatus(slot, status, r.appliedIndex)
+	r.divergence.recordPeerHashes(slot, status.StateHashes)
+	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
+	if !r.IsLeading() {
+		// An elected replica may be waiting for this peer's clock.
+		r.updateLeadership()
+	} else if status.AwaitsFullAudit {
+		r.leadership.leader.RequestFullAudit()
+	}
+}
+
+// SetFileConfiguration takes the endpoints and the replicated settings of a reloaded file. They take effect once a
+// majority of the group has them.
+func (r *Replica) SetFileConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) {
+	settings = settings.ApplyDefaults()
+	r.configuration.setFile(topology.DeclareEndpoints(endpoints), settings, topology.HashInlineSecrets(endpoints))
+	r.configuration.updateConfiguration()
+	// Nodes that are reloaded together must not count as a minority until the next regular status.
+	if !r.isStopped {
+		r.broadcastStatus()
+	}
+}
+
+// SetStealPercent records the share of the CPU time that this machine recently needed and did not get.
+func (r *Replica) SetStealPercent(percent uint32) { r.handover.setStealPercent(percent) }
