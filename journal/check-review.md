@@ -293,7 +293,7 @@ The simulator's tests pass with the three stricter checks.
 
 ### The promise check
 
-The same model changed the promise check, so those changes have had no second review.
+The same model changed the promise check, so the next section reviews those changes.
 
 - Every start request had an input of its own, so every retry would have been a conflict. Half now keep their input.
   A conflict counts as proof that the ID is durable, which keeps the claims that duplicates used to feed.
@@ -304,3 +304,19 @@ The same model changed the promise check, so those changes have had no second re
   taken as proof that the backup has the message, although the original was sent 306 ms after the backup began.
 - `operations.no-abort` flagged an unknown outcome for an idempotent request that got 422 twice during a restart of
   the leaders. A graceful stop waits only for endpoints that are not idempotent, so this is documented, and now excused.
+
+## Second review of the promise check, the soak and four tests
+
+A model that wrote none of these changes read them against their predecessors.
+
+| Change | Result |
+|---|---|
+| Promise check: a refused cancellation | **Weaker, now fixed.** Any refusal after the proof passed if the transaction committed later, even one during the fetch. It must now follow the last fetch's first request, and no later lookup may show the transaction open. Two defects test that. |
+| Promise check: conflicts, 401 and 429, fetch timeouts, order, the upgrade, backups | As strict or stricter. An answer of the previous release passes only before the raise, under the earlier rule. |
+| Promise check: `outcome_unknown` after a 422 from an idempotent endpoint | Passes even after one request and without a fault, because a leader can change unobserved. The earlier workload had no 422. |
+| Soak: balances | As strict. Each trace first compares every account with its checked balance, and the last trace follows the last fault. |
+| Soak: feed requests | **Weaker, now fixed.** One trace used to span the run, so an early request of a suspended contract was found at any time, and so was one for an unknown contract. Each trace now continues the feed's log where the previous one ended, and a contract outside the trace must have finished: `TestSoakFailsAtAFeedRequestForAnUnknownContract`. As before, a repeated request after its contract's check is not compared with the first. |
+| Simulator: `isFetchReplay` | As strict as the design allows. A follower may run only a committed fetch, on the committed input and a prefix of the committed record. Such a run is too short to count as an attester's execution. |
+| `TestClientsSettleContracts` | Stricter: it keeps the aborted duplicate and adds a conflict. |
+| `f94ff57` | As strict. It still requires `duplicate`, and `known_id_test.go` requires the command's conflict. |
+| `TestRepeatedProofPrecedesOverdueTimeouts` | Stricter. All results are still required. The refusal under version 2 moved to the first `resume`, and a restore by the previous release and a repeated message were added. |

@@ -20,7 +20,7 @@ Inheritance has three costs:
 - Each trial queries all 3 million contracts and reads a million balances twice.
 - The soak's intervals cannot overlap, because a check needs balances that do not change. The cluster can catch up on its
   background work in each pause, so an interval is now 5 minutes instead of 2.
-- Feed requests between two traces, and those for contracts that an earlier trace finished, are not checked. A paused leader may send the latter.
+- A paused leader may send a feed request for a contract of an earlier trace. The check requires only that this contract has finished.
 
 ## Attestations
 

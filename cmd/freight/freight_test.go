@@ -178,14 +178,31 @@ func TestPlayStopsAtSignalOrNodeExit(t *testing.T) {
 	}
 }
 
-func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
+// startFeed runs a feed until the test ends.
+func startFeed(t *testing.T) (address, publicKey string) {
 	feedCommand := newCommand(t, "feed", "--listen=127.0.0.1:0")
 	announcement, _ := startAndWait(t, feedCommand, "listening")
-	defer feedCommand.Wait()
-	defer feedCommand.Process.Signal(syscall.SIGTERM)
-	var address, publicKey string
+	t.Cleanup(func() {
+		_ = feedCommand.Process.Signal(syscall.SIGTERM)
+		_ = feedCommand.Wait()
+	})
 	_, err := fmt.Sscanf(announcement, runner.FeedAnnouncementFormat, &address, &publicKey)
 	testkit.RequireNoError(t, err)
+	return address, publicKey
+}
+
+func requestQuote(t *testing.T, feedAddress, contractID string) {
+	body := strings.NewReader(fmt.Sprintf(`{"contract":%q,"lane":"CNSHA-NLRTM"}`, contractID))
+	request, _ := http.NewRequest(http.MethodPost, "http://"+feedAddress+"/quote", body)
+	request.Header.Set("Idempotency-Key", "other")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+		t.Errorf("the quote of %q has the response %v and the error %v, expected status 200", contractID, response, err)
+	}
+}
+
+func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
+	address, publicKey := startFeed(t)
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{
 		Binary: filepath.Join(binaryDirectory, "reprise"), Directory: t.TempDir(), GroupCount: 1,
 		Endpoints: map[string]topology.Endpoint{"fuel-price": {URL: "http://" + address + "/quote", Idempotent: true, PublicKeys: []string{publicKey}}},
@@ -200,14 +217,8 @@ func TestPlayersShareTraceOnRunningCluster(t *testing.T) {
 	defer foreignRequests.Wait()
 	defer stopForeignRequests()
 	foreignRequests.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			request, _ := http.NewRequest(http.MethodPost, "http://"+address+"/quote", strings.NewReader(`{"contract":"~other/1","lane":"CNSHA-NLRTM"}`))
-			request.Header.Set("Idempotency-Key", "other")
-			response, err := http.DefaultClient.Do(request)
-			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusOK {
-				t.Errorf("the quote of the other contract has the response %v and the error %v, expected status 200", response, err)
-				return
-			}
+		for ; ctx.Err() == nil && !t.Failed(); time.Sleep(20 * time.Millisecond) {
+			requestQuote(t, address, "~other/1")
 		}
 	})
 	outputs := make(chan string)

@@ -69,6 +69,20 @@ func TestSoakKeepsEvidenceWhenInterrupted(t *testing.T) {
 	readFile(t, directory, "cluster", "node-0-0", "data", "consensus", "identity")
 }
 
+// The request arrives between two traces or early in the second one.
+func TestSoakFailsAtAFeedRequestForAnUnknownContract(t *testing.T) {
+	feedAddress, _ := startFeed(t)
+	arguments := listSoakArguments(t.TempDir(), "--duration=12s", "--groups=1", "--fault-gap=0s", "--feed", feedAddress)
+	command := newCommand(t, arguments...)
+	_, rest := startAndWait(t, command, "i0000: check passed")
+	requestQuote(t, feedAddress, "c-unknown")
+	output, _ := io.ReadAll(rest)
+	assertContains(t, string(output), `contract "c-unknown" was fetched`, "FAILED")
+	if command.Wait() == nil {
+		t.Error("soak exited with status 0")
+	}
+}
+
 func TestSoakRefusesBadArgumentsBeforeStarting(t *testing.T) {
 	for argument, expected := range map[string]string{
 		"--duration=3s":          "whole intervals of 2s",

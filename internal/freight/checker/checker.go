@@ -85,6 +85,9 @@ type Result struct {
 	// OutcomeNames maps an Outcome to its text.
 	OutcomeNames     []string
 	FeedRequestCount int
+	// OtherContractIDs are the contracts that are in the feed's log of a continuation, but not in its trace.
+	// The caller must verify that an earlier trace has finished them.
+	OtherContractIDs []string
 	// AccountGroups holds the owner of each account that has a final balance.
 	AccountGroups []uint16
 	// FinalBalances has the indexes of the accounts. It is complete if the decision passed and is not partial.

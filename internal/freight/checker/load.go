@@ -141,7 +141,9 @@ func loadContractFile[T any](c *checker, path string, getID func(*T) string, add
 	return loadFile(c.ctx, path, parse, func(record *contractLine[T]) {
 		if record.index >= 0 {
 			add(record.index, &record.line)
-		} else if !allowsOtherContracts {
+		} else if allowsOtherContracts {
+			c.OtherContractIDs = append(c.OtherContractIDs, getID(&record.line))
+		} else {
 			c.reportViolation(RuleRecord, "%s names contract %q, which is not in the trace", filepath.Base(path), getID(&record.line))
 		}
 	})

@@ -45,6 +45,9 @@ type RunConfig struct {
 	LogPrefix string
 	// BeforeStart, unless nil, is called when the accounts exist. Time 0 follows its return at a fixed delay.
 	BeforeStart func(context.Context)
+
+	// previousFeedLogEnd, unless 0, is the feedLogEnd of the run that this one continues.
+	previousFeedLogEnd trace.Time
 }
 
 // Run is a trace that has been played.
@@ -53,6 +56,10 @@ type Run struct {
 	environment *Environment
 	player      *player.Player
 	logQuery    feed.LogQuery
+	// feedClock is at or behind the feed's own clock.
+	feedClock trace.Clock
+	// feedLogEnd is set by Finish: the feed's time up to which its requests were checked.
+	feedLogEnd trace.Time
 	// clockUncertainty bounds the error in the offset between the feed's clock and the local one.
 	clockUncertainty time.Duration
 	samples          []summary.Sample
@@ -178,8 +185,10 @@ func (r *Run) startClock(ctx context.Context) (trace.Clock, error) {
 		return trace.Clock{}, err
 	}
 	readyAt, err := e.waitForShards(ctx, "created their accounts")
-	r.clockUncertainty = uncertainty
-	r.logQuery = feed.LogQuery{Since: readyAt, Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix}
+	r.feedClock, r.clockUncertainty = trace.Clock{Origin: epoch.Add(uncertainty)}, uncertainty
+	r.logQuery = feed.LogQuery{
+		Since: cmp.Or(r.previousFeedLogEnd, readyAt), Origin: readyAt + startDelay, Shard: e.Shard, Prefix: r.Prefix,
+	}
 	if r.Prefix == "" && e.FeedAddress != "" {
 		r.logQuery.Prefix = findCommonPrefix(r.Index)
 	}
@@ -236,6 +245,7 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	if err != nil {
 		return nil, errors.Join(failure, err)
 	}
+	failure = cmp.Or(failure, r.checkOtherContracts(ctx, result))
 	if unansweredWriteCount > 0 {
 		result.Decision.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
 	}
@@ -270,6 +280,9 @@ func (r *Run) writeObservations(ctx context.Context, directory string) error {
 		writeFile(observation.ReadsFile, r.player.WriteReads),
 		writeFile(observation.OutcomesFile, func(writer io.Writer) error { return r.player.WriteOutcomes(ctx, writer) }),
 		writeFile(observation.BalancesFile, func(writer io.Writer) error { return r.player.WriteBalances(ctx, writer) }),
-		writeFile(observation.FeedFile, func(writer io.Writer) error { return e.feed.CopyLog(ctx, writer, r.logQuery) }),
+		writeFile(observation.FeedFile, func(writer io.Writer) error {
+			r.feedLogEnd = r.feedClock.GetTime()
+			return e.feed.CopyLog(ctx, writer, r.logQuery)
+		}),
 	)
 }

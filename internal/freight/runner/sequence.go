@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/freight/checker"
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
@@ -14,6 +16,8 @@ import (
 type Sequence struct {
 	environment *Environment
 	traces      generator.Sequence
+	// feedLogEnd is where the next trace continues the feed's log, so that it checks the requests between two traces.
+	feedLogEnd trace.Time
 	// isStateUnknown is set from the start of a trace until it has passed.
 	isStateUnknown bool
 }
@@ -40,7 +44,7 @@ func (s *Sequence) RunTrace(
 	if err != nil {
 		return nil, nil, err
 	}
-	s.isStateUnknown = true
+	s.isStateUnknown, config.previousFeedLogEnd = true, s.feedLogEnd
 	run, err := s.environment.PlayTrace(ctx, config)
 	if err != nil {
 		return nil, nil, err
@@ -48,7 +52,24 @@ func (s *Sequence) RunTrace(
 	result, err = run.Finish(ctx)
 	if err == nil && result.Passed {
 		s.traces.FinishTrace(run.finalBalances)
-		s.isStateUnknown = false
+		s.isStateUnknown, s.feedLogEnd = false, run.feedLogEnd
 	}
 	return result, config.Index, err
+}
+
+// checkOtherContracts adds a violation to result for each of its OtherContractIDs that has not finished.
+func (r *Run) checkOtherContracts(ctx context.Context, result *checker.Result) error {
+	if len(result.OtherContractIDs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	contracts, err := r.environment.client.Lookup(ctx, result.OtherContractIDs...)
+	for _, contract := range contracts {
+		if contract.Status != client.StatusCommitted && contract.Status != client.StatusAborted {
+			result.Decision.AddViolation(checker.RuleFetch,
+				"contract %q was fetched, but is not in the trace and has the status %s", contract.ID, contract.Status)
+		}
+	}
+	return err
 }

@@ -186,6 +186,13 @@ var defects = []defect{
 	{"aborts-justified", "early fetch timeout", func(f *fixture) { f.getWrite("forged").Input.FetchTimeoutMillis = 1000 }},
 	{"time-accurate", "wrong clock", func(f *fixture) { f.getFetch(710).Request.NowMicros += 3600e6 }},
 	{"cancellation-disabled", "cancelled after its request", func(f *fixture) { f.changeOutcome("forged", setStatus(record.Aborted, "cancelled")) }},
+	{"cancellation-disabled", "refused before the last request", func(f *fixture) {
+		f.addWrite(412, record.Refused, record.Write{Kind: record.Cancel, ID: "paid"}).Code = "failed_precondition"
+	}},
+	{"cancellation-disabled", "refused while it is open", func(f *fixture) {
+		f.addWrite(422, record.Refused, record.Write{Kind: record.Cancel, ID: "paid"}).Code = "failed_precondition"
+		f.addObservation(425, record.Query, record.Observation{ID: "paid", Status: record.Open})
+	}},
 	{"cancellation-disabled", "refused although it is enabled", func(f *fixture) { f.getWrite("forged").Input.DisablesCancellation = false }},
 	{"cancellation-disabled", "refused before the proof", func(f *fixture) { f.getCancellation("forged").Call = newCall(650) }},
 	{"effects-at-commit", "lost start", func(f *fixture) { f.removeTransaction("child-of-relay") }},

@@ -110,8 +110,18 @@ func isRefusedAsTooLate(write *record.Write) bool {
 // does so only after its wait for a message, and then is never cancelled.
 func (x *index) mayBeTooLate(cancel *record.Write) bool {
 	t := x.byID[cancel.ID]
-	return t != nil && (t.start.Input.DisablesCancellation || t.isCommitted()) &&
+	return t != nil && (t.start.Input.DisablesCancellation || t.mayHaveCommittedBy(cancel.Received)) &&
 		t.getEarliestResumption() <= cancel.Received && t.getCode() != "cancelled"
+}
+
+// mayHaveCommittedBy reports whether t committed, and neither its last fetch nor a lookup shows it open after time.
+func (t *transaction) mayHaveCommittedBy(time record.Time) bool {
+	if fetches := t.getFetches(schema.ConfirmFeed); len(fetches) > 0 && time < fetches[0].Received {
+		return false
+	}
+	return t.isCommitted() && !slices.ContainsFunc(t.observations, func(o *record.Observation) bool {
+		return time < o.Sent && !o.IsFinished()
+	})
 }
 
 // checkDisabledCancellations requires that a contract whose request shows that it has disabled cancellation is not
