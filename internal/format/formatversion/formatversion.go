@@ -39,7 +39,7 @@ const (
 	Latest = 3
 )
 
-// limit, if the linker sets it, builds an executable that behaves like an earlier release. Upgrade tests use it.
+// limit, if the linker sets it, builds an executable that behaves like an earlier release.
 var limit string
 
 var maxVersion = parseLimit()

@@ -62,13 +62,21 @@ type Fetch struct {
 }
 
 // Apply executes one log entry, which it may modify. The result shares memory with entry.
+//
+// The order of the phases is part of the format, because it determines sequence numbers and the order of the outbox.
+// The comments name the dependencies. Any other order of two phases is a convention.
 func (s *State) Apply(entry *enginepb.Entry) *Result {
+	// The version comes first, because every later phase depends on it. An entry under another shard map must change
+	// nothing else.
 	s.beginEntry()
 	s.raiseFormatVersion(entry.FormatVersion)
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
 		return &s.result
 	}
+
+	// All commands of the entry see the same pause, configuration and time. A resumption records the sequence and the
+	// clock before this entry advances them. The margin of new timers is relative to the new Root.time.
 	s.applyBackupCommands(entry)
 	s.applyConfiguration(entry)
 	s.randomSeed = entry.RandomSeed
@@ -76,27 +84,43 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.advanceMonotonicTime(entry)
 	s.root.Clock = max(s.root.Clock, s.root.Time, entry.MinimumClock)
 
+	// Deployment changes precede starts and steps, so that a pause applies to those of its own entry.
 	applyEach(s, entry.DeploymentChanges, s.changeDeployment)
 	if entry.Exclusion != nil {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
+
+	// A scheduled start releases its reserved ID and deployment only after its transaction is open. Starts precede
+	// messages and cancellations, so that those find a transaction that starts in the same entry.
 	s.applyStarts(entry.Starts)
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
 	applyEach(s, entry.StartChecks, s.applyStartCheck)
+
+	// Messages, chunks and fetch replies extend choice records. They precede the steps, because the leader executes a
+	// step on the predicted record, and a step is void unless that is the present record.
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
+	// A migration before the steps would void a step that ran on the source deployment.
 	applyEach(s, entry.Migrations, s.migrateTransaction)
+	// An update can release a claim, and a claim is void while the previous one exists.
 	applyEach(s, entry.FetchUpdates, s.applyFetchUpdate)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
+	// Decisions follow cancellations, so a cancellation wins against a decision in the same entry. Replay requests
+	// follow decisions, so a decided transaction is not replayed again.
 	applyPrefetched(s, entry.Decisions, s.prefetchDecisions, s.applyDecision)
 	applyEach(s, entry.ReplayRequests, s.requestReplay)
+
+	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
+	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
+	// and timeout.go orders messages and timeouts.
 	s.continueWakeUps(int(entry.WakeBudget))
 	s.fireTimers(int(entry.TimerBudget))
 
+	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.
 	s.endEntry()
 	s.extendOutputHash(entry)
 	return &s.result
@@ -119,7 +143,7 @@ func (s *State) beginEntry() {
 	s.participations.beginEntry(s)
 	s.messages.beginEntry(s)
 	for _, table := range s.listTables() {
-		table.Reclaim()
+		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
 	r := &s.result

@@ -46,7 +46,7 @@ type scratch struct {
 	outcomes      arena[historypb.Outcome]
 	receipts      arena[historypb.MessageReceipt]
 	effects       []effect
-	steps         [PrefetchBatchSize]progress
+	steps         [PrefetchBatchSize]decodedStep
 	audit         historypb.Audit
 	audits        []byte
 	amount        [binary.MaxVarintLen64]byte

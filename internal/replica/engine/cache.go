@@ -30,8 +30,9 @@ func (h *recordHeader) getHeader() *recordHeader { return h }
 
 type numberedRecord[T any] interface {
 	*T
-	// initializeFields prepares a zero record. decode fills an initialized one, and shares memory with encoded.
+	// initializeFields prepares a zero record.
 	initializeFields()
+	// decodeFields fills an initialized record, which then shares memory with encoded.
 	decodeFields(encoded []byte)
 	appendEncoding(buffer []byte) []byte
 	getHeader() *recordHeader
@@ -116,7 +117,7 @@ func (t *numberedTable[T, P]) modifyRecord(number uint64) P {
 	return record
 }
 
-// addPrefetch announces a find; see memory.Table.AddPrefetch.
+// addPrefetch announces a call of findRecord; see memory.Table.AddPrefetch.
 func (t *numberedTable[T, P]) addPrefetch(number uint64) {
 	if record := P(t.cached.Get(t.getCacheKey(number))); record != nil {
 		memory.Prefetch((*T)(record))
@@ -134,7 +135,7 @@ func (t *numberedTable[T, P]) takePrefetched() []P {
 	return records
 }
 
-func (t *numberedTable[T, P]) writeBack(s *State, record P) {
+func (t *numberedTable[T, P]) writeBackRecord(s *State, record P) {
 	var key numberKey
 	switch header := record.getHeader(); {
 	case header.deleted && header.stored:
@@ -149,13 +150,13 @@ func (t *numberedTable[T, P]) writeBack(s *State, record P) {
 }
 
 func (t *numberedTable[T, P]) evictRecord(s *State, record P) {
-	t.writeBack(s, record)
+	t.writeBackRecord(s, record)
 	header := record.getHeader()
 	header.isEvicted = true
 	t.cached.Delete(t.getCacheKey(header.Number))
 }
 
-// beginEntry sweeps the cache now and then. It invalidates every record that find has returned.
+// beginEntry sweeps the cache every sweepInterval entries. It invalidates every record that findRecord has returned.
 func (t *numberedTable[T, P]) beginEntry(s *State) {
 	t.entryCount++
 	if t.entryCount%sweepInterval != 0 {
@@ -208,7 +209,7 @@ func (t *numberedTable[T, P]) endEntry(s *State) {
 func (t *numberedTable[T, P]) flushCache(s *State) {
 	for _, record := range t.cachedRecords {
 		if !record.getHeader().isEvicted {
-			t.writeBack(s, record)
+			t.writeBackRecord(s, record)
 		}
 	}
 }

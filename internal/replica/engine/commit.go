@@ -17,7 +17,7 @@ const releaseTimeout = 3 * time.Second
 
 // finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
 // record, and the participants prepare.
-func (s *State) finishTransaction(t *Transaction, step *progress) {
+func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	if step.isCompletionMalformed {
 		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
 		return
@@ -77,7 +77,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		s.applyFetchMismatch(decision)
 		return
 	}
-	t := s.modifyUndecided(decision.Transaction)
+	t := s.expireOrModifyTransaction(decision.Transaction)
 	if t == nil || t.Phase != phaseFinished {
 		return
 	}
@@ -98,7 +98,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 }
 
 func (s *State) handlePrepared(source int, message *groupMessage) {
-	t := s.modifyUndecided(message.transaction)
+	t := s.expireOrModifyTransaction(message.transaction)
 	if t == nil {
 		return
 	}

@@ -91,7 +91,7 @@ func (t *counterTable) loadSlot(address []byte) *counterSlot {
 		t.slots, t.missCount = make([]counterSlot, 2*len(t.slots)), 0
 		slot = t.getSlot(address)
 	}
-	t.writeBack(slot)
+	t.writeBackSlot(slot)
 	encoded, _ := t.table.Get(address)
 	slot.address, slot.reserved, slot.preparedCredit = append(slot.addressStorage[:0], address...), 0, 0
 	for reader := wire.NewReader(encoded); reader.Next(); {
@@ -106,8 +106,8 @@ func (t *counterTable) loadSlot(address []byte) *counterSlot {
 	return slot
 }
 
-// writeBack hashes the slot as it is now, so damage in memory makes getHash differ permanently.
-func (t *counterTable) writeBack(slot *counterSlot) {
+// writeBackSlot hashes the slot as it is now, so damage in memory makes getHash differ permanently.
+func (t *counterTable) writeBackSlot(slot *counterSlot) {
 	if slot.current == slot.stored {
 		return
 	}
@@ -122,7 +122,7 @@ func (t *counterTable) writeBack(slot *counterSlot) {
 
 func (t *counterTable) flushCache() {
 	for i := range t.slots {
-		t.writeBack(&t.slots[i])
+		t.writeBackSlot(&t.slots[i])
 	}
 }
 

@@ -133,7 +133,7 @@ func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter refer
 }
 
 func (s *State) handleDeadlock(number uint64, operationID uint32) {
-	t, pending := s.modifyPending(number, operationID)
+	t, pending := s.expireOrModifyPending(number, operationID)
 	if pending != nil {
 		s.recordTimeout(t, pending, deadlockDetail)
 	}

@@ -16,7 +16,7 @@ func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, i
 	if s.GetConfiguration() != nil && s.GetFormatVersion() >= formatversion.FetchStates {
 		pending.Fetch = &enginepb.FetchState{}
 		if s.isIdempotent(pending.Endpoint) {
-			pending.Fetch.FirstSendTime = s.getSendTime() // This spares the first attempt a claim.
+			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
 	}
 	s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
@@ -49,7 +49,7 @@ func (s *State) expireFetch(t *Transaction, pending *enginepb.PendingOperation) 
 	s.recordChoice(t, pending, choice)
 }
 
-// internEndpoint spares an allocation while fetches go to the same endpoint.
+// internEndpoint avoids an allocation while fetches go to the same endpoint.
 func (s *State) internEndpoint(name []byte) string {
 	if s.lastEndpoint != string(name) {
 		s.lastEndpoint = string(name)
@@ -72,17 +72,8 @@ func (s *State) SetBodyRule(t *Transaction, choice *programpb.Choice) {
 		s.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
 }
 
-// modifyFetch returns a nil operation if the fetch has ended.
-func (s *State) modifyFetch(number uint64, operationID uint32) (*Transaction, *enginepb.PendingOperation) {
-	t := s.modifyUndecided(number)
-	if t == nil {
-		return nil, nil
-	}
-	return t, t.FindPending(operationID)
-}
-
 func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
-	t, pending := s.modifyFetch(decision.Transaction, decision.GetFetchOperation())
+	t, pending := s.expireOrModifyPending(decision.Transaction, decision.GetFetchOperation())
 	if pending != nil {
 		s.abortTransaction(t, abortcode.ReplayMismatch, decision.Mismatch)
 	}
@@ -90,7 +81,7 @@ func (s *State) applyFetchMismatch(decision *enginepb.Decision) {
 
 // claimFetch permits attempts. The claim is exclusive to its proposer unless the endpoint is idempotent.
 func (s *State) claimFetch(claim *enginepb.FetchClaim) {
-	t, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+	t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
 	if pending == nil || pending.Claimed {
 		return
 	}
@@ -105,7 +96,7 @@ func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 // have sent it after the backup.
 func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 	if s.mustNotRepeatFetches(claim.Transaction) {
-		_, pending := s.modifyFetch(claim.Transaction, claim.Operation)
+		_, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
 		if pending != nil && !s.isIdempotent(pending.Endpoint) {
 			s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
 				Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
@@ -158,7 +149,7 @@ func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
 	if s.GetFormatVersion() < formatversion.FetchStates {
 		return
 	}
-	_, pending := s.modifyFetch(update.Transaction, update.Operation)
+	_, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
 	if pending == nil {
 		return
 	}

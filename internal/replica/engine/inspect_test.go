@@ -30,7 +30,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	c.withholdDecisions = true
 	c.depositFunds("account", 1)
 	s := c.states[0]
-	residentCount := len(s.transactions.cachedRecords)
+	cachedCount := len(s.transactions.cachedRecords)
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
 		var ids []string
 		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
@@ -50,8 +50,8 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids), transactionCount)
 		}
 	}
-	if count := len(s.transactions.cachedRecords); count != residentCount {
-		t.Errorf("the cache has %d records, expected %d", count, residentCount)
+	if count := len(s.transactions.cachedRecords); count != cachedCount {
+		t.Errorf("the cache has %d records, expected %d", count, cachedCount)
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *State) CheckInvariants() error {
 	for _, p := range s.participations.listRecords() {
 		c.checkParticipation(p)
 	}
-	// These compare with the counts that checkParticipation has derived.
+	// The remaining checks compare with the counts that checkParticipation has derived.
 	c.checkMessages()
 	c.checkSubscriptions()
 	c.checkCounters()

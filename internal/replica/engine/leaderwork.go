@@ -79,3 +79,19 @@ func (s *State) removeScheduledStart(sequence uint64) {
 	s.scheduledStarts.Delete(key.encodeKey(sequence))
 	s.leaderWork.Delete(memory.Item{Key: workScheduledStart, Rank: sequence})
 }
+
+// ListTransactionWork returns, in order, up to limit numbers of at least first whose transactions wait for the
+// leader. A series of calls that begins with 0 covers every transaction that has waited throughout.
+func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) {
+	if first == 0 {
+		s.transactions.flushCache(s)
+	}
+	for len(numbers) < limit {
+		item, exists := s.leaderWork.SeekKey(workTransaction, first)
+		if !exists {
+			break
+		}
+		numbers, first = append(numbers, item.Rank), item.Rank+1
+	}
+	return numbers
+}

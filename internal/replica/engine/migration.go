@@ -51,7 +51,7 @@ func (t *Transaction) CanMigrate() bool {
 	return !t.deleted && (t.Phase == phaseRunning || t.Phase == phaseHeld)
 }
 
-// NewReplayTask returns the task whose result CheckReplay judges.
+// NewReplayTask returns the task whose result CheckReplay evaluates.
 func (t *Transaction) NewReplayTask() *programpb.Task {
 	task := t.NewTask(t.Record)
 	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
@@ -66,7 +66,7 @@ func extendCancellationHash(hash uint64, operationIDs []uint32) uint64 {
 	return hash
 }
 
-// CheckReplay judges the result of NewReplayTask on the deployment target. It returns the migration, or the
+// CheckReplay evaluates the result of NewReplayTask on the deployment target. It returns the migration, or the
 // reason why the transaction cannot move.
 //
 // The record proves only the answered operations. The participants also serve the pending ones and have released
@@ -139,7 +139,7 @@ func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 }
 
 func (s *State) migrateTransaction(migration *enginepb.Migration) {
-	t, target := s.modifyUndecided(migration.Transaction), s.GetDeployment(migration.Target)
+	t, target := s.expireOrModifyTransaction(migration.Transaction), s.GetDeployment(migration.Target)
 	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source || t.HashRecord(t.Record) != migration.RecordHash {
 		return
 	}

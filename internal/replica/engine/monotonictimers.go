@@ -88,7 +88,7 @@ func (s *State) HasDueMonotonicTimer(elapsedTime int64) bool {
 	return int64(first.Key-monotonicKeyBase) <= s.root.MonotonicTime+elapsedTime
 }
 
-// isMonotonicTimerDue lets a command judge a deadline or TTL whose timer has not yet fired.
+// isMonotonicTimerDue lets a command evaluate a deadline or TTL whose timer has not yet fired.
 func (s *State) isMonotonicTimerDue(kind timerKind, subject uint64) bool {
 	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
 		return false

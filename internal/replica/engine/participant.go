@@ -14,7 +14,7 @@ const (
 	effectStart   = programpb.EffectKind_EFFECT_KIND_START
 )
 
-func (s *State) openParticipation(transaction reference) *participation {
+func (s *State) modifyOrCreateParticipation(transaction reference) *participation {
 	if p := s.participations.modifyRecord(transaction); p != nil {
 		return p
 	}
@@ -62,7 +62,7 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 }
 
 func (s *State) handleRequest(transaction reference, requested *request, timeoutTime int64) {
-	p := s.openParticipation(transaction)
+	p := s.modifyOrCreateParticipation(transaction)
 	h := p.addHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
 	switch h.kind {

@@ -6,8 +6,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
-// These functions tell the leader, between entries, which record a command will probably lead to. They change no
-// replicated state, and a wrong prediction only leads to a void step.
+// The functions of this file tell the leader, between entries, which record a command will probably lead to. They
+// change no replicated state, and a wrong prediction only leads to a void step.
 
 // PredictRecord returns the record that t would have after choice. The next call overwrites it.
 func (s *State) PredictRecord(t *Transaction, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {

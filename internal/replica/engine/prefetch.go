@@ -96,7 +96,7 @@ func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 	s.prefetchRecords()
 }
 
-func (s *State) addProgressPrefetch(step *progress) {
+func (s *State) addStepPrefetch(step *decodedStep) {
 	for i := range getFirstElements(step.operations) {
 		s.addRequestPrefetch(&step.operations[i].request)
 	}

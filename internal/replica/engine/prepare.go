@@ -12,7 +12,7 @@ import (
 
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
 func (s *State) handlePrepare(transaction reference, effects []effect) {
-	p := s.openParticipation(transaction)
+	p := s.modifyOrCreateParticipation(transaction)
 	for _, e := range effects {
 		if failure := s.checkEffect(p, &e); failure != nil {
 			s.refusePrepare(transaction, failure)

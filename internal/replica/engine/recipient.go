@@ -7,7 +7,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// A sender that chooses no TTL has not asked for its message to vanish while the recipient still works towards it.
+// A message without an explicit TTL must not expire while its recipient is open and may still receive it.
 // At the end of the default TTL, the group therefore asks the home group of each key part in turn whether that part is
 // the ID of an open transaction. The message stays available meanwhile.
 

@@ -59,7 +59,7 @@ func (s *State) Freeze() *Snapshot {
 	version := max(s.root.FormatVersion, initialStateVersion)
 	snapshot := &Snapshot{version: version, stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
-		snapshot.views = append(snapshot.views, container.Freeze())
+		snapshot.views = append(snapshot.views, container.FreezeContent())
 	}
 	return snapshot
 }

@@ -45,7 +45,7 @@ type State struct {
 	participations numberedTable[participation, *participation]
 	// messages is keyed by sequence.
 	messages numberedTable[storedMessage, *storedMessage]
-	// These four are keyed by address.
+	// counters, locks, subscriptions and subscribers are keyed by address.
 	counters                          counterTable
 	locks, subscriptions, subscribers memory.Table
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
@@ -59,7 +59,7 @@ type State struct {
 
 	// timers holds (time, kind and operation, subject).
 	timers memory.Set
-	// These three hold (address hash, position, reference) for each waiting Hold.
+	// The three containers of waiters hold (address hash, position, reference) for each waiting Hold.
 	messageWaiters              memory.Multimap
 	lockWaiters, blockedWaiters memory.Set
 	// messageIndex holds (address hash, order, sequence) for listed channel messages and retained

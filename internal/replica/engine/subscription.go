@@ -112,7 +112,8 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 	}
 	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
-	m.AcceptTime, m.HasDefaultTtl = max(0, publication.AcceptTime-s.getClockAllowance(source)), publication.HasDefaultTtl
+	m.AcceptTime = max(0, publication.AcceptTime-s.getClockSkewMargin(source))
+	m.HasDefaultTtl = publication.HasDefaultTtl
 	s.limitCopyTTL(m, publication.RemainingTtl)
 	s.setListed(m, true)
 	s.startWakeUp(m)

@@ -21,18 +21,18 @@ import (
 // The waiters of a topic are in the home group. It therefore confirms last, when it has every earlier publication.
 
 const (
-	// clockAllowance is added to a timeout time that is compared with another group's clock. Without it, a buffered
+	// clockSkewMargin is added to a timeout time that is compared with another group's clock. Without it, a buffered
 	// message could lose against a short timeout because its owner's clock is ahead. EXPIRE usually ends the wait first.
-	clockAllowance = 250 * time.Millisecond
+	clockSkewMargin = 250 * time.Millisecond
 	// confirmationRetryInterval is the time between attempts to confirm a timeout while a wake-up may reach the waiter.
 	confirmationRetryInterval = 10 * time.Millisecond
 )
 
-func (s *State) getClockAllowance(group int) int64 {
+func (s *State) getClockSkewMargin(group int) int64 {
 	if group == s.group {
 		return 0
 	}
-	return clockAllowance.Microseconds()
+	return clockSkewMargin.Microseconds()
 }
 
 // getAcceptTime returns the time at which a present event is compared with timeouts. While a restore holds the
@@ -49,7 +49,7 @@ func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group 
 	if pending.TimeoutTime == 0 || !s.hasOrdering() {
 		return 0
 	}
-	return pending.TimeoutTime + s.getClockAllowance(group)
+	return pending.TimeoutTime + s.getClockSkewMargin(group)
 }
 
 func (h *hold) isTooLate(acceptTime int64) bool {
@@ -69,17 +69,17 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 
 func (s *State) handleTimedAnswer(source int, answer *groupMessage) {
 	if answer.timestamp != 0 {
-		_, pending := s.modifyPending(answer.transaction, answer.choice.Operation)
-		if pending.GetTimeoutTime() != 0 && answer.timestamp >= pending.TimeoutTime+s.getClockAllowance(source) {
+		_, pending := s.expireOrModifyPending(answer.transaction, answer.choice.Operation)
+		if pending.GetTimeoutTime() != 0 && answer.timestamp >= pending.TimeoutTime+s.getClockSkewMargin(source) {
 			return // The timeout releases the grant.
 		}
 	}
 	s.handleAnswer(source, answer.transaction, answer.choice)
 }
 
-// modifyPending returns an operation of a transaction from modifyUndecided. pending is nil if there is none.
-func (s *State) modifyPending(number uint64, operationID uint32) (t *Transaction, pending *enginepb.PendingOperation) {
-	t = s.modifyUndecided(number)
+// expireOrModifyPending is expireOrModifyTransaction that also returns a pending operation, or nil if there is none.
+func (s *State) expireOrModifyPending(number uint64, operationID uint32) (*Transaction, *enginepb.PendingOperation) {
+	t := s.expireOrModifyTransaction(number)
 	if t == nil {
 		return nil, nil
 	}
@@ -120,7 +120,7 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 
 // expireOperation is called when the timer of an operation has fired.
 func (s *State) expireOperation(number uint64, operationID uint32) {
-	t, pending := s.modifyPending(number, operationID)
+	t, pending := s.expireOrModifyPending(number, operationID)
 	switch {
 	case pending == nil:
 	case IsFetch(pending) && s.GetFormatVersion() >= formatversion.FetchStates:
@@ -173,7 +173,7 @@ func (s *State) handleExpire(transaction reference, operationID uint32) {
 }
 
 func (s *State) handleExpired(source int, number uint64, operationID uint32) {
-	t, pending := s.modifyPending(number, operationID)
+	t, pending := s.expireOrModifyPending(number, operationID)
 	if index := slices.Index(pending.GetUnconfirmedGroups(), uint32(source)); index >= 0 {
 		pending.UnconfirmedGroups = slices.Delete(pending.UnconfirmedGroups, index, index+1)
 		s.continueExpiry(t, pending)

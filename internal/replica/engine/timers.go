@@ -51,7 +51,7 @@ func (s *State) fireTimers(budget int) {
 func (s *State) fireTimer(timer memory.Item) {
 	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
 	case timerDeadline:
-		s.modifyUndecided(subject)
+		s.expireOrModifyTransaction(subject)
 	case timerOperation:
 		s.expireOperation(subject, uint32(timer.Rank))
 	case timerRelease:

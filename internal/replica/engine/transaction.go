@@ -38,8 +38,8 @@ type Transaction struct {
 	recordHeader
 	enginepb.Transaction
 
-	// These back the usual sizes of the fields above, so that one prefetch reaches them. Once pendingStorage has
-	// held a fetch it is not reused, because a Result may point to it.
+	// The remaining fields back the lists and messages of enginepb.Transaction at their usual sizes, so that one
+	// prefetch reaches them. Once pendingStorage has held a fetch it is not reused, because a Result may point to it.
 	pendingPointers                    [1]*enginepb.PendingOperation
 	participantStorage, awaitedStorage [3]uint32
 	groupStorage                       [2]uint32
@@ -83,7 +83,7 @@ func (t *Transaction) isCold(*State) bool {
 	})
 }
 
-// NeedsDecision reports whether the program has ended and its replays have not been judged.
+// NeedsDecision reports whether the program has ended and the log has no decision on its replays.
 func (t *Transaction) NeedsDecision() bool {
 	return !t.deleted && t.Phase == phaseFinished && t.Ending.Attesters == 0
 }
@@ -146,9 +146,9 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 	return number, isOpen
 }
 
-// modifyUndecided returns a transaction that may still commit, or nil. It aborts one whose deadline has
-// passed, so that the outcome does not depend on a backlog of timers.
-func (s *State) modifyUndecided(number uint64) *Transaction {
+// expireOrModifyTransaction returns a transaction that may still commit for writing, or nil. It aborts one whose
+// deadline has passed, so that the outcome does not depend on a backlog of timers.
+func (s *State) expireOrModifyTransaction(number uint64) *Transaction {
 	t := s.transactions.modifyRecord(number)
 	if t == nil || t.Phase == phaseAborting {
 		return nil
@@ -167,7 +167,7 @@ func (s *State) applyStarts(starts []*enginepb.Start) {
 	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
 		for i, start := range batch {
 			s.scratch.steps[i].decodeFields(start.Step.GetProgress())
-			s.addProgressPrefetch(&s.scratch.steps[i])
+			s.addStepPrefetch(&s.scratch.steps[i])
 		}
 		s.PrefetchStarts(batch)
 		s.prefetchRecords()
@@ -178,7 +178,7 @@ func (s *State) applyStarts(starts []*enginepb.Start) {
 	}
 }
 
-func (s *State) startTransaction(start *enginepb.Start, step *progress) {
+func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) {
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
 		return
 	}
@@ -204,7 +204,7 @@ func (s *State) startTransaction(start *enginepb.Start, step *progress) {
 func (s *State) cancelTransaction(id string) {
 	status := CancelNotOpen
 	if number, isOpen := s.FindTransactionNumber(id); isOpen {
-		if t := s.modifyUndecided(number); t != nil && t.CancellationDisabled {
+		if t := s.expireOrModifyTransaction(number); t != nil && t.CancellationDisabled {
 			status = CancelDisabled
 		} else if t != nil {
 			status = CancelAccepted
@@ -219,7 +219,7 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 		for i, step := range batch {
 			s.addWaiterPrefetch(newReference(s.group, step.Transaction))
 			s.scratch.steps[i].decodeFields(step.Progress)
-			s.addProgressPrefetch(&s.scratch.steps[i])
+			s.addStepPrefetch(&s.scratch.steps[i])
 		}
 		s.prefetchRecords()
 		for i, step := range batch {
@@ -229,8 +229,8 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 	}
 }
 
-func (s *State) applyStep(step *enginepb.Step, decoded *progress) {
-	t := s.modifyUndecided(step.Transaction)
+func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
+	t := s.expireOrModifyTransaction(step.Transaction)
 	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
@@ -242,7 +242,7 @@ func (s *State) applyStep(step *enginepb.Step, decoded *progress) {
 }
 
 // advanceTransaction applies a step that ran on the transaction's present record.
-func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *progress) {
+func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *decodedStep) {
 	t.Runnable = false
 	if failure != nil {
 		s.abortTransaction(t, failure.Code, failure.Message)
@@ -385,7 +385,7 @@ func (s *State) removePending(t *Transaction, pending *enginepb.PendingOperation
 
 // handleAnswer records the first answer to an operation. A later one has already been released.
 func (s *State) handleAnswer(source int, number uint64, choice *programpb.Choice) {
-	t := s.modifyUndecided(number)
+	t := s.expireOrModifyTransaction(number)
 	if t == nil {
 		return
 	}

@@ -27,3 +27,9 @@ func (s *State) GetLastVersion2HistorySequence() uint64 {
 	}
 	return s.root.LastVersion2HistorySequence
 }
+
+// RaiseVersionForRestore activates checked cursors in a state that was loaded from a backup. It precedes MarkRestored
+// and the first entry, because a plain cursor for any later block would also be a cursor of the source cluster.
+func (s *State) RaiseVersionForRestore() {
+	s.raiseFormatVersion(min(formatversion.CheckedCursors, formatversion.GetMax()))
+}

@@ -67,8 +67,8 @@ func newRandomStep(random *rand.Rand) *programpb.Step {
 	return step
 }
 
-// convertProgress decodes every part of a view.
-func convertProgress(view *progress) (*programpb.Step, *programpb.Completion) {
+// convertDecodedStep decodes every part of a view.
+func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completion) {
 	step := &programpb.Step{
 		CancelledOperations: view.cancelledOperations, CancellationDisabled: view.cancellationDisabled,
 		Completion: view.completion, Diagnostic: string(view.diagnostic), Held: view.held,
@@ -102,12 +102,12 @@ func convertProgress(view *progress) (*programpb.Step, *programpb.Completion) {
 }
 
 func TestViewsMatchGeneratedCode(t *testing.T) {
-	var view progress
+	var view decodedStep
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		step := newRandomStep(random)
 		view.decodeFields(wire.Encode(step))
-		converted, completion := convertProgress(&view)
+		converted, completion := convertDecodedStep(&view)
 		if view.isMalformed || view.isCompletionMalformed || !proto.Equal(converted, step) || !bytes.Equal(wire.Encode(completion), step.Completion) {
 			t.Fatalf("seed %d: the view of %v is %+v", seed, step, view)
 		}

@@ -12,8 +12,8 @@ var ErrMalformed = errors.New("malformed dump")
 // Container is a Table or a Set. It is not safe for concurrent use.
 type Container interface {
 	GetHash() uint64
-	// Freeze returns a view of the present content, which later writes do not change.
-	Freeze() View
+	// FreezeContent returns a view of the present content, which later writes do not change.
+	FreezeContent() View
 	// Load fills an empty container from the output of View.Dump.
 	Load(reader *bufio.Reader) error
 }

@@ -32,7 +32,7 @@ func FuzzLoad(f *testing.F) {
 				continue
 			}
 			testkit.RequireNoError(t, err)
-			reloadView(t, loaded.Freeze(), reloaded)
+			reloadView(t, loaded.FreezeContent(), reloaded)
 			if reloaded.GetHash() != loaded.GetHash() {
 				t.Fatalf("a %T has hash %x, but %x after another dump", loaded, loaded.GetHash(), reloaded.GetHash())
 			}

@@ -53,12 +53,12 @@ func TestTableMatchesModelAndFrozenViewIsStable(t *testing.T) {
 				table.Put([]byte(key), value)
 				model[key] = value
 			}
-			table.Reclaim()
+			table.ReclaimRecords()
 		}
 	}
 	for _, deletePercent := range []int{10, 50, 95, 20} {
 		mutate(deletePercent)
-		view, frozenModel, frozenHash := table.Freeze(), maps.Clone(model), table.GetHash()
+		view, frozenModel, frozenHash := table.FreezeContent(), maps.Clone(model), table.GetHash()
 		mutate(deletePercent)
 		loaded := &Table{}
 		reloadView(t, view, loaded)
@@ -79,7 +79,7 @@ func TestTableReleasesMemory(t *testing.T) {
 	peakByteCount := table.records.byteCount
 	for i := range keyCount {
 		table.Delete(fmt.Append(nil, i))
-		table.Reclaim()
+		table.ReclaimRecords()
 	}
 	if table.GetHash() != 0 || table.records.byteCount > peakByteCount/10 {
 		t.Fatalf("empty table has hash %x and %d of %d bytes", table.GetHash(), table.records.byteCount, peakByteCount)
@@ -91,7 +91,7 @@ func TestSetSeeksAndSurvivesDump(t *testing.T) {
 	for i := range uint64(5000) {
 		set.Insert(Item{Key: i % 10 * 2, Rank: i})
 	}
-	view, frozenHash := set.Freeze(), set.GetHash()
+	view, frozenHash := set.FreezeContent(), set.GetHash()
 	set.Delete(Item{Key: 4, Rank: 12})
 	loaded := &Set{}
 	reloadView(t, view, loaded)
@@ -124,7 +124,7 @@ func TestMultimapMatchesSet(t *testing.T) {
 		}
 		multimap.AddPrefetch(item.Key)
 		multimap.Heads.Prefetch()
-		multimap.Heads.Reclaim()
+		multimap.Heads.ReclaimRecords()
 		rank := random.Uint64N(4)
 		expected, expectedExists := set.SeekKey(item.Key, rank)
 		if found, exists := multimap.SeekKey(item.Key, rank); exists != expectedExists || (exists && found != expected) {

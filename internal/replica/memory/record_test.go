@@ -22,7 +22,7 @@ func TestEveryFlippedBitOfRecordIsDetected(t *testing.T) {
 	}
 	for bit := range 8 * len(slot) {
 		slot[bit/8] ^= 1 << (bit % 8)
-		getError, dumpError := getValue(), table.Freeze().Dump(bufio.NewWriter(io.Discard))
+		getError, dumpError := getValue(), table.FreezeContent().Dump(bufio.NewWriter(io.Discard))
 		if !errors.Is(getError, platform.ErrDamagedMemory) || !errors.Is(dumpError, platform.ErrDamagedMemory) {
 			t.Errorf("bit %d: Get fails with %v and Dump with %v, expected ErrDamagedMemory", bit, getError, dumpError)
 		}

@@ -43,7 +43,7 @@ func (item Item) getHash() uint64 {
 type Set struct {
 	tree *btree.BTreeG[Item]
 	hash uint64
-	// These speed up insertions and deletions near the previous one, as of timers with equal durations.
+	// The hints speed up insertions and deletions near the previous one, as of timers with equal durations.
 	insertHint, deleteHint btree.PathHint
 }
 
@@ -98,8 +98,8 @@ func (s *Set) GetCount() int { return s.getTree().Len() }
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (s *Set) GetHash() uint64 { return s.hash }
 
-// Freeze implements Container.
-func (s *Set) Freeze() View { return setView{s.getTree().Copy()} }
+// FreezeContent implements Container.
+func (s *Set) FreezeContent() View { return setView{s.getTree().Copy()} }
 
 // Load implements Container.
 func (s *Set) Load(reader *bufio.Reader) error {

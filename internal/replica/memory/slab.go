@@ -43,7 +43,7 @@ type slab struct {
 	// unusedChunks are indexes of chunks without memory.
 	unusedChunks []int
 	// openChunks lists chunks with free slots by size class. It may also name chunks that have since
-	// been released; allocate skips those.
+	// been released; findChunk skips those.
 	openChunks [maxSlotBytes/sizeClassBytes + 1][]int
 	retired    []handle
 	byteCount  int

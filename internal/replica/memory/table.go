@@ -16,7 +16,7 @@ import (
 const (
 	// The index is split into segments that grow separately, so that no growth stalls the caller.
 	segmentCount = 256
-	// maxReclaimCount bounds the work of one Reclaim after a long freeze.
+	// maxReclaimCount bounds the work of one ReclaimRecords after a long freeze.
 	maxReclaimCount = 1 << 15
 	// maxRecordBytes bounds the allocation that a damaged length can cause in Load.
 	maxRecordBytes = 16 << 20
@@ -32,7 +32,7 @@ var indexSeed = maphash.MakeSeed()
 // Table maps byte strings to byte strings. The zero value is an empty table.
 //
 // A record is the uvarint lengths of key and value, then both. It is never modified: Put writes a new
-// record and retires the old one. A value returned by Get is therefore valid until the next Reclaim,
+// record and retires the old one. A value returned by Get is therefore valid until the next ReclaimRecords,
 // and a frozen view needs only a copy of the liveness bitmaps.
 type Table struct {
 	records     slab
@@ -201,8 +201,8 @@ func (t *Table) retireRecord(found lookup) {
 	t.records.retireRecord(handle(found.segment.entries[found.position]))
 }
 
-// Reclaim invalidates the values that were replaced or deleted, unless a frozen view needs them.
-func (t *Table) Reclaim() {
+// ReclaimRecords invalidates the values that were replaced or deleted, unless a frozen view needs them.
+func (t *Table) ReclaimRecords() {
 	if t.freezeCount == 0 {
 		t.records.reclaimSlots(maxReclaimCount)
 	}
@@ -217,8 +217,8 @@ func (t *Table) GetLiveByteCount() int { return t.liveBytes }
 // GetHash returns a hash of the content that does not depend on the order of writes.
 func (t *Table) GetHash() uint64 { return t.hash }
 
-// Freeze implements Container.
-func (t *Table) Freeze() View {
+// FreezeContent implements Container.
+func (t *Table) FreezeContent() View {
 	t.freezeCount++
 	return &tableView{table: t, chunks: t.records.copyLiveChunks(), count: t.count}
 }

@@ -187,16 +187,16 @@ func (GroupMessageKind) EnumDescriptor() ([]byte, []int) {
 	return file_reprise_engine_v1_log_proto_rawDescGZIP(), []int{1}
 }
 
-// Entry is one batch of commands. They are applied in the order of the fields.
+// Entry is one batch of commands. engine.State.Apply defines the order in which they are applied.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry is applied under this format version. The first entry with a higher one raises the group's.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Time          int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	// Set if time may lag: the latest that the true time can be. The deadlines, timeouts and TTLs that the entry
-	// sets count from it. Since format version 2.
+	// sets count from it.
 	LatestTime int64 `protobuf:"varint,40,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
-	// The monotonic time in microseconds since the leader's previous entry. Since format version 2.
+	// The monotonic time in microseconds since the leader's previous entry.
 	ElapsedTime int64 `protobuf:"varint,41,opt,name=elapsed_time,json=elapsedTime,proto3" json:"elapsed_time,omitempty"`
 	// Raises the group's hybrid logical clock, for a snapshot read.
 	MinimumClock      int64               `protobuf:"varint,3,opt,name=minimum_clock,json=minimumClock,proto3" json:"minimum_clock,omitempty"`
@@ -224,8 +224,7 @@ type Entry struct {
 	// The source of the seeds that programs ask for in this entry.
 	RandomSeed []byte `protobuf:"bytes,20,opt,name=random_seed,json=randomSeed,proto3" json:"random_seed,omitempty"`
 	// The audit includes the records of open transactions, which costs a write-back of the caches.
-	FullAudit bool `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
-	// From format version 2.
+	FullAudit  bool        `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
 	BackupCut  *BackupCut  `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	Resumption *Resumption `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
 	// From format version 3.
@@ -1573,7 +1572,7 @@ type TopicMessage struct {
 	// As in StoredMessage.
 	AcceptTime    int64 `protobuf:"varint,5,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
 	HasDefaultTtl bool  `protobuf:"varint,6,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
-	// Set if expiry_time includes a margin: the microseconds that remain of the TTL. Since format version 2.
+	// Set if expiry_time includes a margin: the microseconds that remain of the TTL.
 	RemainingTtl  int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

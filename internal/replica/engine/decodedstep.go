@@ -27,9 +27,9 @@ const (
 	completionEffectsTag      = 4*wire.TagStride + wire.BytesTag
 )
 
-// progress is a view of a programpb.Step and of its completion. It is the only input of Apply that user code
-// has produced, so decode checks all of it, and the views of its parts cannot fail later.
-type progress struct {
+// decodedStep is a view of a programpb.Step and of its completion. It is the only input of Apply that user code
+// has produced, so decodeFields checks all of it, and the views of its parts cannot fail later.
+type decodedStep struct {
 	isMalformed, isCompletionMalformed bool
 	cancellationDisabled, held         bool
 	operations                         []operation
@@ -42,73 +42,75 @@ type progress struct {
 	effects                         []effect
 }
 
-// decodeFields reuses the lists of p.
-func (p *progress) decodeFields(encoded []byte) {
-	*p = progress{operations: p.operations[:0], cancelledOperations: p.cancelledOperations[:0], effects: p.effects[:0]}
+// decodeFields reuses the lists of d.
+func (d *decodedStep) decodeFields(encoded []byte) {
+	*d = decodedStep{
+		operations: d.operations[:0], cancelledOperations: d.cancelledOperations[:0], effects: d.effects[:0],
+	}
 	reader := wire.NewReader(encoded)
-	for !p.isMalformed && reader.Next() {
+	for !d.isMalformed && reader.Next() {
 		switch reader.Tag {
 		case stepOperationsTag:
-			p.decodeOperation(reader.Bytes)
+			d.decodeOperation(reader.Bytes)
 		case stepCancelledTag:
-			p.decodeCancelledOperations(reader.Bytes)
+			d.decodeCancelledOperations(reader.Bytes)
 		case stepCancellationDisabledTag:
-			p.cancellationDisabled = reader.Number != 0
+			d.cancellationDisabled = reader.Number != 0
 		case stepCompletionTag:
-			p.completion = reader.Bytes
+			d.completion = reader.Bytes
 		case stepDiagnosticTag:
-			p.diagnostic = reader.Bytes
+			d.diagnostic = reader.Bytes
 		case stepHeldTag:
-			p.held = reader.Number != 0
+			d.held = reader.Number != 0
 		case stepRejectionsTag:
-			p.rejections = append(p.rejections, reader.Bytes)
+			d.rejections = append(d.rejections, reader.Bytes)
 		}
 	}
-	p.isMalformed = p.isMalformed || reader.IsMalformed
-	p.isCompletionMalformed = !p.decodeCompletion()
+	d.isMalformed = d.isMalformed || reader.IsMalformed
+	d.isCompletionMalformed = !d.decodeCompletion()
 }
 
-func (p *progress) decodeOperation(encoded []byte) {
-	p.operations = append(p.operations, operation{})
-	decoded := &p.operations[len(p.operations)-1]
-	p.isMalformed = !decoded.decodeFields(encoded)
+func (d *decodedStep) decodeOperation(encoded []byte) {
+	d.operations = append(d.operations, operation{})
+	decoded := &d.operations[len(d.operations)-1]
+	d.isMalformed = !decoded.decodeFields(encoded)
 	for c := range decoded.visitCases {
-		p.isMalformed = p.isMalformed || c.isMalformed
+		d.isMalformed = d.isMalformed || c.isMalformed
 		if c.hasAttributes {
 			for attribute := range c.visitAttributes {
-				p.isMalformed = p.isMalformed || attribute == nil
+				d.isMalformed = d.isMalformed || attribute == nil
 			}
 		}
 	}
 }
 
-func (p *progress) decodeCancelledOperations(packed []byte) {
+func (d *decodedStep) decodeCancelledOperations(packed []byte) {
 	for len(packed) > 0 {
 		id, length := protowire.ConsumeVarint(packed)
-		p.isMalformed = length < 0
-		if p.isMalformed {
+		d.isMalformed = length < 0
+		if d.isMalformed {
 			return
 		}
-		p.cancelledOperations, packed = append(p.cancelledOperations, uint32(id)), packed[length:]
+		d.cancelledOperations, packed = append(d.cancelledOperations, uint32(id)), packed[length:]
 	}
 }
 
-func (p *progress) decodeCompletion() (isWellFormed bool) {
-	reader := wire.NewReader(p.completion)
+func (d *decodedStep) decodeCompletion() (isWellFormed bool) {
+	reader := wire.NewReader(d.completion)
 	for reader.Next() {
 		switch reader.Tag {
 		case completionErrorCodeTag:
-			p.errorCode = reader.Bytes
+			d.errorCode = reader.Bytes
 		case completionErrorMessageTag:
-			p.errorMessage = reader.Bytes
+			d.errorMessage = reader.Bytes
 		case completionResultTag:
-			p.result = reader.Bytes
+			d.result = reader.Bytes
 		case completionEffectsTag:
 			e, isWellFormed := decodeEffect(reader.Bytes)
 			if !isWellFormed || (e.kind != effectAdd && new(programpb.Effect).UnmarshalVTUnsafe(e.encoded) != nil) {
 				return false
 			}
-			p.effects = append(p.effects, e)
+			d.effects = append(d.effects, e)
 		}
 	}
 	return !reader.IsMalformed
@@ -116,9 +118,9 @@ func (p *progress) decodeCompletion() (isWellFormed bool) {
 
 // hasValidAddresses reports whether each reservation, lock and change addresses an object of its kind, and no counter
 // is changed twice. The invariants of counters depend on both.
-func (p *progress) hasValidAddresses() bool {
-	for i := range p.operations {
-		issued := &p.operations[i]
+func (d *decodedStep) hasValidAddresses() bool {
+	for i := range d.operations {
+		issued := &d.operations[i]
 		kind := keyspace.GetKind(issued.address)
 		if issued.kind != operationSelect && issued.cases != nil {
 			return false
@@ -129,8 +131,8 @@ func (p *progress) hasValidAddresses() bool {
 	}
 	var storage [4][]byte
 	counters := storage[:0]
-	for i := range p.effects {
-		e := &p.effects[i]
+	for i := range d.effects {
+		e := &d.effects[i]
 		kind := keyspace.GetKind(e.address)
 		if (e.kind == effectAdd && kind != keyspace.Counter) || (e.kind == effectWrite && kind != keyspace.Map) {
 			return false
@@ -145,7 +147,7 @@ func (p *progress) hasValidAddresses() bool {
 
 // ListInvolvedGroups returns the owners of the keys of an encoded programpb.Step's operations and effects.
 func (s *State) ListInvolvedGroups(encoded []byte) (groups []int) {
-	var decoded progress
+	var decoded decodedStep
 	decoded.decodeFields(encoded)
 	if decoded.isMalformed || decoded.isCompletionMalformed {
 		return nil // Apply aborts the transaction.
