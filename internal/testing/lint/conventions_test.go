@@ -21,6 +21,12 @@ func TestHeaderSideEffectsAreFound(t *testing.T) {
 	requireViolations(t, findHeaderSideEffects(t, "./testdata/conventions"), ":5:", ":6:", ":8:", ":10:", ":12:", ":14:")
 }
 
+// TestNoComponentEmbedsItsParent keeps a component from reaching the fields of its siblings, so that its constructor
+// lists all that it depends on.
+func TestNoComponentEmbedsItsParent(t *testing.T) {
+	requireViolations(t, findEmbeddedParents(t, internalPrefix+"replica/..."))
+}
+
 func TestEmbeddedParentsAreFound(t *testing.T) {
 	requireViolations(t, findEmbeddedParents(t, "./testdata/conventions"), "nestedChild", "pointerChild", "valueChild")
 }

@@ -27,7 +27,6 @@ var exemptions = map[string]string{
 var unorderedLoops = map[string]string{
 	"executables.Recheck":        "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
-	"leader.readPage":            "it copies into a map",
 	"read.readPage":              "it copies into a map",
 	"numbermap.growSlots":        "the order decides only where a key is stored",
 	"replica.GetCounts":          "it copies into a map",
@@ -44,11 +43,11 @@ var forbiddenFunctions = map[string][]string{
 	"net": nil, "net/http": nil, "os": nil, "os/exec": nil,
 }
 
-// TestReplicaIsDeterministic checks package replica and all that it imports from this module. The simulator can
+// TestReplicaIsDeterministic checks replica, replicaapi and all that they import from this module. The simulator can
 // reproduce a run only if time, concurrency, randomness and I/O come from package platform.
 func TestReplicaIsDeterministic(t *testing.T) {
 	config := &packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps}
-	roots := loadPackages(t, config, internalPrefix+"replica")
+	roots := loadPackages(t, config, internalPrefix+"replica", internalPrefix+"node/replicaapi")
 	var paths []string
 	packages.Visit(roots, func(p *packages.Package) bool {
 		name, isInternal := strings.CutPrefix(p.PkgPath, internalPrefix)
