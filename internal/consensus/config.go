@@ -27,7 +27,6 @@ const (
 
 // Defaults for the optional fields of Config.
 const (
-	DefaultSnapshotLogBytes  = 384 << 20
 	DefaultHeartbeatInterval = 100 * time.Millisecond
 	DefaultElectionTimeout   = 900 * time.Millisecond
 	DefaultDiskStallTimeout  = 2 * time.Second
@@ -89,6 +88,8 @@ type Config struct {
 	// Transfer serves Directory.
 	Transfer    *transfer.Service
 	Application Application
+	// SnapshotLogBytes is the least log volume between two snapshots.
+	SnapshotLogBytes int64
 
 	// The remaining fields are optional.
 
@@ -96,8 +97,6 @@ type Config struct {
 	// ExpectsProposal reports that Propose will be called within milliseconds. Followers then learn a new
 	// commit index from that append, or at the latest with the next heartbeat.
 	ExpectsProposal func() bool
-	// SnapshotLogBytes is the least log volume between two snapshots.
-	SnapshotLogBytes int64
 	// SegmentBytes is wal.Config.SegmentBytes.
 	SegmentBytes int64
 	// HeartbeatInterval is two ticks. All timeouts are counted in ticks, so they stretch when the
@@ -116,7 +115,6 @@ const heartbeatTicks = 2
 
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, DefaultHeartbeatInterval)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.DiskStallTimeout = cmp.Or(c.DiskStallTimeout, DefaultDiskStallTimeout)
@@ -125,15 +123,21 @@ func (c *Config) applyDefaults() {
 
 func (c *Config) validateFields() error {
 	switch {
-	case c.MarkerFileSystem == nil || c.MarkerPath == "" || c.BootID == "":
-		return fmt.Errorf("MarkerFileSystem, MarkerPath %q and BootID %q must all be set", c.MarkerPath, c.BootID)
-	case c.SnapshotLogBytes < 0:
+	case c.SnapshotLogBytes <= 0:
 		return fmt.Errorf("SnapshotLogBytes is %d, expected a positive number", c.SnapshotLogBytes)
 	case c.HeartbeatInterval < time.Millisecond:
 		return fmt.Errorf("HeartbeatInterval is %v, expected at least 1ms", c.HeartbeatInterval)
 	case min(c.ElectionTimeout, c.DiskStallTimeout, c.ReadTimeout) < 4*c.HeartbeatInterval:
 		return fmt.Errorf("ElectionTimeout %v, DiskStallTimeout %v and ReadTimeout %v must be at least 4 times HeartbeatInterval %v",
 			c.ElectionTimeout, c.DiskStallTimeout, c.ReadTimeout, c.HeartbeatInterval)
+	}
+	return c.validateIdentity()
+}
+
+// validateIdentity checks the fields that MarkDiskCurrent also needs.
+func (c *Config) validateIdentity() error {
+	if c.MarkerFileSystem == nil || c.MarkerPath == "" || c.BootID == "" {
+		return fmt.Errorf("MarkerFileSystem, MarkerPath %q and BootID %q must all be set", c.MarkerPath, c.BootID)
 	}
 	return validateNode(c.ClusterID, c.Self)
 }

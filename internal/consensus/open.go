@@ -236,7 +236,7 @@ func MarkDiskCurrent(config Config) (err error) {
 		}
 	}()
 	config.applyDefaults()
-	if err := config.validateFields(); err != nil {
+	if err := config.validateIdentity(); err != nil {
 		return err
 	}
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)

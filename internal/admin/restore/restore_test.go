@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/admin/backup"
-	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func TestRetentionIsTheLongestOfAnyGroup(t *testing.T) {
 	for expected, retentions := range map[time.Duration][2]time.Duration{
-		time.Hour:                {time.Minute, time.Hour},
-		history.DefaultRetention: {time.Hour, 0},
-		720 * time.Hour:          {0, 720 * time.Hour},
+		time.Hour:                 {time.Minute, time.Hour},
+		topology.DefaultRetention: {time.Hour, 0},
+		720 * time.Hour:           {0, 720 * time.Hour},
 	} {
 		source := Source{Manifest: &backup.Manifest{Groups: []backup.Group{
 			{RetentionMicros: retentions[0].Microseconds()}, {RetentionMicros: retentions[1].Microseconds()},

@@ -17,12 +17,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// Defaults for the zero values of topology.Endpoint.
-const (
-	DefaultTimeout        = topology.DefaultEndpointTimeout
-	DefaultMaxConcurrency = 2048
-)
-
 // Config describes a Client.
 type Config struct {
 	Endpoints map[string]topology.Endpoint

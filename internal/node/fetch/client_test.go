@@ -181,7 +181,7 @@ func TestRequestsThatCannotBeSent(t *testing.T) {
 			t.Errorf("key %q: detail = %q", key, result.Detail)
 		}
 	}
-	if endpoint, _ := client.GetEndpoint(endpointName); endpoint.MaxConcurrency != DefaultMaxConcurrency {
+	if endpoint, _ := client.GetEndpoint(endpointName); endpoint.MaxConcurrency != topology.DefaultEndpointMaxConcurrency {
 		t.Errorf("MaxConcurrency = %d", endpoint.MaxConcurrency)
 	}
 	client, err = New(Config{Post: client.config.Post})

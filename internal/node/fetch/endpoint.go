@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -53,8 +54,8 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 	e := &endpoint{
 		Endpoint: platform.Endpoint{
 			Idempotent:     settings.Idempotent,
-			MaxConcurrency: cmp.Or(settings.MaxConcurrency, DefaultMaxConcurrency),
-			Timeout:        cmp.Or(time.Duration(settings.Timeout), DefaultTimeout),
+			MaxConcurrency: cmp.Or(settings.MaxConcurrency, topology.DefaultEndpointMaxConcurrency),
+			Timeout:        cmp.Or(time.Duration(settings.Timeout), topology.DefaultEndpointTimeout),
 			KeyRetention:   time.Duration(settings.KeyRetention),
 			PublicKeys:     fmt.Sprint(settings.PublicKeys),
 			Problem:        settings.problem,

@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // threadLoop is a platform.Loop on goroutines, in which a mutex stands for the loop's thread.
@@ -130,6 +131,7 @@ func BenchmarkContract(b *testing.B) {
 }
 
 func runContractBenchmark(b *testing.B, test benchmarkCase) {
+	test.retention = cmp.Or(test.retention, topology.DefaultRetention)
 	loop := newThreadLoop()
 	store, err := Open(Config{Loop: loop, FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: b.TempDir(), Retention: test.retention})
 	if err != nil {
@@ -151,7 +153,7 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	var pendingLookupCount int
 	for number, sequence := 0, uint64(1); number < b.N && !b.Failed(); number, sequence = number+test.contractsPerBlock, sequence+1 {
 		block := &historypb.Block{Sequence: sequence, Time: 1.8e15 + 20*int64(number), PreviousHash: previousHash}
-		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, cmp.Or(test.retention, DefaultRetention), random)
+		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, test.retention, random)
 		previousHash = historyhash.HashBlock(block)
 		encoded, _ := block.MarshalVT()
 		isOverloaded := false

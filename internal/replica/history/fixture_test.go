@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
@@ -138,8 +140,9 @@ func (g *group) startReplica(slot int, position uint64) *replica {
 	g.checkError(r.machine.Start(func(loop platform.Loop, network platform.Network) (_ simulation.Process, err error) {
 		config := Config{
 			Self: id, Loop: loop, Network: network, FileSystem: r.machine.GetFileSystem(), Directory: directory,
-			Retention: g.retention, ScrubInterval: time.Minute, MaxUnflushedEntryCount: 200,
-			OnCorruption: func(err error) { r.corruptions = append(r.corruptions, err) },
+			Retention: cmp.Or(g.retention, topology.DefaultRetention), ScrubInterval: time.Minute,
+			MaxUnflushedEntryCount: 200,
+			OnCorruption:           func(err error) { r.corruptions = append(r.corruptions, err) },
 		}
 		config.Engine = memorykv.NewEngine(config.FileSystem)
 		if g.usesPebble {

@@ -23,7 +23,6 @@ import (
 
 // The defaults for the zero values of Config.
 const (
-	DefaultRetention              = 7 * 24 * time.Hour
 	DefaultScrubInterval          = 10 * time.Minute
 	DefaultMaxUnflushedEntryCount = 512 << 10
 )
@@ -42,7 +41,7 @@ type Config struct {
 	Engine     kv.Engine
 	Directory  string
 	// Retention is how long results and audits are kept, measured by the time of the latest block.
-	// They disappear up to about a minute later.
+	// They disappear up to about a minute later. Open requires a positive value.
 	Retention time.Duration
 	// ScrubInterval is the delay between the end of a scrub and the start of the next.
 	ScrubInterval time.Duration
@@ -86,7 +85,9 @@ type Store struct {
 // Open opens or creates the store in config.Directory. It blocks for a time that does not depend on the
 // number of blocks, and does not use config.Loop. Background work starts with SetPosition or Append.
 func Open(config Config) (*Store, error) {
-	config.Retention = cmp.Or(config.Retention, DefaultRetention)
+	if config.Retention <= 0 {
+		return nil, fmt.Errorf("open history: Retention is %v, expected a positive duration", config.Retention)
+	}
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	config.MaxUnflushedEntryCount = cmp.Or(config.MaxUnflushedEntryCount, DefaultMaxUnflushedEntryCount)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

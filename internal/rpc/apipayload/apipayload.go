@@ -2,10 +2,7 @@
 package apipayload
 
 import (
-	"cmp"
-
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 )
 
@@ -33,14 +30,3 @@ func GetParts(message *reprisev1.Payload) payload.Parts {
 
 // GetBytes is the inverse of New.
 func GetBytes(message *reprisev1.Payload) []byte { return GetParts(message).Join() }
-
-// GetLogBytes returns the payload that a group with formatVersion logs for the message of a client.
-func GetLogBytes(message *reprisev1.Payload, formatVersion uint32) []byte {
-	parts := GetParts(message)
-	if formatVersion < formatversion.WorkerProtocol2 {
-		// The group may have nodes that would pass a header on to their workers.
-		return parts.CBOR
-	}
-	parts.Encoding = cmp.Or(parts.Encoding, payload.EncodingCBOR)
-	return parts.Join()
-}
