@@ -13,7 +13,9 @@ import (
 type backend struct{ *node }
 
 // callReplica runs start on the loop and waits for its answer. If the replica stops first, the error has stopCode.
-func callReplica[T any](ctx context.Context, n *node, stopCode reprisev1.ErrorCode, start func(*replica.Replica, func(T, *reprisev1.Error))) (T, error) {
+func callReplica[T any](
+	ctx context.Context, n *node, stopCode reprisev1.ErrorCode, start func(*replica.Replica, func(T, *reprisev1.Error)),
+) (T, error) {
 	type answer struct {
 		value T
 		err   *reprisev1.Error

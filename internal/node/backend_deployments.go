@@ -7,15 +7,21 @@ import (
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 )
 
-func (b backend) ListDeployments(ctx context.Context, _ *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
+func (b backend) ListDeployments(
+	ctx context.Context, _ *reprisev1.ListDeploymentsRequest,
+) (*reprisev1.ListDeploymentsResponse, error) {
 	return callReplica(ctx, b.node, notLeader, replicaapi.ListDeployments)
 }
 
-func (b backend) ChangeDeployment(ctx context.Context, request *reprisev1.ChangeDeploymentRequest) (*reprisev1.Deployment, error) {
+func (b backend) ChangeDeployment(
+	ctx context.Context, request *reprisev1.ChangeDeploymentRequest,
+) (*reprisev1.Deployment, error) {
 	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.ChangeDeployment, request)
 }
 
-func (b backend) MigrateTransactions(ctx context.Context, request *reprisev1.MigrateTransactionsRequest) (*reprisev1.MigrateTransactionsResponse, error) {
+func (b backend) MigrateTransactions(
+	ctx context.Context, request *reprisev1.MigrateTransactionsRequest,
+) (*reprisev1.MigrateTransactionsResponse, error) {
 	return callHandler(ctx, b.node, outcomeUnknown, replicaapi.MigrateTransactions, request)
 }
 

@@ -105,7 +105,9 @@ func (b backend) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*rep
 	}
 }
 
-func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
+func (b backend) StreamOutcomes(
+	ctx context.Context, request *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error,
+) error {
 	cursor, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(uint64, *reprisev1.Error)) {
 		r.Outcomes.OpenOutcomeStream(request.Cursor, request.FromLatest, replicaapi.ConvertError(done))
 	})
@@ -120,7 +122,9 @@ func (b backend) StreamOutcomes(ctx context.Context, request *reprisev1.StreamOu
 }
 
 // readOutcomeBatch returns once it has an outcome, or a heartbeat is due.
-func (b backend) readOutcomeBatch(ctx context.Context, cursor uint64, includeAudit bool) (*reprisev1.OutcomeBatch, error) {
+func (b backend) readOutcomeBatch(
+	ctx context.Context, cursor uint64, includeAudit bool,
+) (*reprisev1.OutcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
 		page, err := b.waitForHistoryPage(ctx, outcomecursor.GetSequence(cursor), includeAudit, deadline)

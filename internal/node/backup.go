@@ -24,30 +24,42 @@ func (n *node) addBackupRoutes(routes *server.Routes) {
 // backupService implements reprisev1connect.BackupServiceHandler.
 type backupService struct{ *node }
 
-func (s backupService) GetBackupCut(ctx context.Context, _ *reprisev1.GetBackupCutRequest) (*reprisev1.BackupCut, error) {
+func (s backupService) GetBackupCut(
+	ctx context.Context, _ *reprisev1.GetBackupCutRequest,
+) (*reprisev1.BackupCut, error) {
 	return server.EncodeResult(callReplica(ctx, s.node, notLeader, replicaapi.GetBackupCut))
 }
 
-func (s backupService) BeginBackup(ctx context.Context, request *reprisev1.BeginBackupRequest) (*reprisev1.BackupCut, error) {
+func (s backupService) BeginBackup(
+	ctx context.Context, request *reprisev1.BeginBackupRequest,
+) (*reprisev1.BackupCut, error) {
 	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.BeginBackup, request.Epoch))
 }
 
-func (s backupService) GetCheckpoint(ctx context.Context, request *reprisev1.GetCheckpointRequest) (*reprisev1.GetCheckpointResponse, error) {
+func (s backupService) GetCheckpoint(
+	ctx context.Context, request *reprisev1.GetCheckpointRequest,
+) (*reprisev1.GetCheckpointResponse, error) {
 	return server.EncodeResult(callHandler(ctx, s.node, notLeader, replicaapi.GetCheckpoint, request))
 }
 
-func (s backupService) ReleaseCheckpoint(ctx context.Context, request *reprisev1.ReleaseCheckpointRequest) (*reprisev1.ReleaseCheckpointResponse, error) {
+func (s backupService) ReleaseCheckpoint(
+	ctx context.Context, request *reprisev1.ReleaseCheckpointRequest,
+) (*reprisev1.ReleaseCheckpointResponse, error) {
 	return server.EncodeResult(queryReplica(ctx, s.node, func(r *replica.Replica) *reprisev1.ReleaseCheckpointResponse {
 		r.Backups.DeleteCheckpoint(request.Epoch)
 		return &reprisev1.ReleaseCheckpointResponse{}
 	}))
 }
 
-func (s backupService) DownloadFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+func (s backupService) DownloadFile(
+	ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData],
+) error {
 	return server.EncodeError(s.sendFile(ctx, request, stream))
 }
 
-func (s backupService) sendFile(ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+func (s backupService) sendFile(
+	ctx context.Context, request *reprisev1.DownloadFileRequest, stream *connect.ServerStream[reprisev1.BackupData],
+) error {
 	locateFile := func() (string, error) {
 		return callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(string, *reprisev1.Error)) {
 			replicaapi.ConvertError(done)(r.Backups.LocateCheckpointFile(request.Epoch, request.Path))
@@ -81,7 +93,9 @@ func (s backupService) newReadError(cause error) error {
 	return reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %v cannot read its checkpoint: %v", s.config.Self, cause)
 }
 
-func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.DownloadHistoryRequest, stream *connect.ServerStream[reprisev1.BackupData]) error {
+func (s backupService) DownloadHistory(
+	ctx context.Context, request *reprisev1.DownloadHistoryRequest, stream *connect.ServerStream[reprisev1.BackupData],
+) error {
 	for sequence := uint64(1); ; {
 		part, err := server.EncodeResult(callReplica(ctx, s.node, notLeader, func(r *replica.Replica, done func(*replica.HistoryPart, *reprisev1.Error)) {
 			r.Backups.ReadCheckpointHistory(request.Epoch, sequence, replicaapi.ConvertError(done))
@@ -96,10 +110,14 @@ func (s backupService) DownloadHistory(ctx context.Context, request *reprisev1.D
 	}
 }
 
-func (s backupService) GetRestoreStatus(ctx context.Context, _ *reprisev1.GetRestoreStatusRequest) (*reprisev1.RestoreStatus, error) {
+func (s backupService) GetRestoreStatus(
+	ctx context.Context, _ *reprisev1.GetRestoreStatusRequest,
+) (*reprisev1.RestoreStatus, error) {
 	return server.EncodeResult(callReplica(ctx, s.node, notLeader, replicaapi.GetRestoreStatus))
 }
 
-func (s backupService) ResumeRestore(ctx context.Context, request *reprisev1.ResumeRestoreRequest) (*reprisev1.ResumeRestoreResponse, error) {
+func (s backupService) ResumeRestore(
+	ctx context.Context, request *reprisev1.ResumeRestoreRequest,
+) (*reprisev1.ResumeRestoreResponse, error) {
 	return server.EncodeResult(callHandler(ctx, s.node, outcomeUnknown, replicaapi.ResumeRestore, request))
 }

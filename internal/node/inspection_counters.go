@@ -23,7 +23,9 @@ const (
 	reservationsCursorFormat = "%d.%d"
 )
 
-func (s groupInspectionService) ScanReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
+func (s groupInspectionService) ScanReservations(
+	ctx context.Context, request *reprisev1.ListReservationsRequest,
+) (*reprisev1.ListReservationsResponse, error) {
 	if err := validation.CheckReservationsRequest(request); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -33,7 +35,9 @@ func (s groupInspectionService) ScanReservations(ctx context.Context, request *r
 	return server.EncodeResult(s.scanReservations(ctx, request))
 }
 
-func (s groupInspectionService) readReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
+func (s groupInspectionService) readReservations(
+	ctx context.Context, request *reprisev1.ListReservationsRequest,
+) (*reprisev1.ListReservationsResponse, error) {
 	addresses := make([][]byte, len(request.Keys))
 	for index, key := range request.Keys {
 		addresses[index] = keyspace.NewAddress(keyspace.Counter, request.Counter, key)
@@ -44,7 +48,9 @@ func (s groupInspectionService) readReservations(ctx context.Context, request *r
 	return &reprisev1.ListReservationsResponse{Keys: groupview.AppendReservations(nil, s.getGroup(), counters)}, err
 }
 
-func (s groupInspectionService) scanReservations(ctx context.Context, request *reprisev1.ListReservationsRequest) (*reprisev1.ListReservationsResponse, error) {
+func (s groupInspectionService) scanReservations(
+	ctx context.Context, request *reprisev1.ListReservationsRequest,
+) (*reprisev1.ListReservationsResponse, error) {
 	var cursor replica.CounterCursor
 	if request.Cursor != "" {
 		_, err := fmt.Sscanf(request.Cursor, reservationsCursorFormat, &cursor.Term, &cursor.NextPart)
@@ -73,7 +79,9 @@ func (s groupInspectionService) scanReservations(ctx context.Context, request *r
 	return response, nil
 }
 
-func (s groupInspectionService) OpenExport(ctx context.Context, request *reprisev1.OpenExportRequest) (*reprisev1.OpenExportResponse, error) {
+func (s groupInspectionService) OpenExport(
+	ctx context.Context, request *reprisev1.OpenExportRequest,
+) (*reprisev1.OpenExportResponse, error) {
 	if err := validation.CheckCounterName(request.Counter); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -83,7 +91,9 @@ func (s groupInspectionService) OpenExport(ctx context.Context, request *reprise
 	return server.EncodeResult(&reprisev1.OpenExportResponse{Clock: clock}, err)
 }
 
-func (s groupInspectionService) ReadExport(ctx context.Context, request *reprisev1.ReadExportRequest) (response *reprisev1.ReadExportResponse, err error) {
+func (s groupInspectionService) ReadExport(
+	ctx context.Context, request *reprisev1.ReadExportRequest,
+) (response *reprisev1.ReadExportResponse, err error) {
 	page, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[*read.ExportPage]) {
 		i.GetExportServer().ReadExport(request.Id, request.Timestamp, int(request.FirstShard), done)
 	})
@@ -93,7 +103,9 @@ func (s groupInspectionService) ReadExport(ctx context.Context, request *reprise
 	return server.EncodeResult(response, err)
 }
 
-func (s groupInspectionService) CloseExport(ctx context.Context, request *reprisev1.CloseExportRequest) (*reprisev1.CloseExportResponse, error) {
+func (s groupInspectionService) CloseExport(
+	ctx context.Context, request *reprisev1.CloseExportRequest,
+) (*reprisev1.CloseExportResponse, error) {
 	return server.EncodeResult(copyState(ctx, s.node, false, func(i *replica.Inspector) *reprisev1.CloseExportResponse {
 		i.GetExportServer().CloseExport(request.Id)
 		return &reprisev1.CloseExportResponse{}

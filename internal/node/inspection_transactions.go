@@ -55,13 +55,17 @@ func callInspector[T any](
 }
 
 // copyState is callInspector for a function that answers at once and cannot fail.
-func copyState[T any](ctx context.Context, n *node, confirmsLeadership bool, makeCopy func(*replica.Inspector) T) (T, error) {
+func copyState[T any](
+	ctx context.Context, n *node, confirmsLeadership bool, makeCopy func(*replica.Inspector) T,
+) (T, error) {
 	return callInspector(ctx, n, confirmsLeadership, func(i *replica.Inspector, done callback[T]) {
 		done(makeCopy(i), nil)
 	})
 }
 
-func (s groupInspectionService) InspectHome(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (response *reprisev1.InspectHomeResponse, err error) {
+func (s groupInspectionService) InspectHome(
+	ctx context.Context, request *reprisev1.DescribeTransactionRequest,
+) (response *reprisev1.InspectHomeResponse, err error) {
 	home, err := callInspector(ctx, s.node, true, func(i *replica.Inspector, done callback[*replica.HomeCopy]) {
 		i.CopyHome(request.Id, done)
 	})
@@ -71,7 +75,9 @@ func (s groupInspectionService) InspectHome(ctx context.Context, request *repris
 	return server.EncodeResult(response, err)
 }
 
-func (s groupInspectionService) ReplayWaits(ctx context.Context, request *reprisev1.DescribeTransactionRequest) (*reprisev1.ReplayWaitsResponse, error) {
+func (s groupInspectionService) ReplayWaits(
+	ctx context.Context, request *reprisev1.DescribeTransactionRequest,
+) (*reprisev1.ReplayWaitsResponse, error) {
 	step, err := callInspector(ctx, s.node, false, func(i *replica.Inspector, done callback[[]byte]) {
 		i.ReplaySuspended(request.Id, func(step []byte) { done(step, nil) })
 	})
@@ -95,7 +101,9 @@ func (s groupInspectionService) InspectParticipant(
 	return server.EncodeResult(groupview.DescribeParticipant(s.getGroup(), participant), err)
 }
 
-func (s groupInspectionService) ResolveTransactions(ctx context.Context, request *reprisev1.ResolveTransactionsRequest) (*reprisev1.ResolveTransactionsResponse, error) {
+func (s groupInspectionService) ResolveTransactions(
+	ctx context.Context, request *reprisev1.ResolveTransactionsRequest,
+) (*reprisev1.ResolveTransactionsResponse, error) {
 	if err := validation.CheckBatchSize("numbers", len(request.Numbers)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -112,7 +120,9 @@ func (s groupInspectionService) ResolveTransactions(ctx context.Context, request
 	return response, nil
 }
 
-func (s groupInspectionService) ScanTransactions(ctx context.Context, request *reprisev1.ScanTransactionsRequest) (*reprisev1.ScanTransactionsResponse, error) {
+func (s groupInspectionService) ScanTransactions(
+	ctx context.Context, request *reprisev1.ScanTransactionsRequest,
+) (*reprisev1.ScanTransactionsResponse, error) {
 	if err := validation.CheckTransactionFilter(request.Filter, request.MaxCount, s.groupCount); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
@@ -146,9 +156,10 @@ func (s groupInspectionService) scanOpen(ctx context.Context, scan *groupview.Sc
 
 func (s groupInspectionService) scanFinished(ctx context.Context, scan *groupview.Scan) error {
 	lastSequence := scan.GetLastSequence()
-	blocks, err := callInspector(ctx, s.node, scan.IsBeginning(), func(i *replica.Inspector, done callback[[]*historypb.Block]) {
+	readBlocks := func(i *replica.Inspector, done callback[[]*historypb.Block]) {
 		i.ReadBlocksBackward(lastSequence, scan.NeedsAudits, done)
-	})
+	}
+	blocks, err := callInspector(ctx, s.node, scan.IsBeginning(), readBlocks)
 	if err != nil {
 		return err
 	}

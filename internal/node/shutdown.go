@@ -56,7 +56,9 @@ func (n *node) handOverLeadership(ctx context.Context) {
 }
 
 // waitForReplica calls isFinished on the loop until it returns true, the replica stops, or timeout has passed.
-func (n *node) waitForReplica(ctx context.Context, subject string, timeout time.Duration, isFinished func(*replica.Replica) bool) {
+func (n *node) waitForReplica(
+	ctx context.Context, subject string, timeout time.Duration, isFinished func(*replica.Replica) bool,
+) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {

@@ -19,7 +19,9 @@ func (n *node) addUpgradeRoutes(routes *server.Routes) {
 // upgradeService implements reprisev1connect.UpgradeServiceHandler.
 type upgradeService struct{ *node }
 
-func (s upgradeService) GetNodeVersion(ctx context.Context, _ *reprisev1.GetNodeVersionRequest) (*reprisev1.NodeVersion, error) {
+func (s upgradeService) GetNodeVersion(
+	ctx context.Context, _ *reprisev1.GetNodeVersionRequest,
+) (*reprisev1.NodeVersion, error) {
 	activeVersion, err := queryReplica(ctx, s.node, func(r *replica.Replica) uint32 {
 		return r.Upgrades.GetFormatVersion()
 	})
@@ -28,7 +30,9 @@ func (s upgradeService) GetNodeVersion(ctx context.Context, _ *reprisev1.GetNode
 	}, err)
 }
 
-func (s upgradeService) RaiseFormatVersion(ctx context.Context, request *reprisev1.RaiseFormatVersionRequest) (*reprisev1.RaiseFormatVersionResponse, error) {
+func (s upgradeService) RaiseFormatVersion(
+	ctx context.Context, request *reprisev1.RaiseFormatVersionRequest,
+) (*reprisev1.RaiseFormatVersionResponse, error) {
 	activeVersion, err := callReplica(ctx, s.node, outcomeUnknown, func(r *replica.Replica, done func(uint32, *reprisev1.Error)) {
 		r.Upgrades.RaiseFormatVersion(request.FormatVersion, replicaapi.ConvertError(done))
 	})

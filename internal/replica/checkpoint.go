@@ -118,7 +118,8 @@ func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry, retentionMi
 	case int(cut.Slot) != c.self.Slot:
 		c.lastFailure = fmt.Sprintf("the node in slot %d has the checkpoint of epoch %d", cut.Slot, cut.Epoch)
 	case age > checkpointIdleTimeout:
-		c.lastFailure = fmt.Sprintf("by the node's clock, the cut was %v old when it was applied", age.Round(time.Second))
+		c.lastFailure = fmt.Sprintf("by the node's clock, the cut was %v old when it was applied",
+			age.Round(time.Second))
 	default:
 		now := c.loop.Now()
 		c.current = &storedCheckpoint{
@@ -182,7 +183,9 @@ func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
 	})
 }
 
-func listRegularFiles(fileSystem platform.FileSystem, directory, subdirectory string) (files []CheckpointFile, err error) {
+func listRegularFiles(
+	fileSystem platform.FileSystem, directory, subdirectory string,
+) (files []CheckpointFile, err error) {
 	entries, err := fileSystem.List(filepath.Join(directory, subdirectory))
 	if err != nil {
 		return nil, err
@@ -219,7 +222,8 @@ func (c *checkpointer) handleTick() {
 	case current.isConfirmed || c.divergence.isConfirmedAt(current.index+1):
 		current.isConfirmed = true
 	case now-current.startTime >= checkpointConfirmationTimeout:
-		c.discardCheckpoint(fmt.Sprintf("no peer has confirmed its state hash within %v", checkpointConfirmationTimeout))
+		c.discardCheckpoint(
+			fmt.Sprintf("no peer has confirmed its state hash within %v", checkpointConfirmationTimeout))
 	}
 }
 

@@ -32,7 +32,9 @@ type machineDelays struct {
 }
 
 func newMachineDelays(status *peerpb.Status) machineDelays {
-	return machineDelays{status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration)}
+	return machineDelays{
+		status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
+	}
 }
 
 func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
@@ -40,7 +42,8 @@ func (d machineDelays) hasMoreStealTime(other machineDelays) bool {
 }
 
 func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
-	return other.latestWriteDuration > 0 && d.shortestWriteDuration >= max(minWriteDuration, delayFactor*other.latestWriteDuration)
+	return other.latestWriteDuration > 0 &&
+		d.shortestWriteDuration >= max(minWriteDuration, delayFactor*other.latestWriteDuration)
 }
 
 func (d machineDelays) isSlower(other machineDelays) bool {
@@ -88,7 +91,8 @@ func (h *handoverPolicy) getOwnDelays() machineDelays {
 func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	own := h.getOwnDelays()
 	status.StealPercent = own.stealPercent
-	status.ShortestWriteDuration, status.LatestWriteDuration = int64(own.shortestWriteDuration), int64(own.latestWriteDuration)
+	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
+	status.LatestWriteDuration = int64(own.latestWriteDuration)
 	if !h.isStealMeasured {
 		status.StealPercent = 100
 	}
@@ -124,7 +128,7 @@ type peerDelays struct {
 	machineDelays
 }
 
-// listFasterPeers returns the peers that are faster in one respect and slower in none, in ascending order of steal time.
+// listFasterPeers returns the peers that are faster in one respect and slower in none, by ascending steal time.
 func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays) {
 	for slot := range platform.GroupSize {
 		status := h.statuses.getStatus(slot)

@@ -100,7 +100,9 @@ func (s *Statistics) recordTermLocked(term uint64) {
 }
 
 // recordOwnEntryLocked counts an entry that this node proposed commitDelay before now.
-func (s *Statistics) recordOwnEntryLocked(entry *enginepb.Entry, result *engine.Result, now, commitDelay time.Duration) {
+func (s *Statistics) recordOwnEntryLocked(
+	entry *enginepb.Entry, result *engine.Result, now, commitDelay time.Duration,
+) {
 	total := &s.counts
 	total.LogCommitLatency.ObserveLatency(commitDelay, 1)
 	total.StartCount += uint64(len(entry.Starts))
@@ -131,7 +133,8 @@ func (s *Statistics) countAbortLocked(code string) {
 	count := s.abortCounts[code]
 	switch {
 	case count != nil:
-	case len(s.abortCounts) <= len(abortcode.BuiltIn)+maxProgramCodeCount && len(code) <= maxProgramCodeBytes && utf8.ValidString(code):
+	case len(s.abortCounts) <= len(abortcode.BuiltIn)+maxProgramCodeCount &&
+		len(code) <= maxProgramCodeBytes && utf8.ValidString(code):
 		count = new(uint64)
 		s.abortCounts[strings.Clone(code)] = count
 	default:

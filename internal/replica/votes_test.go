@@ -87,7 +87,8 @@ func TestLeaderAcceptsOnlyItsOwnIDsAndKeys(t *testing.T) {
 			{Kind: request.Send, Name: "n", Key: []string{key}},
 			{Kind: request.Publication, Name: "n", Key: []string{key}},
 		} {
-			if err := leader.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group); (err == nil) != isOwner {
+			err := leader.NewRequest([]request.Write{write}).CheckOwnership(shardMap, group)
+			if (err == nil) != isOwner {
 				t.Errorf("group %d has the error %v for %v", group, err, write)
 			}
 		}

@@ -65,7 +65,8 @@ func (s *Source) GetNodeBytes(group int) int64 {
 // GetRetention returns the longest retention of any group, including the default of one that had set none.
 func (s *Source) GetRetention() (retention time.Duration) {
 	for _, group := range s.Groups {
-		retention = max(retention, cmp.Or(time.Duration(group.RetentionMicros)*time.Microsecond, topology.DefaultRetention))
+		groupRetention := time.Duration(group.RetentionMicros) * time.Microsecond
+		retention = max(retention, cmp.Or(groupRetention, topology.DefaultRetention))
 	}
 	return retention
 }

@@ -41,7 +41,8 @@ func (c *Cluster) BeginBackup(getDelay func(group int) time.Duration) *Backup {
 	}
 	var highestEpoch uint64
 	for group := range c.groups {
-		callUntilSuccess(c, func() *Node { return c.drawTarget(group) }, requestTimeout, replicaapi.GetBackupCut, func(cut *reprisev1.BackupCut) {
+		drawNode := func() *Node { return c.drawTarget(group) }
+		callUntilSuccess(c, drawNode, requestTimeout, replicaapi.GetBackupCut, func(cut *reprisev1.BackupCut) {
 			highestEpoch = max(highestEpoch, cut.Epoch)
 			unreadCount--
 			if unreadCount > 0 {

@@ -83,7 +83,9 @@ var errNoReply = reprisev1.NewError(reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNO
 type replicaCall[T any] func(r *replica.Replica, reply func(T, *reprisev1.Error))
 
 // callNode makes one attempt and calls done once, with errNoReply at the timeout. node may be nil.
-func callNode[T any](c *Cluster, node *Node, timeout time.Duration, start replicaCall[T], done func(T, *reprisev1.Error)) {
+func callNode[T any](
+	c *Cluster, node *Node, timeout time.Duration, start replicaCall[T], done func(T, *reprisev1.Error),
+) {
 	isDone := false
 	finish := func(value T, err *reprisev1.Error) {
 		if !isDone {
@@ -108,7 +110,9 @@ func callNode[T any](c *Cluster, node *Node, timeout time.Duration, start replic
 }
 
 // callUntilSuccess repeats a request until it has no error. Finish waits for it. done may be nil.
-func callUntilSuccess[T any](c *Cluster, drawNode func() *Node, timeout time.Duration, start replicaCall[T], done func(T)) {
+func callUntilSuccess[T any](
+	c *Cluster, drawNode func() *Node, timeout time.Duration, start replicaCall[T], done func(T),
+) {
 	c.clients.pendingCount++
 	callNode(c, drawNode(), timeout, start, func(value T, err *reprisev1.Error) {
 		c.clients.pendingCount--

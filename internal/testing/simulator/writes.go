@@ -121,7 +121,9 @@ func (c *Cluster) sendBatch(group int) {
 }
 
 // SubmitAt makes one attempt to perform writes at node, whose group must be their home or owner.
-func (c *Cluster) SubmitAt(node *Node, message *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+func (c *Cluster) SubmitAt(
+	node *Node, message *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error),
+) {
 	callNode(c, node, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		checkReply := c.Checker.BeginSubmit(node.ID.Group, message)
 		batch := rpc.FromSubmitRequest(message)
