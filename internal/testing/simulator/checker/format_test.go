@@ -30,8 +30,8 @@ type recordedEntry struct {
 	FollowsRestore bool
 }
 
-// An executable with a limit on its format version shares this tree's Apply, so upgrade tests cannot see a change
-// that lacks its guard. Each file was recorded with the last release of its format version, and never changes.
+// The test fails for a change to Apply that lacks its guard. The file was recorded with the last release of format
+// version 2, and never changes.
 func TestFormatVersion2IsAppliedAsByItsRelease(t *testing.T) {
 	replayRecordedLogs(t, "testdata/format-2.json.gz")
 }
