@@ -44,8 +44,8 @@ The review also proposed to copy history through package `transfer`. I compared 
 
 - Nodes of the first release request and serve blocks on the history channel. A mixed group needs both halves of that protocol, so
   nothing could be deleted.
-- `transfer` copies whole files that do not change. A gap is a range of blocks, which may end in the file that the peer is appending to,
-  and the peer may have gaps itself. Serving it would need temporary files, and messages to create and delete them.
+- `transfer` copies whole files that do not change. A gap is a range of blocks in key-value databases, whose files differ
+  between replicas and change with each compaction. Serving it would need temporary files, and messages to create and delete them.
 - Backfill verifies each block against the hash chain before it stores it, and switches peers after any list. That code would remain.
   Only the fragments, the timeout and the rate limit would go.
 
