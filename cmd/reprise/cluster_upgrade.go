@@ -98,7 +98,7 @@ func printVersions(destination io.Writer, output upgradeOutput) error {
 	case available == 0:
 		fmt.Fprintln(table, "\nThe format version can be raised only while every node answers; --json shows why some do not.")
 	case available > active:
-		fmt.Fprintf(table, "\nFormat version %d is active. Every node supports %d: 'reprise cluster upgrade --to %[2]d' activates it for good.\n", active, available)
+		fmt.Fprintf(table, "\nFormat version %d is active. Every node supports %d: 'reprise cluster upgrade --to %[2]d' activates it permanently.\n", active, available)
 	default:
 		fmt.Fprintf(table, "\nFormat version %d is active. It is the highest that every node supports.\n", active)
 	}

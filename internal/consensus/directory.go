@@ -63,7 +63,7 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 }
 
 // MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data. It is for
-// corruption that the application finds while no Node runs on directory; see also Node.Rebuild.
+// corruption that the application finds while no Node runs on directory; see also Node.RebuildReplica.
 func MarkCorrupt(fileSystem platform.FileSystem, directory string, cause error) error {
 	// A rename works on a full disk, and the note for the operator is optional.
 	err := fileSystem.Rename(path.Join(directory, identityPath), path.Join(directory, corruptMarkerPath))

@@ -332,9 +332,9 @@ func (n *Node) handleTick() {
 	n.cleanUpDamage()
 }
 
-// Rebuild durably marks this replica's data as corrupt and restarts it. It comes back empty and rejoins. The
+// RebuildReplica durably marks this replica's data as corrupt and restarts it. It comes back empty and rejoins. The
 // node applies no further entry and leaves Raft at once.
-func (n *Node) Rebuild(cause error) {
+func (n *Node) RebuildReplica(cause error) {
 	if n.haltActivity(fmt.Sprintf("discarding this replica: %v", cause)) {
 		n.markCorruptAndRestart(cause)
 	}
@@ -358,7 +358,7 @@ func (n *Node) markCorruptAndRestart(cause error) {
 // handleStorageError handles a failure to read data that the node cannot run without.
 func (n *Node) handleStorageError(err error) {
 	if errors.Is(err, platform.ErrCorrupt) {
-		n.Rebuild(err)
+		n.RebuildReplica(err)
 	} else if n.haltActivity(fmt.Sprintf("restarting: %v", err)) {
 		n.config.Loop.After(retryDelay, func() { n.config.Loop.Restart(err) })
 	}
@@ -392,7 +392,7 @@ func (n *Node) cleanUpDamage() {
 		return
 	}
 	if n.damageReason != "" && !n.isLeader() && voterSlots == 1<<platform.GroupSize-1 {
-		n.Rebuild(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
+		n.RebuildReplica(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
 	} else if !n.hasRemovedDamagedCopy {
 		n.hasRemovedDamagedCopy = true
 		n.submitCleanup(func() error { return removeDamagedCopy(n.config.FileSystem, n.config.Directory) })

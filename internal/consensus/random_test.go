@@ -292,7 +292,7 @@ func (s *randomSchedule) loseDisk(slot int) {
 		// A mistaken initialization. It may fail because of another fault.
 		_ = Initialize(machine.GetFileSystem(), testDirectory, testClusterID, getNodeID(slot))
 	case 2:
-		s.callOnLoop(slot, func(p *testProcess) { p.node.Rebuild(errors.New("injected divergence")) })
+		s.callOnLoop(slot, func(p *testProcess) { p.node.RebuildReplica(errors.New("injected divergence")) })
 		return // A power loss could undo the fault.
 	case 3:
 		if files := machine.GetDisk().ListFiles(); len(files) > 0 {

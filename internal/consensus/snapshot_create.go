@@ -140,7 +140,7 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 		n.setLatestSnapshot(manifest)
 		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
 	case errors.Is(err, platform.ErrCorrupt):
-		n.Rebuild(err)
+		n.RebuildReplica(err)
 	case errors.Is(err, snapshot.ErrCanceled):
 		n.removeSnapshot(manifest.Name)
 	default:

@@ -76,13 +76,13 @@ func lockDataDirectory(config *Config) (unlock func(), err error) {
 	return func() { _ = directory.Close() }, nil
 }
 
-type marker struct {
+type directoryMarker struct {
 	path, bootID string
 }
 
 // locateMarker names the marker after the node's identity rather than its directory, so that a restored
 // copy at another path is still compared with it.
-func locateMarker(config Config) (marker, error) {
+func locateMarker(config Config) (directoryMarker, error) {
 	directory := config.RuntimeDirectory
 	if directory == "" {
 		parent := "/dev/shm"
@@ -92,17 +92,17 @@ func locateMarker(config Config) (marker, error) {
 		directory = filepath.Join(parent, fmt.Sprintf("reprise-%d", os.Getuid()))
 	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return marker{}, err
+		return directoryMarker{}, err
 	}
 	information, err := os.Lstat(directory)
 	if err != nil {
-		return marker{}, err
+		return directoryMarker{}, err
 	}
 	if owner := information.Sys().(*syscall.Stat_t).Uid; config.RuntimeDirectory == "" && int(owner) != os.Getuid() {
-		return marker{}, fmt.Errorf("the runtime directory %s belongs to user %d; pass another with --runtime-dir", directory, owner)
+		return directoryMarker{}, fmt.Errorf("the runtime directory %s belongs to user %d; pass another with --runtime-dir", directory, owner)
 	}
 	clusterHash := sha256.Sum256([]byte(config.Topology.ClusterID))
 	bootID, err := readBootID()
 	name := fmt.Sprintf("%x-%d-%d.marker", clusterHash[:8], config.Self.Group, config.Self.Slot)
-	return marker{filepath.Join(directory, name), bootID}, err
+	return directoryMarker{filepath.Join(directory, name), bootID}, err
 }

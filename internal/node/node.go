@@ -48,7 +48,7 @@ type Config struct {
 // node outlives its replica instances: a replica is replaced when its disk fails or it is rebuilt.
 type node struct {
 	config        Config
-	marker        marker
+	marker        directoryMarker
 	transport     *transport.Transport
 	metrics       *monitoring.Monitor
 	router        *routing.Router

@@ -37,7 +37,7 @@ func newExecutableReplicator(
 }
 
 func (e *executableReplicator) hasExecutable(deployment *enginepb.Deployment) bool {
-	_, isStored := e.store.Find(executables.Digest(deployment.Digest))
+	_, isStored := e.store.FindExecutable(executables.Digest(deployment.Digest))
 	return isStored
 }
 
@@ -80,14 +80,14 @@ func (e *executableReplicator) requireExecutables() {
 				source.Slot = slot
 			}
 		}
-		e.store.Require(executables.Digest(deployment.Digest), source)
+		e.store.AcquireExecutable(executables.Digest(deployment.Digest), source)
 	}
 }
 
 // beginStaging stores an executable that has no deployment yet. No executable is deleted until endStaging.
 func (e *executableReplicator) beginStaging(content []byte, done func(executables.Digest, *programpb.Manifest, error)) {
 	e.stagingCount++
-	e.store.Add(content, done)
+	e.store.AddExecutable(content, done)
 }
 
 func (e *executableReplicator) endStaging() {

@@ -57,7 +57,7 @@ func (d *lostStateDetector) handleTick() {
 		d.nextProbeTime = now + receiptProbeInterval
 		for group, hasReported := range d.hasReported {
 			if !hasReported && d.machine.state.GetStream(group).LastSent == 0 {
-				d.peers.Probe(group)
+				d.peers.ProbeGroup(group)
 			}
 		}
 	}

@@ -218,7 +218,7 @@ func (r *Replica) newTaskQueue(interval time.Duration) *taskqueue.Queue {
 		Loop: r.config.Loop, Executor: r.config.Executor, Interval: interval,
 		IsRemoved: func(deployment uint32) bool { return machine.state.GetDeployment(deployment) == nil },
 		FindExecutable: func(deployment uint32) (string, bool) {
-			return store.Find(executables.Digest(machine.state.GetDeployment(deployment).Digest))
+			return store.FindExecutable(executables.Digest(machine.state.GetDeployment(deployment).Digest))
 		},
 	})
 }
@@ -231,7 +231,7 @@ func (r *Replica) stopForReplacement(cause error) {
 	}
 	r.isStopped = true
 	if errors.Is(cause, platform.ErrCorrupt) {
-		r.consensus.Rebuild(cause)
+		r.consensus.RebuildReplica(cause)
 	} else {
 		r.config.Loop.Restart(cause)
 	}

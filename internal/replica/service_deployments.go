@@ -128,7 +128,7 @@ func (s *DeploymentService) StageDeployment(executable []byte, done func(*Deploy
 	})
 }
 
-// checkExecutable takes the results of executables.Store.Add.
+// checkExecutable takes the results of executables.Store.AddExecutable.
 func (s *DeploymentService) checkExecutable(manifest *programpb.Manifest, storeErr error) *request.Error {
 	switch {
 	case errors.Is(storeErr, executables.ErrNotAProgram):

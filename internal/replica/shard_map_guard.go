@@ -121,7 +121,7 @@ func (g *shardMapGuard) listAwaitedGroups() []int {
 
 func (g *shardMapGuard) requestVotes() {
 	for _, group := range g.listAwaitedGroups() {
-		g.peers.Probe(group)
+		g.peers.ProbeGroup(group)
 	}
 }
 

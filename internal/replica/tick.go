@@ -46,7 +46,7 @@ func (r *Replica) checkExecutor() {
 		}
 		if err := tasks.GetFailure(executorFailureTimeout); err != nil && !r.alarms.isActive(alarmExecutor) {
 			r.alarms.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
-			r.executables.Recheck()
+			r.executables.RecheckFiles()
 		}
 	}
 }

@@ -99,7 +99,7 @@ func verifyDataDirectories(w *workspace, stored *manifest) {
 	cluster.verifyNodesKeptTheirData()
 }
 
-// verifyClock proves that the fixture's deadlines are judged by the shifted date, whatever today's is.
+// verifyClock proves that the fixture's deadlines are measured by the shifted date, whatever today's is.
 func (c *runningCluster) verifyClock(expected time.Time) {
 	c.runSteps([]step{newStart("clock", "get-time", input{})})
 	finished, err := c.client.Wait(c.ctx, "clock")
@@ -132,7 +132,7 @@ func (c *runningCluster) verifyRevocations() {
 var damagePattern = regexp.MustCompile(`level=(WARN|ERROR).*(corrupt|damaged|diverged|dissent|history store failed)`)
 
 // verifyNodesKeptTheirData excludes that a node has failed to read its files, and has been rebuilt from the others.
-// It reads the logs, because a rebuilt node deletes the data that it has set aside.
+// It reads the logs, because a rebuilt node deletes the data that it has quarantined.
 func (c *runningCluster) verifyNodesKeptTheirData() {
 	c.pollUntilNoError(c.checkHealth)
 	for _, id := range c.nodes.GetTopology().ListNodeIDs() {

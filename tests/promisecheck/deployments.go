@@ -20,7 +20,8 @@ func (j *injector) createDeployment() (deployment, path string) {
 	return deployment, path
 }
 
-// runDeploymentCommand records a command, and leaves time for transactions to start under its effect. The checker checks its result.
+// runDeploymentCommand records a command, and leaves time for transactions to start under its effect.
+// The checker evaluates its result.
 func (j *injector) runDeploymentCommand(kind record.CommandKind, deployment string, arguments ...string) {
 	_ = j.workload.RunDeploymentCommand(kind, deployment, arguments...)
 	time.Sleep(time.Second)

@@ -23,7 +23,7 @@ const (
 	previousFormatVersion = 2
 )
 
-// recordCommand records run. The checker checks its result, and the scenario continues.
+// recordCommand records run. The checker evaluates its result, and the scenario continues.
 func (j *injector) recordCommand(kind record.CommandKind, subject string, expected record.Expectation, run func() error) {
 	_ = j.writer.RecordCommand(kind, j.name+": "+subject, expected, run)
 }

@@ -123,9 +123,9 @@ func (m *Manifest) computeID() (string, error) {
 	return fmt.Sprintf("%x", hash[:idBytes]), err
 }
 
-// validate checks the names of the files, and that the groups form a consistent cut: each message between two
+// validateFields checks the names of the files, and that the groups form a consistent cut: each message between two
 // of them is either applied by its receiver or still in its sender's outbox.
-func (m *Manifest) validate() error {
+func (m *Manifest) validateFields() error {
 	groupCount, files := len(m.Groups), slices.Clone(m.Executables)
 	if groupCount < 1 || groupCount > keyspace.ShardCount {
 		return fmt.Errorf("it has %d groups, expected 1 to %d", groupCount, keyspace.ShardCount)
@@ -157,7 +157,7 @@ func (m *Manifest) validate() error {
 
 // writeToDirectory sets the ID and completes the backup. Every other file must be durable.
 func (m *Manifest) writeToDirectory(directory string) (err error) {
-	if err := m.validate(); err != nil {
+	if err := m.validateFields(); err != nil {
 		return fmt.Errorf("the backup is invalid: %w", err)
 	}
 	m.ID, err = m.computeID()
@@ -211,5 +211,5 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	if id, err := manifest.computeID(); err != nil || id != manifest.ID {
 		return nil, errors.Join(fmt.Errorf("the file is damaged or was edited: its content has the ID %s, expected %s", id, manifest.ID), err)
 	}
-	return manifest, manifest.validate()
+	return manifest, manifest.validateFields()
 }

@@ -106,7 +106,7 @@ func (s *soakRun) attemptDeployment(ctx context.Context, deployment *Deployment)
 	return err == nil, err
 }
 
-// verifySuspendedSettled requires that the suspended contracts have committed, and the first one on the next deployment.
+// verifySuspendedSettled requires that the suspended contracts have committed, the first one on the next deployment.
 // The check of their trace alone would also accept a legitimate abort.
 func (s *soakRun) verifySuspendedSettled(ctx context.Context, index *trace.Index) error {
 	if counts := s.report.SuspendedOutcomeCounts; counts[observation.Committed] != s.Workload.Suspended && len(s.Environment.FeedArguments) == 0 {

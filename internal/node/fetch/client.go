@@ -45,20 +45,20 @@ type Client struct {
 
 var _ platform.Fetcher = (*Client)(nil)
 
-// call is one request in flight through a worker and, if its reply is signed, a verification queue.
-type call struct {
+// inFlightRequest is one request in flight through a worker and, if its reply is signed, a verification queue.
+type inFlightRequest struct {
 	request platform.FetchRequest
 	result  platform.FetchResult
 	done    func(platform.FetchResult)
 }
 
 // isSuccessful reports whether the call has a 2xx reply, the only kind that is signed.
-func (c *call) isSuccessful() bool {
+func (c *inFlightRequest) isSuccessful() bool {
 	return c.result.Status == platform.FetchReplied && httpstatus.IsSuccess(c.result.HTTPStatus)
 }
 
 // postResults completes calls with one callback.
-func (c *Client) postResults(calls ...*call) {
+func (c *Client) postResults(calls ...*inFlightRequest) {
 	c.config.Post(func() {
 		for _, call := range calls {
 			call.done(call.result)
@@ -98,7 +98,7 @@ func (c *Client) GetEndpoint(name string) (platform.Endpoint, bool) {
 // The status is FetchNotSent if the endpoint is unknown, has MaxConcurrency requests in flight, or
 // cannot be connected to, and if the idempotency key cannot be sent unchanged in a header.
 func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchResult)) {
-	call := &call{request: request, done: done}
+	call := &inFlightRequest{request: request, done: done}
 	var err error
 	if endpoint, ok := c.getEndpoints()[request.Endpoint]; !ok {
 		err = fmt.Errorf("endpoint %q is not configured", request.Endpoint)
@@ -119,13 +119,13 @@ func (c *Client) VerifyReply(
 	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
 ) {
 	reply.Status, reply.Detail = platform.FetchReplied, ""
-	c.getEndpoints()[request.Endpoint].deliverResults([]*call{{request: request, result: reply, done: done}})
+	c.getEndpoints()[request.Endpoint].deliverResults([]*inFlightRequest{{request: request, result: reply, done: done}})
 }
 
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
 func (c *Client) Close() {
 	for _, endpoint := range c.getEndpoints() {
-		endpoint.close()
+		endpoint.stopWorkers()
 	}
 	c.cancel()
 	c.goroutines.Wait()

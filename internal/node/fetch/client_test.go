@@ -84,11 +84,11 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 			url, requests := startScriptedServer(t)
 			endpoint := newClient(t, Config{}, topology.Endpoint{URL: url}).getEndpoints()[endpointName]
 			connection := &connection{target: endpoint.target}
-			defer connection.close()
+			defer connection.closeSocket()
 			for range 2 {
 				results := make(chan platform.FetchResult, 1)
 				go func() {
-					result, isSent := endpoint.sendRequests(connection, []*call{{request: platform.FetchRequest{IdempotencyKey: "key"}}})
+					result, isSent := endpoint.sendRequests(connection, []*inFlightRequest{{request: platform.FetchRequest{IdempotencyKey: "key"}}})
 					if isSent {
 						result = connection.readReply()
 					}

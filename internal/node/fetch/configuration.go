@@ -62,7 +62,7 @@ func (c *Client) replaceEndpoints() {
 		if previous.hasSettings(effective[name]) {
 			next[name] = previous // It keeps its connections.
 		} else {
-			previous.close()
+			previous.stopWorkers()
 		}
 	}
 	for name, settings := range effective {

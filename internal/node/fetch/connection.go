@@ -32,7 +32,7 @@ const maxReplyHeaderBytes = 16 << 10
 // parse replies: that library's pool neither detects a closed idle connection nor reports whether a
 // request was sent (journal/fetch-client.md).
 type connection struct {
-	target *target
+	target *requestTemplate
 	// socket is nil while the connection is closed. stream is socket, or the TLS session on it.
 	socket *net.TCPConn
 	stream net.Conn
@@ -50,10 +50,10 @@ func (c *connection) ensureOpen(ctx context.Context, deadline time.Time) error {
 	if c.socket != nil && c.isReusable() && c.socket.SetDeadline(deadline) == nil {
 		return nil
 	}
-	c.close()
+	c.closeSocket()
 	err := c.openSocket(ctx, deadline)
 	if err != nil {
-		c.close()
+		c.closeSocket()
 	}
 	return err
 }
@@ -107,7 +107,7 @@ func (c *connection) hasBufferedRecord() bool {
 	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-func (c *connection) close() {
+func (c *connection) closeSocket() {
 	if c.socket != nil {
 		c.cancelAutomaticClose()
 		c.socket.Close()
@@ -117,7 +117,7 @@ func (c *connection) close() {
 
 // writeRequests writes the requests of calls once. If that fails, it returns the result of them all.
 // It omits a call that may no longer be sent, and gives it its result. Nothing blocks between that check and the write.
-func (c *connection) writeRequests(calls []*call) (failure platform.FetchResult, ok bool) {
+func (c *connection) writeRequests(calls []*inFlightRequest) (failure platform.FetchResult, ok bool) {
 	c.requestBuffer = c.requestBuffer[:0]
 	for _, call := range calls {
 		if call.request.MaySend == nil || call.request.MaySend() {
@@ -130,7 +130,7 @@ func (c *connection) writeRequests(calls []*call) (failure platform.FetchResult,
 	if err == nil {
 		return failure, true
 	}
-	c.close()
+	c.closeSocket()
 	failure = platform.FetchResult{Status: platform.FetchLost, Detail: "sending failed: " + describeError(err)}
 	// A TLS session does not count the bytes of a record that it has written in part.
 	if writtenBytes == 0 && c.target.tlsConfig == nil {
@@ -150,7 +150,7 @@ func (c *connection) readReply() platform.FetchResult {
 		err = checkStatusLine(&response.Header)
 	}
 	if err != nil || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
-		c.close()
+		c.closeSocket()
 	}
 	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		result := platform.FetchResult{

@@ -70,7 +70,7 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 // readReplies parses replyCount pipelined replies from stream.
 func readReplies(stream io.Reader, endpointSecrets secrets, replyCount int) (results []platform.FetchResult) {
 	c := &connection{
-		target: &target{secrets: endpointSecrets}, socket: new(net.TCPConn), cancelAutomaticClose: func() bool { return true },
+		target: &requestTemplate{secrets: endpointSecrets}, socket: new(net.TCPConn), cancelAutomaticClose: func() bool { return true },
 		reader: bufio.NewReaderSize(stream, maxReplyHeaderBytes),
 	}
 	for range replyCount {
@@ -97,7 +97,7 @@ func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 	const secret = "0123456789abcdef"
 	for _, value := range []string{secret + " ", "\t" + secret, "Bearer " + secret + " ", "Bearer\t" + secret} {
 		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{"X-Api-Key": value}}
-		endpoint, err := newTarget(resolvedSettings{Endpoint: settings, headers: settings.Headers}, nil)
+		endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers}, nil)
 		testkit.RequireNoError(t, err)
 		for _, status := range []int{200, 401} {
 			if result := endpoint.secrets.filterReply(platform.FetchResult{HTTPStatus: status, Body: []byte(`"` + secret + `"`)}); bytes.Contains(result.Body, []byte(secret)) {

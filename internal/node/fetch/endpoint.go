@@ -31,18 +31,18 @@ type endpoint struct {
 	client        *Client
 	name          string
 	settings      resolvedSettings
-	target        *target
+	target        *requestTemplate
 	pipelineDepth int
 	// verification is nil if the endpoint has no keys.
 	verification *verificationQueue
 
 	mutex sync.Mutex
 	// idleWorkers is a stack of the workers' input channels. Reusing the top lets the surplus expire.
-	idleWorkers []chan []*call
+	idleWorkers []chan []*inFlightRequest
 	// unusedWorkerCount is the least length of idleWorkers since the last idle check.
 	unusedWorkerCount int
 	// openPipeline holds the calls that no worker has yet. They count as in flight.
-	openPipeline      []*call
+	openPipeline      []*inFlightRequest
 	openPipelineBytes int
 	inFlightCount     int
 	lastWarningTime   time.Time
@@ -66,7 +66,7 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		pipelineDepth: settings.PipelineDepth,
 	}
 	var err error
-	e.target, err = newTarget(settings, client.config.TLS)
+	e.target, err = newRequestTemplate(settings, client.config.TLS)
 	if err == nil && len(settings.PublicKeys) > 0 {
 		e.verification = &verificationQueue{client: client}
 		e.verification.verifier, err = signing.NewVerifier(settings.PublicKeys)
@@ -83,7 +83,7 @@ func (e *endpoint) hasSettings(settings resolvedSettings) bool {
 
 // dispatchCall adds a call to the open pipeline. That is sent when it is full, or in a callback that follows
 // the loop's current one, so a burst of requests shares few writes and a single request waits for no timer.
-func (e *endpoint) dispatchCall(dispatched *call) error {
+func (e *endpoint) dispatchCall(dispatched *inFlightRequest) error {
 	if e.Problem != "" {
 		return errors.New(e.Problem)
 	}
@@ -124,21 +124,21 @@ func (e *endpoint) sendPipelineLocked() {
 	if len(e.openPipeline) == 0 {
 		return
 	}
-	var pipelines chan []*call
+	var pipelines chan []*inFlightRequest
 	if topIndex := len(e.idleWorkers) - 1; topIndex >= 0 {
 		pipelines, e.idleWorkers = e.idleWorkers[topIndex], e.idleWorkers[:topIndex]
 		e.unusedWorkerCount = min(e.unusedWorkerCount, topIndex)
 	} else {
-		pipelines = make(chan []*call, 1)
+		pipelines = make(chan []*inFlightRequest, 1)
 		e.client.goroutines.Go(func() { e.runWorker(pipelines) })
 	}
 	pipelines <- e.openPipeline
 	e.openPipeline, e.openPipelineBytes = nil, 0
 }
 
-func (e *endpoint) runWorker(pipelines chan []*call) {
+func (e *endpoint) runWorker(pipelines chan []*inFlightRequest) {
 	connection := &connection{target: e.target}
-	defer connection.close()
+	defer connection.closeSocket()
 	for calls := range pipelines {
 		failure, isSent := e.sendRequests(connection, calls)
 		deliveredCount := 0
@@ -163,7 +163,7 @@ func (e *endpoint) runWorker(pipelines chan []*call) {
 }
 
 // sendRequests returns the result of all calls if they were not sent completely.
-func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure platform.FetchResult, ok bool) {
+func (e *endpoint) sendRequests(connection *connection, calls []*inFlightRequest) (failure platform.FetchResult, ok bool) {
 	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.Timeout)); err != nil {
 		e.logConnectFailure(err)
 		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}, false
@@ -171,8 +171,8 @@ func (e *endpoint) sendRequests(connection *connection, calls []*call) (failure 
 	return connection.writeRequests(calls)
 }
 
-func (e *endpoint) deliverResults(calls []*call) {
-	if e.verification != nil && slices.ContainsFunc(calls, (*call).isSuccessful) {
+func (e *endpoint) deliverResults(calls []*inFlightRequest) {
+	if e.verification != nil && slices.ContainsFunc(calls, (*inFlightRequest).isSuccessful) {
 		e.verification.addCalls(calls)
 	} else {
 		e.client.postResults(calls...)
@@ -193,7 +193,7 @@ func (e *endpoint) logConnectFailure(err error) {
 }
 
 // releaseRequests ends requestCount requests of the worker that receives from pipelines.
-func (e *endpoint) releaseRequests(requestCount int, pipelines chan []*call, isWorkerIdle bool) {
+func (e *endpoint) releaseRequests(requestCount int, pipelines chan []*inFlightRequest, isWorkerIdle bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.inFlightCount -= requestCount
@@ -235,7 +235,7 @@ func (e *endpoint) stopIdleWorkersLocked(workerCount int) {
 	e.unusedWorkerCount = len(e.idleWorkers)
 }
 
-func (e *endpoint) close() {
+func (e *endpoint) stopWorkers() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.isClosed = true

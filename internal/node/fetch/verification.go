@@ -28,14 +28,14 @@ type verificationQueue struct {
 	verifier *signing.Verifier
 
 	mutex        sync.Mutex
-	pending      []*call
+	pending      []*inFlightRequest
 	isCollecting bool
 }
 
 // addCalls verifies a full batch on the calling worker. Verification therefore uses as many cores as it
 // needs, and the queue stays below fullBatchSize.
-func (q *verificationQueue) addCalls(added []*call) {
-	var fullBatch []*call
+func (q *verificationQueue) addCalls(added []*inFlightRequest) {
+	var fullBatch []*inFlightRequest
 	q.mutex.Lock()
 	q.pending = append(q.pending, added...)
 	if len(q.pending) >= fullBatchSize {
@@ -65,8 +65,8 @@ func (q *verificationQueue) collectBatches() {
 	}
 }
 
-func (q *verificationQueue) verifyBatch(batch []*call) {
-	signed := slices.DeleteFunc(slices.Clone(batch), func(call *call) bool { return !call.isSuccessful() })
+func (q *verificationQueue) verifyBatch(batch []*inFlightRequest) {
+	signed := slices.DeleteFunc(slices.Clone(batch), func(call *inFlightRequest) bool { return !call.isSuccessful() })
 	items := make([]signing.SignedMessage, len(signed))
 	buffer := make([]byte, 0, typicalMessageBytes*len(signed))
 	for index, call := range signed {

@@ -259,7 +259,7 @@ func (c *Collector) HandleTick(now time.Duration) {
 	for slot := range platform.GroupSize {
 		c.attesters.updateMember(slot, c.config.DescribeMember(slot), now)
 	}
-	// Timeouts are judged as of the previous tick: after a stall of this process, the attestations that arrived
+	// Timeouts are checked as of the previous tick: after a stall of this process, the attestations that arrived
 	// meanwhile have then been read.
 	c.timedRounds = slices.DeleteFunc(c.timedRounds, func(r *attestationRound) bool {
 		return c.checkTimeouts(r, c.lastTickTime)

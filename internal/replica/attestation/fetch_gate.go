@@ -214,7 +214,7 @@ func (g *FetchGate[Job]) HandleTick(now time.Duration) {
 	g.lastTickTime = now
 }
 
-// fireTimers judges timers as of the previous tick: after a stall of this process, the attestations that arrived
+// fireTimers checks timers as of the previous tick: after a stall of this process, the attestations that arrived
 // meanwhile have then been read.
 func (g *FetchGate[Job]) fireTimers(timers *fifo.Queue[fetchTimer], now time.Duration) {
 	budget := maxFetchReplayRequests

@@ -33,7 +33,7 @@ func (s *Store) DeleteUnused(isInUse func(Digest) bool, onIncomplete func()) {
 				}
 				delete(s.files, digest)
 				s.config.Executor.Release(f.path)
-				// The queue is ordered, so a later Add or Require of the same executable follows this job.
+				// The queue is ordered, so any later write of the same executable follows this job.
 				s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 					s.removeFile(filepath.Join(directory, entry.Name))
 					return nil

@@ -62,17 +62,17 @@ func (s *Store) getFile(digest Digest) *file {
 	return s.files[digest]
 }
 
-// Find returns the path of an executable if it is stored.
-func (s *Store) Find(digest Digest) (path string, isStored bool) {
+// FindExecutable returns the path of an executable if it is stored.
+func (s *Store) FindExecutable(digest Digest) (path string, isStored bool) {
 	f := s.getFile(digest)
 	return f.path, f.isStored
 }
 
-// ErrNotAProgram is matched by the error of Add for an executable that does not run as a worker.
+// ErrNotAProgram is matched by the error of AddExecutable for an executable that does not run as a worker.
 var ErrNotAProgram = errors.New("the executable cannot be deployed")
 
-// Add stores an executable durably and returns its manifest. It keeps no file that fails to run.
-func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error)) {
+// AddExecutable stores an executable durably and returns its manifest. It keeps no file that fails to run.
+func (s *Store) AddExecutable(content []byte, done func(Digest, *programpb.Manifest, error)) {
 	s.config.Loop.Submit(platform.QueueTransfer, func() func() {
 		digest := sha256.Sum256(content)
 		path := filepath.Join(s.config.Directory, GetRelativePath(digest))
@@ -104,9 +104,9 @@ func (s *Store) Add(content []byte, done func(Digest, *programpb.Manifest, error
 	})
 }
 
-// Require starts the next step toward having an executable: checking the disk, or downloading it from
+// AcquireExecutable starts the next step toward having an executable: checking the disk, or downloading it from
 // source unless its slot is platform.NoSlot. The caller repeats it until the executable is stored.
-func (s *Store) Require(digest Digest, source platform.NodeID) {
+func (s *Store) AcquireExecutable(digest Digest, source platform.NodeID) {
 	f := s.getFile(digest)
 	switch {
 	case f.isStored || f.isBusy:
@@ -148,8 +148,8 @@ func (s *Store) installFile(f *file, job func() error) {
 	})
 }
 
-// Recheck makes Require verify every file again, after a failure to run one.
-func (s *Store) Recheck() {
+// RecheckFiles makes AcquireExecutable verify every file again, after a failure to run one.
+func (s *Store) RecheckFiles() {
 	for _, f := range s.files {
 		f.isChecked, f.isStored = false, false
 	}

@@ -75,7 +75,7 @@ func newStreamManager(config streamConfig) *streamManager {
 			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged,
 			lastProposed: position.LastReceived, progressTime: now, recovery: peerRecovery{sampleTime: now},
 		}
-		m.peers.Probe(group)
+		m.peers.ProbeGroup(group)
 	}
 	return m
 }
@@ -143,7 +143,7 @@ func (m *streamManager) handleTick(now time.Duration) {
 		if s.lastAcknowledged >= position.LastSent {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
-			m.peers.Probe(group)
+			m.peers.ProbeGroup(group)
 			m.rewindStream(s)
 		}
 	}

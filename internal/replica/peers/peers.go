@@ -61,8 +61,8 @@ func (d *Directory) SendToLeader(group int, part *peerpb.Frame) bool {
 	return slot != platform.NoSlot
 }
 
-// Probe asks every node of another group for its leader, and tells it the leader of this group.
-func (d *Directory) Probe(group int) {
+// ProbeGroup asks every node of another group for its leader, and tells it the leader of this group.
+func (d *Directory) ProbeGroup(group int) {
 	if group == d.self.Group {
 		return
 	}

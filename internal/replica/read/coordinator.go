@@ -30,8 +30,8 @@ type Peers interface {
 	Send(to platform.NodeID, part *peerpb.Frame)
 	// SendToLeader reports whether a leader of group is known.
 	SendToLeader(group int, part *peerpb.Frame) bool
-	// Probe asks the nodes of group for their leader.
-	Probe(group int)
+	// ProbeGroup asks the nodes of group for their leader.
+	ProbeGroup(group int)
 }
 
 // Coordinator runs snapshot reads on any node: it opens a session at the leader of each group, then completes all
@@ -134,7 +134,7 @@ func (c *Coordinator) superviseAttempt(id uint64, remainingTime time.Duration) {
 				c.handleUnreachableLeader(pending, part.group)
 				return
 			} else if !part.isAnswered {
-				c.peers.Probe(part.group)
+				c.peers.ProbeGroup(part.group)
 			}
 		}
 		c.superviseAttempt(id, remainingTime-readResendInterval)
@@ -176,7 +176,7 @@ func (c *Coordinator) abandonSessions(pending *pendingRead) {
 
 func (c *Coordinator) handleUnreachableLeader(pending *pendingRead, group int) {
 	c.abandonSessions(pending)
-	c.peers.Probe(group)
+	c.peers.ProbeGroup(group)
 	c.retryRead(pending, group, ErrNoLeader.Error())
 }
 

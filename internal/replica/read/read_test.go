@@ -95,7 +95,7 @@ func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
 	return g.hasLeader
 }
 
-func (p fakePeers) Probe(group int) { p.fixture.groups[group].probeCount++ }
+func (p fakePeers) ProbeGroup(group int) { p.fixture.groups[group].probeCount++ }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, world: simulation.NewWorld(1)}

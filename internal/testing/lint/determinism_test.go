@@ -25,7 +25,7 @@ var exemptions = map[string]string{
 
 // unorderedLoops maps each PACKAGE.FUNCTION that iterates over a map to the reason why the order has no effect.
 var unorderedLoops = map[string]string{
-	"executables.Recheck":        "it sets the same fields in every value",
+	"executables.RecheckFiles":   "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
 	"read.readPage":              "it copies into a map",
 	"numbermap.growSlots":        "the order decides only where a key is stored",

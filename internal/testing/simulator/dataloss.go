@@ -177,13 +177,13 @@ func (n *Node) checkRebuild() {
 // checkStopCause rejects an error after which a real node would exit and wait for an operator.
 func (n *Node) checkStopCause(cause error) {
 	if errors.Is(cause, platform.ErrUnsupportedFormat) {
-		checker.Fail(checker.CheckLiveness, "node %v stops for good: %v", n.ID, cause)
+		checker.Fail(checker.CheckLiveness, "node %v stops permanently: %v", n.ID, cause)
 	}
 }
 
 // MarkDiskCurrent stops the process and states, as an operator would, that its disk is current.
 func (n *Node) MarkDiskCurrent() error {
-	n.cluster.logEvent("operator vouches", "node", n.ID)
+	n.cluster.logEvent("disk marked current", "node", n.ID)
 	n.Crash()
 	return consensus.MarkDiskCurrent(consensus.Config{
 		ClusterID: clusterID, Self: n.ID, FileSystem: n.GetFileSystem(), Directory: dataDirectory,

@@ -146,7 +146,7 @@ func (c *Cluster) markIntactDisksCurrent(group int) {
 			continue
 		}
 		if err := node.MarkDiskCurrent(); err != nil {
-			checker.Fail(checker.CheckLiveness, "the operator cannot vouch for node %v: %v", node.ID, err)
+			checker.Fail(checker.CheckLiveness, "the operator cannot mark the disk of node %v as current: %v", node.ID, err)
 		}
 	}
 }

@@ -24,7 +24,7 @@ var requiredEvents = []string{
 	"write refused with ERROR_CODE_CONFLICT",
 	"voided step", "mispredicted step", "wake-up spans entries", "repeated replay", "exclusion",
 	"repeated fetch", "fetch with unknown outcome", "write with unknown outcome", "duplicate write",
-	"write refused with ERROR_CODE_OVERLOADED", "replica discards its data", "recovered from data loss", "operator vouches",
+	"write refused with ERROR_CODE_OVERLOADED", "replica discards its data", "recovered from data loss", "disk marked current",
 	"log: wrote snapshot", "log: installed snapshot", "log: history backfill finished", "log: joined as a learner",
 	"log: the replica is corrupt; setting its data aside", "log: disk fault", "log: alarm", "log: transferring leadership",
 	"fault: crash", "fault: power loss", "fault: crash during a write", "fault: several nodes stop", "fault: pause",

@@ -35,14 +35,14 @@ type workload struct {
 	// kinds is this schedule's subset of the script instructions.
 	kinds                                       []script.Kind
 	hasVoyage, hasDeployment, hasLargeBroadcast bool
-	releaseChangeCount                          int
+	deploymentChangeCount                       int
 }
 
 var workloadActions = []weighted[func(*workload)]{
 	{(*workload).startContract, 8}, {(*workload).startScript, 12}, {(*workload).startVoyage, 1}, {(*workload).startFundsChain, 1},
 	{(*workload).sendJob, 4}, {(*workload).publishNews, 2}, {(*workload).readKeys, 6}, {(*workload).lookUpTransaction, 3},
 	{(*workload).cancelTransaction, 2}, {(*workload).repeatStart, 2}, {(*workload).submitInvalidWrite, 1}, {(*workload).deploySecondVersion, 1},
-	{(*workload).changeRelease, 1}, {(*workload).createBackup, 1},
+	{(*workload).changeDeployment, 1}, {(*workload).createBackup, 1},
 	{(*workload).raceMessagesWithTimeout, 3}, {(*workload).raceLockWithTimeout, 1}, {(*workload).broadcastMessages, 1},
 	{(*workload).startLockCycle, 1}, {(*workload).contendForTransactionID, 1}, {(*workload).contendForMessageID, 1},
 }

@@ -300,7 +300,7 @@ type Restoration struct {
 	BackupTime int64 `protobuf:"varint,2,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	// No step is executed and no request is sent.
 	IsPaused bool `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	// Deadlines, timeouts and TTLs are judged by backup_time.
+	// Deadlines, timeouts and TTLs are measured by backup_time.
 	HoldsTimers     bool `protobuf:"varint,4,opt,name=holds_timers,json=holdsTimers,proto3" json:"holds_timers,omitempty"`
 	RepeatsRequests bool `protobuf:"varint,5,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
 	// Root.sequence when holds_timers was cleared. The source cluster may have run the transactions up to it.

@@ -2,8 +2,8 @@
 //
 // The first replica that applies an index defines the group's log. The checker applies that log to a state
 // machine of its own, which tells it the hash that every replica must have and the moment at which each
-// choice and outcome became final. It judges those choices and outcomes by separate models of counters,
-// maps, messages and endpoints, and judges every reply to a client by them.
+// choice and outcome became final. It checks those choices and outcomes by separate models of counters,
+// maps, messages and endpoints, and checks every reply to a client by them.
 //
 // A failed check panics with a *Violation.
 package checker

@@ -101,7 +101,7 @@ func TestLeaderDiesAfterFollowersReplayedMatch(t *testing.T) {
 			leader.WipeDisk()
 			stopNodes(leader)
 		})
-		s.require(s.findOpen(0, id).NeedsDecision(), "the verdict is committed")
+		s.require(s.findOpen(0, id).NeedsDecision(), "the decision is committed")
 		s.Send(newMessage(script.JobsChannel, "key", "competitor"))
 		s.requireReceipt(id, "original")
 	})
@@ -132,7 +132,7 @@ func TestLeaderDiesDuringFetch(t *testing.T) {
 			s.injectAtEntry(&s.Hooks.OnCommit, 0, func(entry *enginepb.Entry) bool { return len(entry.Starts) > 0 }, func(*simulator.Node) { stopNodes(leader) })
 		}, 1, 1, false},
 		{"before sending", atStage(simulator.FetchSending), 1, 0, true},
-		{"with the reply on its way", atStage(simulator.FetchServed), 2, 1, true},
+		{"with the reply in flight", atStage(simulator.FetchServed), 2, 1, true},
 		{"after the reply", atStage(simulator.FetchDelivered), 2, 1, true},
 		{"after proposing the reply", func(s *scenario, _ *simulator.Node) {
 			s.injectAtEntry(&s.Hooks.OnProposal, 0, hasReply, func(leader *simulator.Node) { stopNodes(leader) })

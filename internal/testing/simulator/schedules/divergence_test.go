@@ -59,7 +59,7 @@ func TestLateMismatchingReplicaAppliesCertifiedEffects(t *testing.T) {
 		late.ExecutionAlteration, late.TaskDuration = simulator.AlteredEffects, 500*time.Millisecond
 
 		s.requireOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 30)), committed)
-		s.require(!hasAlarm(late, "differs from the log"), "the replay has ended before the verdict")
+		s.require(!hasAlarm(late, "differs from the log"), "the replay has ended before the decision")
 		s.WaitUntil("the replica raises an alarm", func() bool { return hasAlarm(late, "differs from the log") })
 
 		s.World.RunFor(2 * time.Second)

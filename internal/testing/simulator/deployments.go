@@ -11,8 +11,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
-// maxReleaseChanges bounds the deployments and pauses of one random schedule.
-const maxReleaseChanges = 3
+// maxDeploymentChanges bounds the deployments and pauses of one random schedule.
+const maxDeploymentChanges = 3
 
 // GetDeploymentID returns the ID of a version's deployment.
 func GetDeploymentID(version int) string {
@@ -63,10 +63,10 @@ func (c *Cluster) Migrate(group, version int, isDryRun bool) *Migration {
 	return migration
 }
 
-// changeRelease activates a version, which may be a rollback, and then migrates to it or pauses it for a while.
-func (w *workload) changeRelease() {
-	w.releaseChangeCount++
-	if w.releaseChangeCount > maxReleaseChanges {
+// changeDeployment activates a version, which may be a rollback, and then migrates to it or pauses it for a while.
+func (w *workload) changeDeployment() {
+	w.deploymentChangeCount++
+	if w.deploymentChangeCount > maxDeploymentChanges {
 		return
 	}
 	version, isPause := drawElement(w.random, 1, 2, 3, 3), w.drawChance(0.3)

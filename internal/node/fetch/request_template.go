@@ -14,8 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// target is what all requests to one endpoint have in common. It is immutable.
-type target struct {
+// requestTemplate is what all requests to one endpoint have in common. It is immutable.
+type requestTemplate struct {
 	address string
 	// tlsConfig is nil for http.
 	tlsConfig *tls.Config
@@ -24,12 +24,12 @@ type target struct {
 	secrets       secrets
 }
 
-func newTarget(settings resolvedSettings, baseTLSConfig *tls.Config) (*target, error) {
+func newRequestTemplate(settings resolvedSettings, baseTLSConfig *tls.Config) (*requestTemplate, error) {
 	location, err := url.Parse(settings.URL)
 	if err != nil {
 		return nil, err
 	}
-	t := &target{address: getAddress(location)}
+	t := &requestTemplate{address: getAddress(location)}
 	t.secrets = newSecrets(settings.Endpoint, settings.headers, location)
 	if location.Scheme == "https" {
 		t.tlsConfig = cmp.Or(baseTLSConfig.Clone(), &tls.Config{})
@@ -57,7 +57,7 @@ func getAddress(location *url.URL) string {
 }
 
 // appendRequest appends the HTTP/1.1 encoding of request, whose idempotency key must be valid.
-func (t *target) appendRequest(buffer []byte, request platform.FetchRequest) []byte {
+func (t *requestTemplate) appendRequest(buffer []byte, request platform.FetchRequest) []byte {
 	buffer = append(buffer, t.requestPrefix...)
 	buffer = append(append(buffer, signing.IdempotencyKeyHeader+": "...), request.IdempotencyKey...)
 	buffer = strconv.AppendInt(append(buffer, "\r\nContent-Length: "...), int64(len(request.Body)), 10)
