@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
@@ -209,21 +211,28 @@ func (c *Cluster) OnOutcome(id string, callback func(*reprisev1.Transaction)) {
 // followOutcomes reads a group's outcome stream for the whole run.
 func (c *Cluster) followOutcomes(group int, cursor uint64) {
 	callNode(c, c.drawTarget(group), requestTimeout, func(r *replica.Replica, reply func(*reprisev1.OutcomeBatch, *reprisev1.Error)) {
-		readBatch := func() {
-			handleBlocks := func(blocks []*historypb.Block, refusal *reprisev1.Error) {
-				batch, err := replicaapi.ConvertBlocks(group, cursor, blocks)
-				if err != nil {
-					checker.Fail(checker.CheckReply, "the outcome stream of group %d fails: %v", group, err)
-				}
-				c.Checker.ObserveOutcomes(group, cursor, batch)
-				reply(batch, refusal)
+		handleBlocks := func(blocks []*historypb.Block, refusal *reprisev1.Error) {
+			batch, err := replicaapi.ConvertBlocks(group, cursor, blocks)
+			if err != nil {
+				checker.Fail(checker.CheckReply, "the outcome stream of group %d fails: %v", group, err)
 			}
-			r.Outcomes.ReadOutcomes(cursor, true, replicaapi.ConvertError(handleBlocks))
+			c.Checker.ObserveOutcomes(group, cursor, batch)
+			// A client shares no memory with the replica.
+			reply(proto.CloneOf(batch), refusal)
+		}
+		// Like a node, readBatch prefers the block of a notification to a read of the history.
+		readBatch := func(notifiedBlock []byte) {
+			block := &historypb.Block{}
+			if block.UnmarshalVT(notifiedBlock) == nil && block.Sequence == cursor+1 {
+				handleBlocks([]*historypb.Block{block}, nil)
+			} else {
+				r.Outcomes.ReadOutcomes(cursor, true, replicaapi.ConvertError(handleBlocks))
+			}
 		}
 		if r.IsServing() && r.Outcomes.GetOutcomeCursor() <= cursor {
-			r.Outcomes.WatchOutcome(replica.AnyTransaction, func([]byte) { readBatch() })
+			r.Outcomes.WatchOutcome(replica.AnyTransaction, readBatch)
 		} else {
-			readBatch()
+			readBatch(nil)
 		}
 	}, func(batch *reprisev1.OutcomeBatch, err *reprisev1.Error) {
 		if err != nil {

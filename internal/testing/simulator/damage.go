@@ -12,6 +12,9 @@ import (
 // latentDamageTimeout is when a process is restarted whose damage nothing has used, or has healed by an eviction.
 const latentDamageTimeout = 6 * time.Second
 
+// damagedBlockWindow is the number of latest history blocks of which DamagedHistory selects one.
+const damagedBlockWindow = 2
+
 // Damage names a part of a replica's memory that DamageState changes.
 type Damage string
 
@@ -33,12 +36,16 @@ const (
 	DamagedChunks Damage = "chunks"
 	// DamagedStreams raises the number of chunks that were received from each group.
 	DamagedStreams Damage = "streams"
+	// DamagedRequests changes the bodies of the pending fetches of the cached open transactions.
+	DamagedRequests Damage = "requests"
+	// DamagedHistory changes one of the latest history blocks in place.
+	DamagedHistory Damage = "history"
 )
 
 // Damages lists every kind of Damage.
 var Damages = []Damage{
 	DamagedBalances, DamagedCachedValues, DamagedReservedTotals, DamagedParticipations,
-	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks, DamagedStreams,
+	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks, DamagedStreams, DamagedRequests, DamagedHistory,
 }
 
 func (f *faultInjector) damageState(node *Node) {
@@ -72,8 +79,10 @@ func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
 			}
 		case DamagedParticipations:
 			n.damageParticipations()
-		case DamagedInputs, DamagedRecords, DamagedResults:
+		case DamagedInputs, DamagedRecords, DamagedResults, DamagedRequests:
 			n.damageTransactions(damage)
+		case DamagedHistory:
+			n.damageHistory()
 		case DamagedChunks:
 			n.damageChunks()
 		case DamagedStreams:
@@ -126,13 +135,19 @@ func (n *Node) damageParticipations() {
 // damageTransactions changes copies of the fields, which share memory with log entries.
 func (n *Node) damageTransactions(damage Damage) {
 	for _, t := range getField(reflect.ValueOf(n.state), "transactions", "cachedRecords").Interface().([]*engine.Transaction) {
+		// These kinds always reach the table and the next snapshot. The others may stay in the cache.
+		if damage == DamagedInputs || damage == DamagedRequests {
+			getField(reflect.ValueOf(t), "modified").SetBool(true)
+		}
 		switch {
 		case damage == DamagedInputs:
 			t.Input = n.flipBit(slices.Clone(t.Input))
-			// This kind always reaches the table and the next snapshot. The others may stay in the cache.
-			getField(reflect.ValueOf(t), "modified").SetBool(true)
 		case damage == DamagedRecords:
 			t.Record = n.flipBit(slices.Clone(t.Record))
+		case damage == DamagedRequests:
+			for _, operation := range t.Pending {
+				operation.Body = n.flipBit(slices.Clone(operation.Body))
+			}
 		case t.Ending != nil:
 			t.Ending.Result = n.flipBit(slices.Clone(t.Ending.Result))
 		}
@@ -145,5 +160,13 @@ func (n *Node) damageChunks() {
 		for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
 			n.flipBit(n.state.GetChunk(group, sequence))
 		}
+	}
+}
+
+func (n *Node) damageHistory() {
+	blocks := getField(reflect.ValueOf(n.history), "tail", "blocks")
+	if blockCount := blocks.Len(); blockCount > 0 {
+		block := blocks.Index(blockCount - 1 - n.cluster.random.IntN(min(blockCount, damagedBlockWindow)))
+		n.flipBit(getField(block, "encoded").Bytes())
 	}
 }

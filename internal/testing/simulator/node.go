@@ -92,7 +92,8 @@ func (h hostedReplica) Flush() {
 	if h.node.loss.alteration != notAltered {
 		defer func() {
 			if failure := recover(); failure != nil {
-				if _, isViolation := failure.(*checker.Violation); isViolation {
+				_, isViolation := failure.(*checker.Violation)
+				if err, _ := failure.(error); isViolation || errors.Is(err, platform.ErrDamagedMemory) {
 					panic(failure)
 				}
 				h.node.cluster.logEvent("altered replica panics", "node", h.node.ID, "failure", failure)

@@ -1,0 +1,141 @@
+package schedules
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+)
+
+// The damage in these schedules changes no later state hash.
+
+func (s *scenario) requireRestartForDamage(node *simulator.Node) {
+	s.t.Helper()
+	s.runUntil("the damaged node has restarted", func() bool { return node.GetStartCount() > 1 })
+	cause := node.GetLastError()
+	s.require(errors.Is(cause, platform.ErrDamagedMemory), "the node has stopped with %v, expected damage", cause)
+}
+
+// startRefusedFetch returns a transaction whose fetch is retried until FetchFaults.HTTPStatus is reset.
+func (s *scenario) startRefusedFetch(endpoint string) (id string) {
+	s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
+	id = s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: endpoint})
+	s.World.RunFor(settleTime)
+	return id
+}
+
+func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
+	for _, version := range []uint32{formatversion.Latest - 1, formatversion.Latest} {
+		options := frequentSnapshots
+		options.InitialFormatVersion = version
+		runSchedule(t, fmt.Sprint("version ", version), options, func(s *scenario) {
+			damaged := s.listPeers(s.WaitForLeader(0))[0]
+			id := s.startRefusedFetch(script.IdempotentEndpoint)
+			snapshotIndex := damaged.GetStatus().SnapshotIndex
+			hasNewSnapshot := func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex }
+			s.runUntil("no snapshot is in progress", hasNewSnapshot)
+			snapshotIndex = damaged.GetStatus().SnapshotIndex
+
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				return message.To != damaged.ID || decodeFrame(message).Status == nil
+			})
+			damaged.DamageState(simulator.DamagedRequests)
+			s.commitTransactions(0, 30)
+			s.World.RunFor(2 * time.Second)
+			s.FetchFaults.HTTPStatus = 0
+			s.requireOutcome(id, committed)
+			// The statuses no longer carry a hash from before the end of the wait.
+			for range 10 {
+				s.commitTransactions(0, 1)
+				s.World.RunFor(settleTime)
+			}
+
+			s.World.SetMessageFilter(nil)
+			s.runUntil("a snapshot is complete", hasNewSnapshot)
+			damaged.Crash()
+		})
+	}
+}
+
+func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		leader, id := s.WaitForLeader(0), s.startRefusedFetch(script.IdempotentEndpoint)
+		backup := s.BeginBackup(func(int) time.Duration { return settleTime })
+		s.World.RunFor(settleTime - 10*time.Millisecond)
+		// The pause puts both requests into one entry.
+		leader.Pause()
+		s.Cancel(id)
+		s.World.RunFor(50 * time.Millisecond)
+		leader.Resume()
+		var cutSlot uint32
+		s.injectAtEntry(&s.Hooks.OnProposal, 0, func(entry *enginepb.Entry) bool {
+			cutSlot = entry.BackupCut.GetSlot()
+			return entry.BackupCut != nil && len(entry.Cancellations) > 0
+		}, func(*simulator.Node) { s.GetGroup(0)[cutSlot].DamageState(simulator.DamagedRequests) })
+		s.World.RunFor(2 * time.Second)
+		s.require(backup.Checkpoints[0] == nil, "the backup has the checkpoint {%v}", backup.Checkpoints[0])
+	})
+}
+
+func TestValueThatIsDamagedDuringAReadIsNotReturned(t *testing.T) {
+	// The read waits for group 1 before group 0 has completed it, or afterwards.
+	for _, delaysOpening := range []bool{true, false} {
+		runSchedule(t, fmt.Sprint("delayed opening ", delaysOpening), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			accounts, leader := []string{s.createAccount(0, 100), s.createAccount(1, 5)}, s.WaitForLeader(0)
+			s.World.SetMessageFilter(func(message simulation.Message) bool {
+				replies := decodeFrame(message).ReadReplies
+				return message.From.Group == 0 || len(replies) == 0 || (!delaysOpening && len(replies[0].Values) == 0)
+			})
+			pendingRead := s.readOnce(leader, accounts...)
+			s.World.RunFor(settleTime)
+			leader.DamageState(simulator.DamagedCachedValues, accounts[0])
+			s.World.SetMessageFilter(nil)
+			s.waitForRead(pendingRead)
+			s.requireBalances(accounts, 100, 5)
+			s.requireRestartForDamage(leader)
+		})
+	}
+}
+
+func TestDamagedRequestIsNotRetried(t *testing.T) {
+	for _, endpoint := range []string{script.IdempotentEndpoint, script.OneShotEndpoint} {
+		runSchedule(t, endpoint, simulator.Options{}, func(s *scenario) {
+			leader, id := s.WaitForLeader(0), s.startRefusedFetch(endpoint)
+			leader.DamageState(simulator.DamagedRequests)
+			s.FetchFaults.HTTPStatus = 0
+			s.requireOutcome(id, committed)
+			s.requireRestartForDamage(leader)
+		})
+	}
+}
+
+func TestDamagedHistoryBlockReachesNoClient(t *testing.T) {
+	// The block waits for its confirmation, waits for its write, or has been written.
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond, time.Second} {
+		for earlierCount := range 8 {
+			runSchedule(t, fmt.Sprint("after ", delay, " and ", earlierCount), simulator.Options{}, func(s *scenario) {
+				s.commitTransactions(0, earlierCount) // Each count selects another bit.
+				accounts, leader := []string{s.createAccount(0, 100), s.newName("payee", 0)}, s.WaitForLeader(0)
+				id, payment := s.newName("payment", 0), newScript(newTransfer(accounts[0], accounts[1], 10))
+				s.Start(id, script.ProgramName, payment, 0)
+				s.injectAtEntry(&s.Hooks.OnCommit, 0, hasDecision, func(*simulator.Node) {})
+				s.World.RunFor(delay)
+				leader.DamageState(simulator.DamagedHistory)
+				s.LookupAt(leader, []string{accounts[0], id}, func(*reprisev1.LookupResponse, *reprisev1.Error) {})
+				s.WaitForResult(s.Start(id, script.ProgramName, payment, 0))
+				s.requireOutcome(id, committed)
+				s.requireRestartForDamage(leader)
+				s.requireBalances(accounts, 90, 10)
+			})
+		}
+	}
+}
