@@ -125,6 +125,8 @@ const (
 	tableFileName = "tables/000001.sst"
 )
 
+func (p *testProcess) PrepareSnapshot(done func(error)) { done(nil) }
+
 func (p *testProcess) WriteSnapshot(directory string, done func(error)) {
 	p.beginSnapshotWork()
 	state, _ := binary.Append(nil, binary.LittleEndian, p.state)

@@ -49,7 +49,10 @@ type Application interface {
 	// Apply receives every committed entry in order. Data is nil for Raft's own entries. It is never
 	// modified or reused, but it may share its allocation with other entries.
 	Apply(index, term uint64, data []byte)
-	// WriteSnapshot is called between entries, and Apply continues while it is in progress. It calls
+	// PrepareSnapshot lets the application select the entry of the next snapshot. It calls done on the loop, between
+	// entries or at the end of Apply. With nil, done calls WriteSnapshot. An error counts as one of WriteSnapshot.
+	PrepareSnapshot(done func(error))
+	// WriteSnapshot follows PrepareSnapshot, and Apply continues while it is in progress. It calls
 	// done on the loop once it has written the state as of the last applied entry into directory, which
 	// exists and is empty. The Node syncs the files. See snapshot.IsImmutablePath for hard links.
 	// An error that matches snapshot.ErrCanceled abandons the snapshot without a fault.

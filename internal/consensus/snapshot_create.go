@@ -110,7 +110,20 @@ func (n *Node) startSnapshot() {
 		if err := store.CreateStagingDirectory(manifest.Name); err != nil {
 			return func() { n.finishSnapshot(manifest, err) }
 		}
-		return func() { n.writeSnapshot(manifest) }
+		return func() { n.prepareSnapshot(manifest) }
+	})
+}
+
+func (n *Node) prepareSnapshot(manifest *snapshot.Manifest) {
+	if n.haltReason != "" {
+		return
+	}
+	n.config.Application.PrepareSnapshot(func(err error) {
+		if err != nil {
+			n.finishSnapshot(manifest, err)
+		} else {
+			n.writeSnapshot(manifest)
+		}
 	})
 }
 

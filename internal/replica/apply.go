@@ -117,11 +117,12 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		r.sendConfirmation()
 		r.flushFrames()
 	}
+	auditHash := stateHash
 	if entry.FullAudit {
-		r.divergence.recordOwnHash(index, state.GetHash())
-		r.confirmation.recordFullAudit(index)
-	} else if entry.Audit {
-		r.divergence.recordOwnHash(index, stateHash)
+		auditHash = state.GetHash()
+	}
+	if entry.FullAudit || entry.Audit {
+		r.divergence.recordOwnHash(index, auditHash)
 	}
 	// The history precedes the Leader. An ID that has just left the state would otherwise be in neither, and could
 	// be admitted again.
@@ -147,6 +148,10 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		serving.HandleApplied(index, entry, result, stateHash)
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
+	}
+	// This may begin a snapshot, which must find the entry's block in the history.
+	if entry.FullAudit && !r.isStopped {
+		r.confirmation.recordFullAudit(index, auditHash)
 	}
 }
 

@@ -86,19 +86,26 @@ func TestDivergenceSelectsRebuildOrReload(t *testing.T) {
 	}
 }
 
-func TestOnlyALaterFullAuditConfirmsASnapshot(t *testing.T) {
-	confirmation := newSnapshotConfirmation(func(uint64) bool { return true })
+func TestOnlyItsOwnHashConfirmsASnapshot(t *testing.T) {
+	const peerHash, damagedHash = 7, 8
+	confirmation := newSnapshotConfirmation(func(_, hash uint64) bool { return hash == peerHash })
 	var results []error
 	recordResult := func(err error) { results = append(results, err) }
-	confirmation.awaitConfirmation(recordResult)
-	confirmation.recordFullAudit(1)
+	confirmation.awaitConfirmation(1, peerHash, recordResult)
 	confirmation.checkConfirmation(false)
-	confirmation.recordFullAudit(2)
-	confirmation.awaitConfirmation(recordResult)
+
+	confirmation.awaitConfirmation(2, damagedHash, recordResult)
+	confirmation.recordFullAudit(3, peerHash)
 	confirmation.checkConfirmation(false)
+
+	confirmation.awaitFullAudit(recordResult)
+	confirmation.checkConfirmation(false)
+	confirmation.recordFullAudit(4, damagedHash)
+
+	confirmation.awaitConfirmation(4, damagedHash, recordResult)
 	confirmation.checkConfirmation(true)
-	if expected := []error{nil, snapshot.ErrCanceled}; !slices.Equal(results, expected) {
-		t.Errorf("the snapshots ended with %v, expected %v", results, expected)
+	if expected := []error{nil, snapshot.ErrCanceled, nil, snapshot.ErrCanceled}; !slices.Equal(results, expected) {
+		t.Errorf("the waits ended with %v, expected %v", results, expected)
 	}
 }
 

@@ -103,8 +103,13 @@ func (d *divergenceDetector) findCommonHash(index uint64, replicaCount int) (uin
 // isConfirmedAt reports whether a peer has had this replica's state hash after the entry at index.
 func (d *divergenceDetector) isConfirmedAt(index uint64) bool {
 	ownHash, hasOwnHash := d.findHash(d.self.Slot, index)
+	return hasOwnHash && d.hasPeerHash(index, ownHash)
+}
+
+// hasPeerHash reports whether a peer has had hash after the entry at index.
+func (d *divergenceDetector) hasPeerHash(index, hash uint64) bool {
 	for slot := range d.hashes {
-		if hash, exists := d.findHash(slot, index); exists && hasOwnHash && hash == ownHash && slot != d.self.Slot {
+		if peerHash, exists := d.findHash(slot, index); exists && peerHash == hash && slot != d.self.Slot {
 			return true
 		}
 	}

@@ -169,7 +169,7 @@ func (r *Replica) createComponents(env environment) {
 		r.leadership.stopLeading()
 		r.consensus.StepDown()
 	})
-	r.confirmation = newSnapshotConfirmation(r.divergence.isConfirmedAt)
+	r.confirmation = newSnapshotConfirmation(r.divergence.hasPeerHash)
 	r.replicator = newExecutableReplicator(env, r.executables, r.machine, r.statuses, r.divergence, r.leadership)
 	r.configuration = newConfigurationManager(env, r.machine, r.history, r.statuses, r.leadership)
 	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)

@@ -7,19 +7,20 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
+// PrepareSnapshot implements consensus.Application.
+func (r *Replica) PrepareSnapshot(done func(error)) {
+	r.confirmation.awaitFullAudit(done)
+	r.requestFullAudit()
+}
+
 // WriteSnapshot implements consensus.Application. It writes the memory and a checkpoint of the data at the same entry.
 // It also makes the history durable, because the log that could recreate the history is about to be compacted.
 func (r *Replica) WriteSnapshot(directory string, done func(error)) {
-	if r.divergence.hasApplyFailed() {
-		r.config.Loop.After(0, func() { done(r.alarms.getCause(alarmDiverged)) })
-		return
-	}
 	finishPart := joinCompletions(4, done)
 	frozen := r.machine.state.Freeze()
 	r.machine.data.Checkpoint(filepath.Join(directory, checkpointDirectoryName), finishPart)
 	r.history.Sync(finishPart)
-	r.confirmation.awaitConfirmation(finishPart)
-	r.requestFullAudit()
+	r.confirmation.awaitConfirmation(r.appliedIndex, frozen.GetHash(), finishPart)
 	r.config.Loop.Submit(platform.QueueSnapshot, func() func() {
 		err := r.loader.dumpMemory(frozen, directory)
 		return func() {
@@ -32,7 +33,7 @@ func (r *Replica) WriteSnapshot(directory string, done func(error)) {
 	})
 }
 
-// requestFullAudit follows awaitConfirmation, because a follower's request is the AwaitsFullAudit of its status.
+// requestFullAudit follows awaitFullAudit, because a follower's request is the AwaitsFullAudit of its status.
 func (r *Replica) requestFullAudit() {
 	leaderSlot := r.consensus.GetStatus().LeaderSlot
 	if r.IsLeading() {

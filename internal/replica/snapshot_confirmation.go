@@ -4,51 +4,70 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 )
 
-// snapshotConfirmation delays a snapshot until a peer has had the same state hash after its index.
+// snapshotConfirmation delays a snapshot until a peer has had the snapshot's state hash at the snapshot's index.
 // Otherwise a leader whose state is damaged could copy that state to two lagging followers, and the healthy
 // replicas would be the minority that is rebuilt. One peer suffices: since no unconfirmed state is ever
 // copied, two replicas are damaged only independently, and then differently.
 //
-// Only the hash of a full audit covers the open transactions, so no other confirms a snapshot.
+// Peers hash their whole state only at a full audit, so a snapshot is taken at one. Equal hashes at a later index
+// confirm nothing, because a damaged record may have been deleted by then.
 type snapshotConfirmation struct {
-	isConfirmedAt func(index uint64) bool
-	// done is nil unless a snapshot waits.
+	hasPeerHash func(index, hash uint64) bool
+	// done is nil unless a snapshot waits: for a full audit if hashes is empty, and otherwise for a peer.
 	done func(error)
-	// auditIndexes lists the latest full audits since the snapshot. The hash of the snapshot's own entry was taken
-	// before the snapshot, and the damage may lie in between.
-	auditIndexes []uint64
+	// hashes has the hash of the snapshot, followed by those of the latest full audits since.
+	hashes []*peerpb.StateHash
 }
 
-func newSnapshotConfirmation(isConfirmedAt func(index uint64) bool) *snapshotConfirmation {
-	return &snapshotConfirmation{isConfirmedAt: isConfirmedAt}
+func newSnapshotConfirmation(hasPeerHash func(index, hash uint64) bool) *snapshotConfirmation {
+	return &snapshotConfirmation{hasPeerHash: hasPeerHash}
 }
 
-// awaitConfirmation calls done once the present state is confirmed.
-func (c *snapshotConfirmation) awaitConfirmation(done func(error)) {
-	c.done, c.auditIndexes = done, nil
+// awaitFullAudit calls done at the next full audit.
+func (c *snapshotConfirmation) awaitFullAudit(done func(error)) { c.done, c.hashes = done, nil }
+
+// awaitConfirmation calls done once a peer has reported hash for the full audit at index.
+func (c *snapshotConfirmation) awaitConfirmation(index, hash uint64, done func(error)) {
+	c.done, c.hashes = done, []*peerpb.StateHash{{Index: index, Hash: hash}}
 }
 
-// awaitsFullAudit stays true after the first audit, whose hashes the statuses may have missed.
+// awaitsFullAudit stays true after the snapshot's audit, whose hashes the statuses may have missed.
 func (c *snapshotConfirmation) awaitsFullAudit() bool { return c.done != nil }
 
-func (c *snapshotConfirmation) recordFullAudit(index uint64) {
-	if c.done != nil {
-		c.auditIndexes = append(getLastElements(c.auditIndexes, retainedHashCount-1), index)
+func (c *snapshotConfirmation) recordFullAudit(index, hash uint64) {
+	switch {
+	case c.done == nil:
+	case len(c.hashes) == 0:
+		c.endWait(nil)
+	default:
+		c.hashes = append(c.hashes, &peerpb.StateHash{Index: index, Hash: hash})
+		if len(c.hashes) > retainedHashCount {
+			c.hashes = slices.Delete(c.hashes, 1, 2)
+		}
 	}
 }
 
-// checkConfirmation cancels the snapshot if the leader's is arriving: consensus loads the leader's only afterwards,
-// and until then this replica applies no entry that could be confirmed.
+// checkConfirmation cancels the snapshot, which consensus then repeats, if only a later audit is confirmed: the peers'
+// hashes for the snapshot differ or were missed. It also does so if the leader's snapshot is arriving: consensus loads
+// the leader's only afterwards, and until then this replica applies no entry.
 func (c *snapshotConfirmation) checkConfirmation(isReceivingSnapshot bool) {
-	switch done := c.done; {
-	case done == nil:
-	case slices.ContainsFunc(c.auditIndexes, c.isConfirmedAt):
-		c.done = nil
-		done(nil)
-	case isReceivingSnapshot:
-		c.done = nil
-		done(snapshot.ErrCanceled)
+	if c.done == nil {
+		return
 	}
+	isConfirmed := func(own *peerpb.StateHash) bool { return c.hasPeerHash(own.Index, own.Hash) }
+	switch position := slices.IndexFunc(c.hashes, isConfirmed); {
+	case position == 0:
+		c.endWait(nil)
+	case position > 0 || isReceivingSnapshot:
+		c.endWait(snapshot.ErrCanceled)
+	}
+}
+
+func (c *snapshotConfirmation) endWait(err error) {
+	done := c.done
+	c.done, c.hashes = nil, nil
+	done(err)
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -33,8 +35,13 @@ func (w watcherSet) notifyOutcomes(result *engine.Result, awaitConfirmation func
 	for i := 0; i < len(outcomes) && len(w) > 0; i++ {
 		watchers = append(watchers, w.takeWatchers(outcomes[i].Id)...)
 	}
+	if len(watchers) == 0 {
+		return
+	}
+	checksum := xxh3.Hash(encodedBlock)
 	awaitConfirmation(func(isConfirmed bool) {
-		if !isConfirmed {
+		// A watcher without a block reads the history, which reports the damage.
+		if !isConfirmed || xxh3.Hash(encodedBlock) != checksum {
 			encodedBlock = nil
 		}
 		notifyEach(watchers, encodedBlock)

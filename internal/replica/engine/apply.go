@@ -66,7 +66,12 @@ type Fetch struct {
 // The order of the phases is part of the format, because it determines sequence numbers and the order of the outbox.
 // The comments name the dependencies. Any other order of two phases is a convention.
 func (s *State) Apply(entry *enginepb.Entry) *Result {
-	// The version comes first, because every later phase depends on it. An entry under another shard map must change
+	// A checkpoint has the state before the entry.
+	if s.BeginsBackupEpoch(entry) {
+		s.addCutToOutputHash()
+	}
+
+	// The version comes next, because every later phase depends on it. An entry under another shard map must change
 	// nothing else.
 	s.beginEntry()
 	s.raiseFormatVersion(entry.FormatVersion)

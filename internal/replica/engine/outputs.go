@@ -42,6 +42,15 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	s.encodeBuffer, s.root.OutputHash = buffer, xxh3.HashSeed(buffer, s.root.OutputHash)
 }
 
+// addCutToOutputHash makes every later hash cover the present state, which is that of a backup's checkpoint. The next
+// entry could otherwise delete a damaged record, and a peer's hash after it would confirm the checkpoint.
+func (s *State) addCutToOutputHash() {
+	if s.GetFormatVersion() >= formatversion.Confirmations {
+		s.flushCaches()
+		s.root.OutputHash = s.GetHash()
+	}
+}
+
 // findResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,
 // because the attestations and the history hash cover only the completion.
 func findResult(completion []byte) (result []byte) {

@@ -64,6 +64,9 @@ func (s *State) Freeze() *Snapshot {
 	return snapshot
 }
 
+// GetHash returns the state hash of the snapshot.
+func (s *Snapshot) GetHash() uint64 { return s.stateHash }
+
 // Dump writes the snapshot. It may run on any goroutine.
 func (s *Snapshot) Dump(destination io.Writer) error {
 	writer := bufio.NewWriterSize(destination, dumpBufferBytes)

@@ -177,7 +177,7 @@ func (r *blockRequest) verifyBlocks() ([]encodedBlock, error) {
 		if block.hash != expectedHash {
 			return nil, newHashError(block.sequence, block.hash, expectedHash)
 		}
-		blocks[index], expectedHash = encodedBlock{sequence: block.sequence, encoded: encoded}, block.previousHash
+		blocks[index], expectedHash = newEncodedBlock(block.sequence, encoded), block.previousHash
 	}
 	return blocks, nil
 }

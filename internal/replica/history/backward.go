@@ -10,7 +10,6 @@ const (
 
 // ReadBlocksBackward returns the block lastSequence and some that precede it, in descending order, or none if
 // lastSequence is 0. A block has its audits only if needsAudits, which runs off the loop, returns true for it.
-// The blocks share memory with the store and must not be modified.
 func (s *Store) ReadBlocksBackward(lastSequence uint64, needsAudits func(*historypb.Block) bool, done func([]*historypb.Block, error)) {
 	lastSequence = min(lastSequence, s.position)
 	var result []*historypb.Block
@@ -18,13 +17,9 @@ func (s *Store) ReadBlocksBackward(lastSequence uint64, needsAudits func(*histor
 		runStep: func(blocks blockView) (bool, error) {
 			byteCount := 0
 			for sequence := lastSequence; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
-				encoded, err := blocks.readBlock(sequence, false)
-				if err != nil {
-					return true, err
-				}
-				block, err := decodeBlock(sequence, encoded)
+				block, _, err := blocks.copyBlock(sequence, false)
 				if err == nil && needsAudits(block) {
-					block.Audits, err = readAudits(blocks, sequence)
+					block, _, err = blocks.copyBlock(sequence, true)
 				}
 				if err != nil {
 					return true, err

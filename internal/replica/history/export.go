@@ -46,7 +46,7 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 	var batchBytes int
 	err = read(func(encoded []byte) error {
 		sequence++
-		batch, batchBytes = append(batch, encodedBlock{sequence, encoded}), batchBytes+len(encoded)
+		batch, batchBytes = append(batch, newEncodedBlock(sequence, encoded)), batchBytes+len(encoded)
 		if batchBytes < maxWriteBytes {
 			return nil
 		}

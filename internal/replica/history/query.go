@@ -90,8 +90,8 @@ func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry,
 }
 
 // ReadBlocks returns the consecutive blocks that follow afterSequence, up to the first that brings their
-// encoded size to maxBytes, or none if afterSequence is the latest. The blocks share memory with the store
-// and must not be modified. It fails with ErrIncomplete only if the first block is in a gap.
+// encoded size to maxBytes, or none if afterSequence is the latest.
+// It fails with ErrIncomplete only if the first block is in a gap.
 func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool, done func([]*historypb.Block, error)) {
 	available, isFound := s.known.findRange(afterSequence + 1)
 	refusal := s.err
@@ -102,16 +102,12 @@ func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool
 	s.startQuery(refusal, query{
 		runStep: func(blocks blockView) (bool, error) {
 			for sequence := afterSequence + 1; isFound && sequence <= available.Last && (maxBytes > 0 || result == nil); sequence++ {
-				encoded, err := blocks.readBlock(sequence, includeAudit)
-				if err != nil {
-					return true, err
-				}
-				block, err := decodeBlock(sequence, encoded)
+				block, byteCount, err := blocks.copyBlock(sequence, includeAudit)
 				if err != nil {
 					return true, err
 				}
 				result = append(result, block)
-				maxBytes -= len(encoded)
+				maxBytes -= byteCount
 			}
 			return true, nil
 		},

@@ -177,6 +177,9 @@ func (r *searcher) updateOverlay(unwritten []encodedBlock) error {
 	}
 	start := sort.Search(len(unwritten), func(index int) bool { return unwritten[index].sequence > r.overlayLastSequence })
 	for _, block := range unwritten[start:] {
+		if err := block.verifyChecksum(); err != nil {
+			return err
+		}
 		r.entries = r.entries[:0]
 		if _, err := parseBlock(block.sequence, block.encoded, &r.entries); err != nil {
 			return err

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
@@ -78,6 +80,19 @@ type storage struct {
 type encodedBlock struct {
 	sequence uint64
 	encoded  []byte
+	checksum uint64
+}
+
+func newEncodedBlock(sequence uint64, encoded []byte) encodedBlock {
+	return encodedBlock{sequence, encoded, xxh3.Hash(encoded)}
+}
+
+// verifyChecksum precedes every use of encoded. No state hash covers a block in memory.
+func (b encodedBlock) verifyChecksum() error {
+	if xxh3.Hash(b.encoded) != b.checksum {
+		return fmt.Errorf("%w: history block %d does not match its checksum", platform.ErrDamagedMemory, b.sequence)
+	}
+	return nil
 }
 
 func newBlockKey(sequence uint64) []byte {
@@ -158,6 +173,9 @@ func (s *storage) writeBlocks(blocks []encodedBlock) error {
 	for _, unparsed := range blocks {
 		if ranges.containsBlock(unparsed.sequence) {
 			continue
+		}
+		if err := unparsed.verifyChecksum(); err != nil {
+			return err
 		}
 		block, err := parseBlock(unparsed.sequence, unparsed.encoded, &s.entryBuffer)
 		if err != nil {

@@ -57,7 +57,7 @@ type Config struct {
 
 // Store is one replica's history. All methods except Close are called on the loop and do not block. Every
 // done callback runs on the loop, once, after the method has returned. If the database must be reopened,
-// the store calls Loop.Restart.
+// or a block in memory is damaged, the store calls Loop.Restart.
 type Store struct {
 	config  Config
 	storage *storage
@@ -139,7 +139,7 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 		return
 	}
 	s.known.addSequence(sequence)
-	s.tail.appendBlock(encodedBlock{sequence: sequence, encoded: encoded})
+	s.tail.appendBlock(newEncodedBlock(sequence, encoded))
 	s.scheduleWrite()
 }
 
@@ -175,7 +175,7 @@ func (s *Store) handleError(operation string, err error) {
 	if err == nil || s.err != nil {
 		return
 	}
-	if !kv.IsPermanent(err) {
+	if !kv.IsPermanent(err) && !errors.Is(err, platform.ErrDamagedMemory) {
 		s.logWarning("history operation failed", "operation", operation, "error", err)
 		return
 	}

@@ -3,6 +3,8 @@ package history
 import (
 	"cmp"
 	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 )
 
 // maxWrittenTailBytes is how much of the written blocks stays in memory for the outcome stream.
@@ -70,13 +72,26 @@ func (v blockView) readBlock(sequence uint64, includeAudit bool) ([]byte, error)
 	index, isFound := slices.BinarySearchFunc(v.tailBlocks, sequence, func(block encodedBlock, sequence uint64) int {
 		return cmp.Compare(block.sequence, sequence)
 	})
-	switch {
-	case !isFound:
+	if !isFound {
 		return v.storage.readBlock(sequence, includeAudit)
-	case includeAudit:
-		return v.tailBlocks[index].encoded, nil
-	default:
-		block, err := visitBlock(sequence, v.tailBlocks[index].encoded, blockVisitor{})
-		return block.summary, err
 	}
+	found := v.tailBlocks[index]
+	if err := found.verifyChecksum(); err != nil {
+		return nil, err
+	}
+	if includeAudit {
+		return found.encoded, nil
+	}
+	block, err := visitBlock(sequence, found.encoded, blockVisitor{})
+	return block.summary, err
+}
+
+// copyBlock returns a decoded block and its encoded size. The block shares no memory with the tail, so it may be kept
+// beyond the verification of the checksum.
+func (v blockView) copyBlock(sequence uint64, includeAudit bool) (block *historypb.Block, byteCount int, err error) {
+	encoded, err := v.readBlock(sequence, includeAudit)
+	if err == nil {
+		block, err = decodeBlock(sequence, slices.Clone(encoded))
+	}
+	return block, len(encoded), err
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
@@ -95,8 +97,10 @@ type readSession struct {
 	clearCount, blockingGroup int
 	// nextPrepared takes the role of clearCount in an export.
 	nextPrepared memory.Item
-	values       [][]byte
-	changes      []sessionChange
+	// values share memory with the cache of the data store. checksums has their hashes at the time of the sample.
+	values    [][]byte
+	checksums []uint64
+	changes   []sessionChange
 }
 
 type readWatcher struct {
@@ -224,11 +228,12 @@ func (s *Server) tryAdvance(session *readSession) bool {
 
 func (s *Server) sampleValues(session *readSession) {
 	session.phase, session.timestamp = readSampled, s.config.State.GetClock()
-	session.values = make([][]byte, len(session.addresses))
+	session.values, session.checksums = make([][]byte, len(session.addresses)), make([]uint64, len(session.addresses))
 	byteCount := 0
 	for i, address := range session.addresses {
 		if byteCount <= limits.MaxRequestBytes {
 			session.values[i] = s.config.State.GetValue(address)
+			session.checksums[i] = xxh3.Hash(session.values[i])
 			byteCount += len(session.values[i])
 		}
 		s.watchers[string(address)] = append(s.watchers[string(address)], readWatcher{session, i})
@@ -245,7 +250,20 @@ func (s *Server) sampleValues(session *readSession) {
 	}
 }
 
+// copyValues detaches the sample from the cache, since the reply waits for a confirmation and for the other groups.
+// It panics with platform.ErrDamagedMemory if a value has changed in place since the sample.
+func (session *readSession) copyValues() {
+	for i, value := range session.values {
+		session.values[i] = slices.Clone(value)
+		if xxh3.Hash(session.values[i]) != session.checksums[i] {
+			panic(fmt.Errorf("%w: the sampled value at address %q does not match its checksum",
+				platform.ErrDamagedMemory, session.addresses[i]))
+		}
+	}
+}
+
 func (s *Server) completeSession(session *readSession) {
+	session.copyValues()
 	for _, c := range session.changes {
 		if c.change.Timestamp <= session.timestamp {
 			session.values[c.position] = c.change.ApplyTo(session.values[c.position])
