@@ -17,8 +17,9 @@ const receiptProbeInterval = time.Second
 // `node init` on all its lost disks. Raft cannot notice that, because the replicas agree with each other.
 //
 // Every node that answers a probe reports how many of this group's chunks it has applied. A chunk is sent only
-// once it is committed, so a leader that is current has at least that many. Two nodes must say otherwise, because
-// one may be damaged. An acknowledgment suffices alone, since a peer of its sender has confirmed it.
+// once it is committed, so a leader that is current has at least that many. Two nodes must report the same higher
+// count, because each may be damaged, and a report outlasts the damage. An acknowledgment suffices alone, since a peer
+// of its sender has confirmed it.
 type lostStateDetector struct {
 	environment
 	machine    *stateMachine
@@ -77,8 +78,12 @@ func (d *lostStateDetector) observeFrame(from platform.NodeID, frame *peerpb.Fra
 		return
 	}
 	d.hasReported[group] = false
-	secondHighestCount := slices.Sorted(slices.Values(d.receivedCounts[group][:]))[platform.GroupSize-2]
-	receivedCount := max(secondHighestCount, frame.AcknowledgedSequence)
+	receivedCount := frame.AcknowledgedSequence
+	for slot, count := range d.receivedCounts[group] {
+		if slices.Contains(d.receivedCounts[group][:slot], count) {
+			receivedCount = max(receivedCount, count)
+		}
+	}
 	if receivedCount <= lastSent || d.isConfirming {
 		return
 	}

@@ -33,12 +33,15 @@ type clientState struct {
 	outcomes         map[string]*reprisev1.Transaction
 	outcomeCounts    []int
 	outcomeCallbacks map[string][]func(*reprisev1.Transaction)
+	// lastOutcomeIDs is indexed by group.
+	lastOutcomeIDs []string
 }
 
 func (c *Cluster) initializeClients() {
 	c.clients = clientState{
 		queuedWrites: make([][]*Write, len(c.groups)), outcomeCounts: make([]int, len(c.groups)),
-		outcomes: map[string]*reprisev1.Transaction{}, outcomeCallbacks: map[string][]func(*reprisev1.Transaction){},
+		lastOutcomeIDs: make([]string, len(c.groups)),
+		outcomes:       map[string]*reprisev1.Transaction{}, outcomeCallbacks: map[string][]func(*reprisev1.Transaction){},
 	}
 	for group := range c.groups {
 		c.World.After(0, func() { c.followOutcomes(group, 0) })
@@ -242,7 +245,7 @@ func (c *Cluster) followOutcomes(group int, cursor uint64) {
 		c.clients.outcomeCounts[group] += len(batch.Transactions)
 		for _, outcome := range batch.Transactions {
 			c.logDetail("outcome", "id", outcome.Id, "code", outcome.ErrorCode, "message", outcome.ErrorMessage, "timestamp", outcome.Timestamp)
-			c.clients.outcomes[outcome.Id] = outcome
+			c.clients.outcomes[outcome.Id], c.clients.lastOutcomeIDs[group] = outcome, outcome.Id
 			for _, callback := range c.clients.outcomeCallbacks[outcome.Id] {
 				callback(outcome)
 			}

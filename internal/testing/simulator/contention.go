@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -149,5 +150,13 @@ func (w *workload) contendForMessageID() {
 		w.Schedule(drawElement(w.random, 0, w.drawDelay()), func() {
 			w.sendValue(destination, id, drawElement(w.random, "first", "second"), 1)
 		})
+	}
+}
+
+// raceCommitsWithDeadlines starts deposits whose deadlines double, so that one tends to pass just before its decision.
+func (w *workload) raceCommitsWithDeadlines() {
+	for deadline := time.Millisecond; deadline <= 32*time.Millisecond; deadline *= 2 {
+		id := w.newID("deposit")
+		w.Start(id, settlement.DepositProgram, settlement.Deposit{Account: id, Amount: 1}, deadline)
 	}
 }

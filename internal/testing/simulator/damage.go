@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
@@ -54,8 +56,24 @@ func (f *faultInjector) damageState(node *Node) {
 	}
 	// Some kinds are the same on every replica, and the promises assume that two replicas are damaged differently.
 	isAltered := func(other *Node) bool { return other.loss.alteration != notAltered }
-	if f.mayLoseData(node) && !slices.ContainsFunc(f.groups[node.ID.Group], isAltered) {
-		node.DamageState(drawElement(f.random, Damages...), accounts...)
+	if !f.mayLoseData(node) || slices.ContainsFunc(f.groups[node.ID.Group], isAltered) {
+		return
+	}
+	node.DamageState(drawElement(f.random, Damages...), accounts...)
+	if f.drawChance(0.5) {
+		f.queryDamagedNode(node)
+	}
+}
+
+// queryDamagedNode reads what may be damaged, before a write or a snapshot can reveal the damage.
+func (f *faultInjector) queryDamagedNode(node *Node) {
+	var keys []*reprisev1.ReadKey
+	for _, account := range accounts {
+		keys = append(keys, &reprisev1.ReadKey{Counter: settlement.AccountsCounter, Key: account})
+	}
+	f.ReadAt(node, keys, func(*reprisev1.ReadResponse, *reprisev1.Error) {})
+	if id := f.clients.lastOutcomeIDs[node.ID.Group]; id != "" {
+		f.LookupAt(node, []string{id}, func(*reprisev1.LookupResponse, *reprisev1.Error) {})
 	}
 }
 

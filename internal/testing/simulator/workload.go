@@ -45,6 +45,7 @@ var workloadActions = []weighted[func(*workload)]{
 	{(*workload).changeDeployment, 1}, {(*workload).createBackup, 1},
 	{(*workload).raceMessagesWithTimeout, 3}, {(*workload).raceLockWithTimeout, 1}, {(*workload).broadcastMessages, 1},
 	{(*workload).startLockCycle, 1}, {(*workload).contendForTransactionID, 1}, {(*workload).contendForMessageID, 1},
+	{(*workload).raceCommitsWithDeadlines, 1},
 }
 
 // startWorkload schedules actionCount actions within duration, in bursts.

@@ -123,14 +123,18 @@ func TestSnapshotWithDamagedOpenTransactionIsNotConfirmed(t *testing.T) {
 }
 
 func TestDamagedReceiptCountDoesNotStopAnotherGroup(t *testing.T) {
-	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
-		accounts, leader := []string{s.createAccount(1, 100), s.newName("payee", 0)}, s.WaitForLeader(0)
-		damaged := s.listPeers(s.WaitForLeader(1))[0]
-		s.World.Partition(listIDs(damaged), listIDs(s.listPeers(damaged)...))
-		damaged.DamageState(simulator.DamagedStreams)
+	for _, damagedCount := range []int{1, 2} {
+		runSchedule(t, fmt.Sprint(damagedCount, " damaged"), simulator.Options{GroupCount: 2}, func(s *scenario) {
+			accounts, leader := []string{s.createAccount(1, 100), s.newName("payee", 0)}, s.WaitForLeader(0)
+			followers := s.listPeers(s.WaitForLeader(1))
+			for _, damaged := range followers[:damagedCount] {
+				s.World.Partition(listIDs(damaged), listIDs(s.listPeers(damaged)...))
+				damaged.DamageState(simulator.DamagedStreams)
+			}
 
-		// A new leader asks every node of the other groups what it has received.
-		leader.Crash()
-		s.requireOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 70)), committed)
-	})
+			// A new leader asks every node of the other groups what it has received.
+			leader.Crash()
+			s.requireOutcome(s.startScript(0, newTransfer(accounts[0], accounts[1], 70)), committed)
+		})
+	}
 }

@@ -4,13 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
@@ -39,28 +43,20 @@ func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
 		options.InitialFormatVersion = version
 		runSchedule(t, fmt.Sprint("version ", version), options, func(s *scenario) {
 			damaged := s.listPeers(s.WaitForLeader(0))[0]
-			id := s.startRefusedFetch(script.IdempotentEndpoint)
+			s.World.RunFor(3500 * time.Millisecond)
 			snapshotIndex := damaged.GetStatus().SnapshotIndex
-			hasNewSnapshot := func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex }
-			s.runUntil("no snapshot is in progress", hasNewSnapshot)
-			snapshotIndex = damaged.GetStatus().SnapshotIndex
 
-			s.World.SetMessageFilter(func(message simulation.Message) bool {
-				return message.To != damaged.ID || decodeFrame(message).Status == nil
+			// The size of the start triggers a snapshot. The transaction ends before the next audit.
+			s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
+			id := s.startScript(0, script.Instruction{
+				Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: strings.Repeat("x", 8<<10),
 			})
+			s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
 			damaged.DamageState(simulator.DamagedRequests)
-			s.commitTransactions(0, 30)
-			s.World.RunFor(2 * time.Second)
-			s.FetchFaults.HTTPStatus = 0
-			s.requireOutcome(id, committed)
-			// The statuses no longer carry a hash from before the end of the wait.
-			for range 10 {
-				s.commitTransactions(0, 1)
-				s.World.RunFor(settleTime)
-			}
-
-			s.World.SetMessageFilter(nil)
-			s.runUntil("a snapshot is complete", hasNewSnapshot)
+			s.World.RunFor(70 * time.Millisecond)
+			s.Cancel(id)
+			s.runUntil("a snapshot is complete", func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex })
+			s.require(damaged.GetStartCount() == 1, "a state hash has shown the damage: %v", damaged.GetLastError())
 			damaged.Crash()
 		})
 	}
@@ -70,12 +66,15 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		leader, id := s.WaitForLeader(0), s.startRefusedFetch(script.IdempotentEndpoint)
 		backup := s.BeginBackup(func(int) time.Duration { return settleTime })
-		s.World.RunFor(settleTime - 10*time.Millisecond)
-		// The pause puts both requests into one entry.
-		leader.Pause()
-		s.Cancel(id)
-		s.World.RunFor(50 * time.Millisecond)
-		leader.Resume()
+		s.runUntil("the backup has an epoch", func() bool { return backup.Epoch != 0 })
+		// Requests in one event share an entry.
+		leader.Call(func() {
+			cancellation := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
+			s.Checker.BeginSubmit(0, cancellation)
+			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation))
+			submit(leader.GetReplica(), func([]request.WriteResult, *reprisev1.Error) {})
+			replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})
+		})
 		var cutSlot uint32
 		s.injectAtEntry(&s.Hooks.OnProposal, 0, func(entry *enginepb.Entry) bool {
 			cutSlot = entry.BackupCut.GetSlot()
