@@ -53,3 +53,13 @@ a load average of 20 to 45. Times are from proof to commit.
 A leader used to let the next entry carry the commit index of a small one. Four outputs lie between a proof and its commit,
 and each then waited for part of a batch interval. The third row's remaining cost is within the noise. Six such rounds at
 10,000/s gave no usable result: the p50 of the unchanged build alone ranged from 40 to 171 ms.
+
+## A check is valid only at its moment
+
+| Damage | Effect | Change |
+|---|---|---|
+| A cached balance, after a read had sampled it (seeds 706924, 714884) | The sample shared memory with the cache, and was verified only when taken. | The session keeps checksums, and verifies copies when it completes. |
+| A recent history block | Wrong outcomes in the stream, `NOT_FOUND` for a commit, and a conflict for an identical retry. | Each block in memory has a checksum, which reads, indexing and the write verify. Blocks that outlive a job are copies. |
+| The receipt counts of two nodes, the first long rebuilt | Their reports added up to "two nodes", and the other group stopped for good. | The two counts must be equal. |
+
+The last appeared in 1 of 2,500 schedules with damage about every 150 ms.

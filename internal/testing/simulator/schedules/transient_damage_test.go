@@ -68,7 +68,7 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 		backup := s.BeginBackup(func(int) time.Duration { return settleTime })
 		s.runUntil("the backup has an epoch", func() bool { return backup.Epoch != 0 })
 		// Requests in one event share an entry.
-		leader.Call(func() {
+		leader.Post(0, func() {
 			cancellation := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
 			s.Checker.BeginSubmit(0, cancellation)
 			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation))
