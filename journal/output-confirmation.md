@@ -61,5 +61,6 @@ and each then waited for part of a batch interval. The third row's remaining cos
 | A cached balance, after a read had sampled it (seeds 706924, 714884) | The sample shared memory with the cache, and was verified only when taken. | The session keeps checksums, and verifies copies when it completes. |
 | A recent history block | Wrong outcomes in the stream, `NOT_FOUND` for a commit, and a conflict for an identical retry. | Each block in memory has a checksum, which reads, indexing and the write verify. Blocks that outlive a job are copies. |
 | The receipt counts of two nodes, the first long rebuilt | Their reports added up to "two nodes", and the other group stopped for good. | The two counts must be equal. |
+| An input, copied into a replay that waited for a retry | The replay ran after a snapshot had replaced the damaged state. | Installing a snapshot drops the queued replays. |
 
-The last appeared in 1 of 2,500 schedules with damage about every 150 ms.
+The last two appeared once each in about 8,000 schedules with damage about every 150 ms.

@@ -39,5 +39,5 @@ can be deleted without a trace of its damage. A backup's checkpoint had the same
 |---|---|
 | Hash every record when it is deleted | It encodes records that today never leave the cache. Not built. |
 | Peers hash on request, at the snapshot's index | They are past that index when the request arrives. Not built. |
-| **Snapshots: wait for the next full audit** | If the statuses with that audit's hashes are missed, the snapshot is written again. |
+| **Snapshots: wait for the next full audit** | Under format version 2, the snapshot is written again if the statuses with that audit's hashes are missed. From version 3, later hashes cover the audit through the output chain. |
 | **Checkpoints: the cut's entry first adds the whole state's hash to the output chain** | It needs format version 3. |

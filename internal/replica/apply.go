@@ -151,7 +151,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	}
 	// This may begin a snapshot, which must find the entry's block in the history.
 	if entry.FullAudit && !r.isStopped {
-		r.confirmation.recordFullAudit(index, auditHash)
+		r.confirmation.recordFullAudit(index, auditHash, state.GetFormatVersion() >= formatversion.Confirmations)
 	}
 }
 

@@ -86,26 +86,34 @@ func TestDivergenceSelectsRebuildOrReload(t *testing.T) {
 	}
 }
 
-func TestOnlyItsOwnHashConfirmsASnapshot(t *testing.T) {
-	const peerHash, damagedHash = 7, 8
-	confirmation := newSnapshotConfirmation(func(_, hash uint64) bool { return hash == peerHash })
-	var results []error
-	recordResult := func(err error) { results = append(results, err) }
-	confirmation.awaitConfirmation(1, peerHash, recordResult)
-	confirmation.checkConfirmation(false)
-
-	confirmation.awaitConfirmation(2, damagedHash, recordResult)
-	confirmation.recordFullAudit(3, peerHash)
-	confirmation.checkConfirmation(false)
-
-	confirmation.awaitFullAudit(recordResult)
-	confirmation.checkConfirmation(false)
-	confirmation.recordFullAudit(4, damagedHash)
-
-	confirmation.awaitConfirmation(4, damagedHash, recordResult)
-	confirmation.checkConfirmation(true)
-	if expected := []error{nil, snapshot.ErrCanceled, nil, snapshot.ErrCanceled}; !slices.Equal(results, expected) {
-		t.Errorf("the waits ended with %v, expected %v", results, expected)
+func TestOnlyAHashThatCoversASnapshotConfirmsIt(t *testing.T) {
+	const correctHash, damagedHash = 7, 8
+	for _, test := range []struct {
+		name                                string
+		snapshotHash, peerIndex             uint64
+		hasOutputChain, isReceivingSnapshot bool
+		expected                            []error
+	}{
+		{"same index", correctHash, 1, false, false, []error{nil}},
+		{"later index", correctHash, 2, false, false, []error{snapshot.ErrCanceled}},
+		{"later index with a chain", correctHash, 2, true, false, []error{nil}},
+		{"damage after the audit", damagedHash, 2, true, false, []error{snapshot.ErrCanceled}},
+		{"other hash", damagedHash, 1, true, false, nil},
+		{"incoming snapshot", correctHash, 0, true, true, []error{snapshot.ErrCanceled}},
+	} {
+		confirmation := newSnapshotConfirmation(func(index, hash uint64) bool {
+			return index == test.peerIndex && hash == correctHash
+		})
+		var results []error
+		confirmation.awaitFullAudit(func(error) {
+			confirmation.awaitConfirmation(1, test.snapshotHash, func(err error) { results = append(results, err) })
+		})
+		confirmation.recordFullAudit(1, correctHash, test.hasOutputChain)
+		confirmation.recordFullAudit(2, correctHash, test.hasOutputChain)
+		confirmation.checkConfirmation(test.isReceivingSnapshot)
+		if !slices.Equal(results, test.expected) {
+			t.Errorf("%s: the snapshot ended with %v, expected %v", test.name, results, test.expected)
+		}
 	}
 }
 

@@ -70,6 +70,8 @@ func (r *Replica) installState(loaded stateMachine) {
 	// The Leader refers to the previous state and data store, so it stops before they are replaced.
 	r.leadership.stopLeading()
 	if r.machine.data != nil {
+		// The queued replays hold copies of the previous state, and would prolong any damage in it.
+		r.replayTasks.DropTasks()
 		r.loader.closeStore(r.machine.data)
 	}
 	*r.machine = loaded

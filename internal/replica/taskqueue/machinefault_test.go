@@ -60,3 +60,30 @@ func TestMachineFaultIsReportedWhileOtherBatchesSucceed(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppedTasksAreNeitherStartedNorRetried(t *testing.T) {
+	m := &manualPlatform{}
+	queue := New(Config{
+		Loop: m, Executor: m, IsRemoved: func(uint32) bool { return false },
+		FindExecutable: func(uint32) (string, bool) { return "program", true },
+	})
+	var codes []string
+	recordCode := func(result *programpb.TaskResult) { codes = append(codes, result.FailureCode) }
+	queue.Add(1, &programpb.Task{}, recordCode)
+	queue.Flush()
+	m.deliveries[0](nil, errors.New("the worker was killed"))
+	queue.Add(1, &programpb.Task{}, recordCode)
+	queue.DropTasks()
+	queue.Add(1, &programpb.Task{}, recordCode)
+	queue.Flush()
+	for i := 0; i < len(m.timers); i++ {
+		m.timers[i]()
+	}
+	queue.Flush()
+	for _, deliver := range m.deliveries[1:] {
+		deliver([]*programpb.TaskResult{{}}, nil)
+	}
+	if expected := []string{CodeMachineFault, CodeMachineFault, ""}; !slices.Equal(codes, expected) {
+		t.Errorf("the tasks end with the codes %q, expected %q", codes, expected)
+	}
+}

@@ -34,7 +34,7 @@ const (
 const (
 	// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
 	CodeDeploymentRemoved = "deployment_removed"
-	// CodeMachineFault is the failure code of a task that was dropped after EnableDropping.
+	// CodeMachineFault is the failure code of a task that was dropped after EnableDropping or by DropTasks.
 	CodeMachineFault = "machine_fault"
 )
 
@@ -60,6 +60,8 @@ type Queue struct {
 	taskCount, byteCount   int
 	closed                 bool
 	dropsAfterMachineFault bool
+	// generation counts the calls of DropTasks.
+	generation uint64
 	// machineFault is the last error that matched platform.ErrMachineFault, at machineFaultTime. The success of
 	// other batches does not clear it: they may merely need less memory.
 	machineFault     error
@@ -71,6 +73,7 @@ type batch struct {
 	// callbacks is nil at the tasks that have had their result.
 	callbacks    []func(*programpb.TaskResult)
 	hasDelivered bool
+	generation   uint64
 }
 
 type deploymentQueue struct {
@@ -96,6 +99,16 @@ func New(config Config) *Queue { return &Queue{config: config} }
 // of retrying them. It is for tasks that other replicas execute too.
 func (q *Queue) EnableDropping() { q.dropsAfterMachineFault = true }
 
+// DropTasks ends each present task with CodeMachineFault instead of starting or retrying it.
+func (q *Queue) DropTasks() {
+	q.generation++
+	for _, d := range q.queues {
+		if len(d.open.callbacks) > 0 {
+			d.sealBatch()
+		}
+	}
+}
+
 // Add queues a copy of task. done runs on the loop, unless the queue is closed first.
 func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
 	d := q.findDeploymentQueue(deployment)
@@ -111,7 +124,7 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	encoded := protowire.AppendVarint(protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
 	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
 	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
-	d.open.callbacks = append(d.open.callbacks, done)
+	d.open.callbacks, d.open.generation = append(d.open.callbacks, done), q.generation
 	q.taskCount++
 	q.byteCount += len(d.open.encoded) - previousSize
 	if len(d.open.callbacks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
@@ -175,6 +188,10 @@ func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
 	}
 	if q.config.IsRemoved(d.deployment) {
 		q.config.Loop.After(0, func() { q.failTasks(d, b, CodeDeploymentRemoved, "the deployment was removed") })
+		return
+	}
+	if b.generation != q.generation {
+		q.config.Loop.After(0, func() { q.failTasks(d, b, CodeMachineFault, "the task was dropped") })
 		return
 	}
 	path, isStored := q.config.FindExecutable(d.deployment)

@@ -108,7 +108,8 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 	t := c.getTransaction(task.TransactionId)
 	isFinalReplay := t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)
 	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) {
-		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes that is not its committed, final record", node, t.id, len(task.Record))
+		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes, expected its committed, final "+
+			"record and its input (equal input = %t)", node, t.id, len(task.Record), bytes.Equal(task.Input, t.start.Input))
 	}
 	if fault == NoExecutionFault || fault == AlteredStepWithCorrectCompletion {
 		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
@@ -255,7 +256,8 @@ func (c *Checker) checkOutcome(t *transaction, now logTime) {
 func (c *Checker) checkCommit(t *transaction, now logTime) {
 	c.countEvent("commit of " + t.start.Program)
 	if overdueTime := t.timerStart.getOverdueTime(t.duration, now); overdueTime >= 0 || t.isCancelled {
-		Fail(CheckOutcome, "transaction %q commits %d µs before its deadline, with cancelled = %t", t.id, -overdueTime, t.isCancelled)
+		Fail(CheckOutcome, "transaction %q commits with %d µs left until its deadline and cancelled = %t",
+			t.id, -overdueTime, t.isCancelled)
 	}
 	completion := c.checkCompletion(t)
 	if !bytes.Equal(t.outcome.Result, completion.Result) {
