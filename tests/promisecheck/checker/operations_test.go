@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"testing"
+
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
 )
@@ -139,6 +141,34 @@ var operationDefects = []defect{
 	{"restore.executes-once", "start accepted again", func(f *fixture) { f.restored.getWrite("paid").Answer = record.Accepted }},
 	{"restore.executes-once", "second mark", func(f *fixture) { f.restored.getRead(72_000).Values[2] = 2 }},
 	{"restore.contracts-settle", "contract stays suspended", func(f *fixture) { f.restored.changeOutcome("delayed", setStatus(record.Aborted, "cancelled")) }},
+	{"restore.contracts-settle", "timeout that the program did not set", abortRestoredContract(0, quoteTimeoutError)},
+	{"restore.contracts-settle", "early timeout", abortRestoredContract(600, quoteTimeoutError)},
+	{"restore.contracts-settle", "lost reply", abortRestoredContract(10, schema.IdempotentFeed+": its reply is lost")},
+	{"restore.contracts-settle", "timeout of another request",
+		abortRestoredContract(10, schema.ConfirmFeed+": the timeout expired")},
 	{"restore.requests-safe", "other idempotency key", func(f *fixture) { f.restored.Fetches[0].IdempotencyKey = "new" }},
 	{"restore.requests-safe", "request that is not idempotent", func(f *fixture) { f.restored.addFetch(61_400, "delayed", schema.AtMostOnceFeed, "new-proof", 0) }},
+}
+
+const quoteTimeoutError = schema.IdempotentFeed + ": the timeout expired"
+
+// abortRestoredContract ends "delayed" with outcome_unknown, 30 ms after its proof in the restored cluster.
+func abortRestoredContract(fetchTimeoutMillis int64, message string) func(*fixture) {
+	return func(f *fixture) {
+		f.getWrite("delayed").Input.FetchTimeoutMillis = fetchTimeoutMillis
+		f.restored.Fetches, f.restored.getObservation("delayed", record.Drained).Status = nil, record.Open
+		f.restored.changeOutcome("delayed", func(o *record.Observation) {
+			o.Status, o.Code, o.Error = record.Aborted, "outcome_unknown", message
+		})
+	}
+}
+
+func TestRestoredContractMayAbortAfterItsFetchTimeout(t *testing.T) {
+	f := newFixture()
+	abortRestoredContract(10, quoteTimeoutError)(f)
+	var evaluation Evaluation
+	checkRestorations(checkRestoredSettlements)(buildIndex(&f.History), &evaluation)
+	if evaluation.ViolationCount > 0 {
+		t.Errorf("the violations are %q, expected none", evaluation.Examples)
+	}
 }

@@ -3,6 +3,7 @@ package checker
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -169,7 +170,7 @@ func checkRestoredExecutions(r *restoration, e *Evaluation) {
 }
 
 // checkRestoredSettlements requires that each contract without hazards that is open in the backup commits once it has
-// a proof.
+// a proof, unless the timeout that its program set for the quote has expired.
 func checkRestoredSettlements(r *restoration, e *Evaluation) {
 	for _, t := range r.transactions {
 		input := t.start.Input
@@ -180,9 +181,32 @@ func checkRestoredSettlements(r *restoration, e *Evaluation) {
 		hasHazard := input.Behavior != "" || input.Endpoint != schema.IdempotentFeed || t.cancels.getEarliestEffect() < r.backup.Ended ||
 			input.Litres*schema.MaxPrice > input.Amount || r.mayLackFunds(t) || t.final != nil && earliestDeadline < t.final.Sent
 		if !hasHazard {
-			e.require(t.isCommitted(), "%s is suspended in the backup, and ended as %+v", t.id, t.outcome)
+			e.require(t.isCommitted() || r.hasQuoteTimedOut(t),
+				"%s is suspended in the backup, and ended as %+v", t.id, t.outcome)
 		}
 	}
+}
+
+// hasQuoteTimedOut reports whether t aborted with the timeout of its request for a quote, and no earlier than
+// FetchTimeoutMillis after it can have issued that request.
+func (r *restoration) hasQuoteTimedOut(t *transaction) bool {
+	code, input := t.getCode(), t.start.Input
+	if code != "outcome_unknown" && code != "fetch_failed" || input.FetchTimeoutMillis <= 0 ||
+		!strings.HasPrefix(t.outcome.Error, input.Endpoint+":") ||
+		!strings.Contains(t.outcome.Error, "the timeout expired") {
+		return false
+	}
+	earliestRequest := t.getEarliestResumption()
+	if t.drained != nil && t.drained.Status == record.Open && len(t.fetches) == 0 {
+		// t was still waiting for a proof. The joined history omits the proofs that followed.
+		earliestRequest = never
+		for _, write := range r.own.Writes {
+			if write.Kind == record.Send && write.Key == t.id && write.MayHaveEffect() {
+				earliestRequest = min(earliestRequest, write.Sent)
+			}
+		}
+	}
+	return earliestRequest.AddMillis(input.FetchTimeoutMillis).Add(-clockTolerance) < t.outcome.Received
 }
 
 // checkPause requires that a paused cluster accepts no start, sends no request, and ends no deadline that lies after
