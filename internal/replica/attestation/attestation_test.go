@@ -215,9 +215,13 @@ func TestFetchStartsAfterASecondReplicaHasIssuedIt(t *testing.T) {
 	for _, selectedResult := range []*programpb.TaskResult{loggedResult, otherResult, noResult} {
 		f := newFixture(replayResults{1: selectedResult})
 		f.issueFetch()
-		f.advanceTime(fetchAttesterTimeout)
+		f.advanceTime(hedgeDelay)
 		if isStarted := len(f.startedJobs) > 0; isStarted != (selectedResult == loggedResult) {
 			t.Errorf("result %v: isStarted is %t before the other replicas are asked", selectedResult, isStarted)
+		}
+		f.advanceTime(2 * hedgeDelay)
+		if isStarted := len(f.startedJobs) > 0; isStarted != (selectedResult != otherResult) {
+			t.Errorf("result %v: isStarted is %t after hedgeDelay", selectedResult, isStarted)
 		}
 		f.advanceTime(time.Second)
 		if len(f.startedJobs) != 1 || len(f.endedJobs) != 0 {

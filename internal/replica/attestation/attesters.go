@@ -2,6 +2,7 @@ package attestation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -15,6 +16,13 @@ const (
 	lagTimeout = 2 * time.Second
 	// allowedRoundTrips covers the attestation's own round trip, and as much again for jitter or a repeated append.
 	allowedRoundTrips = 2
+	// An overdue replica is skipped until it has had no lag beyond its timeout for a backoff. The backoff doubles if
+	// the replica is overdue again within maxBackoff, so periodic stalls do not each delay the commits in progress.
+	minBackoff = 200 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// minLagInterval is the length of each interval in attester.minLags, and noLag its value without a sample.
+	minLagInterval = 500 * time.Millisecond
+	noLag          = time.Hour
 )
 
 // SkipReason says why decisions do not wait for a replica. The values are those of the API's SkipReason.
@@ -52,13 +60,18 @@ func (m Member) isHealthy() bool { return m.SkipReason == NotSkipped }
 type attesterSet struct {
 	attestationTimeout time.Duration
 	attesters          [platform.GroupSize]attester
+	// intervalEndTime is when the present interval of attester.minLags ends.
+	intervalEndTime time.Duration
 }
 
 type attester struct {
 	Member
 	averageLag, sampleTime time.Duration
-	// isOverdue is set from a timeout until an attestation arrives with a normal lag.
-	isOverdue bool
+	// minLags holds the least lag in the present and in the previous interval.
+	minLags [2]time.Duration
+	// isOverdue is set from a timeout until an attestation arrives with a normal lag after backoffEndTime.
+	isOverdue               bool
+	backoff, backoffEndTime time.Duration
 }
 
 // getTimeout returns the lag at which a decision stops waiting for a replica.
@@ -70,26 +83,64 @@ func (s *attesterSet) getMaxNormalLag(slot int) time.Duration {
 	return s.getTimeout(slot) - s.attestationTimeout/2
 }
 
-// updateMember forgets the lags of a replica that is down or catching up, so that it is awaited as soon as it is
-// back.
-func (s *attesterSet) updateMember(slot int, member Member, now time.Duration) {
-	a := &s.attesters[slot]
-	if !member.isHealthy() || now-a.sampleTime > lagTimeout {
-		*a = attester{}
+// updateMembers forgets the lags of a replica that is down or catching up, so that it is awaited as soon as it is
+// back. It lets a round trip grow only as far as the least recent lag confirms: periodic stalls can delay every
+// status, but only distance delays every attestation.
+func (s *attesterSet) updateMembers(describeMember func(slot int) Member, now time.Duration) {
+	var members [platform.GroupSize]Member
+	var roundTrips [platform.GroupSize]time.Duration
+	for slot := range members {
+		members[slot], roundTrips[slot] = describeMember(slot), noLag
+		if members[slot].isHealthy() {
+			roundTrips[slot] = members[slot].RoundTrip
+		}
 	}
-	a.Member = member
+	slices.Sort(roundTrips[:])
+	majorityRoundTrip, isNewInterval := roundTrips[platform.Majority-1], now >= s.intervalEndTime
+	if isNewInterval {
+		s.intervalEndTime = now + minLagInterval
+	}
+	for slot, member := range members {
+		a := &s.attesters[slot]
+		if !member.isHealthy() || a.sampleTime == 0 || now-a.sampleTime > lagTimeout {
+			*a = attester{minLags: [2]time.Duration{noLag, noLag}}
+		} else if isNewInterval {
+			a.minLags = [2]time.Duration{noLag, a.minLags[0]}
+		}
+		member.RoundTrip = min(member.RoundTrip, max(a.RoundTrip, majorityRoundTrip+slices.Min(a.minLags[:])))
+		a.Member = member
+	}
+}
+
+// recordAttestation gets the lag of each attestation. hasTimedOut means that recordTimeout has already counted it.
+func (s *attesterSet) recordAttestation(slot int, lag, now time.Duration, hasTimedOut bool) {
+	a := &s.attesters[slot]
+	a.minLags[0] = min(a.minLags[0], lag)
+	if !hasTimedOut {
+		s.recordLag(slot, lag, now)
+	}
 }
 
 // recordLag never makes a replica overdue, because lag includes any stall of the leader.
 func (s *attesterSet) recordLag(slot int, lag, now time.Duration) {
 	a := &s.attesters[slot]
 	a.averageLag += (min(lag, s.getTimeout(slot)) - a.averageLag) / lagSmoothing
-	a.isOverdue, a.sampleTime = a.isOverdue && lag > s.getMaxNormalLag(slot), now
+	a.sampleTime = now
+	if a.isOverdue && lag >= s.getTimeout(slot) {
+		a.backoffEndTime = now + a.backoff
+	} else if lag <= s.getMaxNormalLag(slot) && now >= a.backoffEndTime {
+		a.isOverdue = false
+	}
 }
 
 func (s *attesterSet) recordTimeout(slot int, now time.Duration) {
+	if a := &s.attesters[slot]; !a.isOverdue {
+		if now-a.backoffEndTime > maxBackoff {
+			a.backoff = 0
+		}
+		a.isOverdue, a.backoff = true, min(max(2*a.backoff, minBackoff), maxBackoff)
+	}
 	s.recordLag(slot, s.getTimeout(slot), now)
-	s.attesters[slot].isOverdue = true
 }
 
 func (s *attesterSet) getAwaited() (awaited slotSet) {

@@ -21,6 +21,8 @@ const (
 	replayRequestDelay = time.Second
 	// roundTimeout is for how long late attestations can still decide a round.
 	roundTimeout = 10 * time.Second
+	// maxCountedTickInterval is how much of the time since the previous tick counts towards a replica's timeout.
+	maxCountedTickInterval = 10 * time.Millisecond
 	// maxBufferedAttestations bounds the attestations of entries that this node has not yet applied.
 	maxBufferedAttestations = 1024
 )
@@ -149,10 +151,10 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 	}
 	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
 	r.answered |= 1 << slot
-	if !hadMajority {
-		c.attesters.recordLag(slot, 0, now)
-	} else if !r.timedOut.containsSlot(slot) {
-		c.attesters.recordLag(slot, now-r.waitStartTime, now)
+	if hadMajority {
+		c.attesters.recordAttestation(slot, now-r.waitStartTime, now, r.timedOut.containsSlot(slot))
+	} else {
+		c.attesters.recordAttestation(slot, 0, now, false)
 	}
 	if attestation.StateHash == r.stateHash && len(attestation.Hashes) == len(r.candidates)*sha256.Size {
 		r.counted |= 1 << slot
@@ -256,13 +258,12 @@ func (c *Collector) reviewLateAttestation(r *attestationRound, attestation *peer
 
 // HandleTick ends the waits that have timed out, and requests the replay of transactions that remain undecided.
 func (c *Collector) HandleTick(now time.Duration) {
-	for slot := range platform.GroupSize {
-		c.attesters.updateMember(slot, c.config.DescribeMember(slot), now)
-	}
-	// Timeouts are checked as of the previous tick: after a stall of this process, the attestations that arrived
-	// meanwhile have then been read.
+	c.attesters.updateMembers(c.config.DescribeMember, now)
+	// A stall of this process counts only at the next tick, when the attestations that arrived meanwhile have been
+	// read.
+	expiryTime := min(now, c.lastTickTime+maxCountedTickInterval)
 	c.timedRounds = slices.DeleteFunc(c.timedRounds, func(r *attestationRound) bool {
-		return c.checkTimeouts(r, c.lastTickTime)
+		return c.checkTimeouts(r, expiryTime)
 	})
 	c.lastTickTime = now
 	retryAge, maxAge := replayRequestDelay+c.config.AttestationTimeout, roundTimeout+c.config.AttestationTimeout

@@ -16,7 +16,12 @@ import (
 const (
 	// fetchQuorum is the number of replicas that attest a request, or refute it. One faulty replica can do neither.
 	fetchQuorum = 2
-	// fetchAttesterTimeout, plus allowedRoundTrips, is how long a fetch waits for the selected follower alone.
+	// hedgeDelay, plus allowedRoundTrips, is how long a fetch waits for the selected follower alone, if that has
+	// attested nothing for hedgeDelay. A follower that is only busy keeps attesting, and so causes no extra replays.
+	hedgeDelay = 10 * time.Millisecond
+	// hedgePenalty replaces attesterPenalty after a hedge. It lasts until the Collector skips a stalled follower.
+	hedgePenalty = 200 * time.Millisecond
+	// fetchAttesterTimeout, plus allowedRoundTrips, is how long a fetch waits until every replica is asked.
 	fetchAttesterTimeout = 40 * time.Millisecond
 	// fetchReplayInterval is the time between the replay requests for one fetch.
 	fetchReplayInterval = 200 * time.Millisecond
@@ -57,10 +62,12 @@ type FetchGateConfig[Job any] struct {
 
 // FetchGate holds each fetch until two replicas have issued its request, so that one diverging execution reaches no
 // endpoint. The leader's own step counts as one, and each entry selects a follower for the other. If that follower is
-// late or mismatches, every replica is asked until the fetch is attested, is refuted or has ended.
+// silent, a second one is asked: a hedge. If the fetch still lacks a match, every replica is asked until it is
+// attested, is refuted or has ended.
 type FetchGate[Job any] struct {
 	config           *CollectorConfig
 	exclusion        *exclusionPolicy
+	attesters        *attesterSet
 	outputs          *OutputGate
 	peers            Peers
 	startJob, endJob func(Job)
@@ -72,6 +79,9 @@ type FetchGate[Job any] struct {
 	bufferedAttestations      []bufferedFetchAttestation
 	appliedIndex              uint64
 	lastTickTime              time.Duration
+	// hedgeTimers has a further timer for each new fetch. attestationTimes holds when each replica last attested any.
+	hedgeTimers      fifo.Queue[fetchTimer]
+	attestationTimes [platform.GroupSize]time.Duration
 	// attesterRoundTrip belongs to the follower that was selected last.
 	attesterRoundTrip time.Duration
 	penaltyEndTimes   [platform.GroupSize]time.Duration
@@ -80,6 +90,10 @@ type FetchGate[Job any] struct {
 type fetchKey struct {
 	transaction uint64
 	operation   uint32
+}
+
+func (k fetchKey) newReference() *peerpb.FetchReference {
+	return &peerpb.FetchReference{Transaction: k.transaction, Operation: k.operation}
 }
 
 // heldFetch should stay within 128 bytes, because a Go map allocates each larger value.
@@ -112,21 +126,24 @@ func NewFetchGate[Job any](config FetchGateConfig[Job]) *FetchGate[Job] {
 	return &FetchGate[Job]{
 		config: &config.Collector.config, exclusion: config.Collector.exclusion, outputs: config.Outputs,
 		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob, isEnabled: config.IsEnabled,
-		held: map[fetchKey]heldFetch[Job]{},
+		attesters: &config.Collector.attesters, held: map[fetchKey]heldFetch[Job]{},
 	}
 }
 
 // SelectAttester returns the nearest healthy follower among those with the shortest remaining penalty, as the
-// bit mask for Entry.FetchAttesters.
+// bit mask for Entry.FetchAttesters. A follower that decisions do not await has the whole attesterPenalty.
 func (g *FetchGate[Job]) SelectAttester() (selected uint32) {
 	if !g.isEnabled() {
 		return 0
 	}
-	now, shortestPenalty := g.config.Loop.Now(), time.Duration(0)
+	now, shortestPenalty, awaited := g.config.Loop.Now(), time.Duration(0), g.attesters.getAwaited()
 	for slot := range platform.GroupSize {
 		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
 		if slot == g.config.Self.Slot || !member.isHealthy() {
 			continue
+		}
+		if !awaited.containsSlot(slot) {
+			penalty = attesterPenalty
 		}
 		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip-g.attesterRoundTrip) < 0 {
 			selected, shortestPenalty, g.attesterRoundTrip = 1<<slot, penalty, member.RoundTrip
@@ -140,10 +157,11 @@ func (g *FetchGate[Job]) BeginEntry(index uint64) { g.appliedIndex = index }
 
 // HoldNewFetch holds a fetch that a step of this leader has issued. attesters is Entry.FetchAttesters.
 func (g *FetchGate[Job]) HoldNewFetch(fetch Fetch, job Job, attesters uint32) {
-	dueTime := g.config.Loop.Now() + fetchAttesterTimeout + allowedRoundTrips*g.attesterRoundTrip
+	expectedTime := g.config.Loop.Now() + allowedRoundTrips*g.attesterRoundTrip
+	g.hedgeTimers.Push(fetchTimer{fetchKey{fetch.Transaction, fetch.Operation}, expectedTime + hedgeDelay})
 	g.holdFetch(fetch, heldFetch[Job]{
 		job: job, index: g.appliedIndex, selected: slotSet(attesters), matching: 1 << g.config.Self.Slot,
-	}, dueTime)
+	}, expectedTime+fetchAttesterTimeout)
 }
 
 // HoldInheritedFetch holds a fetch whose executor is unknown. Of two replicas that replay it, one is another replica.
@@ -178,6 +196,7 @@ func (g *FetchGate[Job]) ReceiveAttestation(slot int, attestation *peerpb.FetchA
 		len(attestation.RequestHashes) != count {
 		return
 	}
+	g.attestationTimes[slot] = g.config.Loop.Now()
 	if attestation.Index > g.appliedIndex && len(g.bufferedAttestations) < maxBufferedAttestations {
 		g.bufferedAttestations = append(g.bufferedAttestations, bufferedFetchAttestation{slot, attestation})
 	}
@@ -209,9 +228,36 @@ func (g *FetchGate[Job]) recordReplay(slot int, key fetchKey, hash uint64) {
 
 // HandleTick requests replays for the overdue fetches, and ends the refuted ones.
 func (g *FetchGate[Job]) HandleTick(now time.Duration) {
+	g.hedgeFetches(now)
 	g.fireTimers(&g.repeatTimers, now)
 	g.fireTimers(&g.firstTimers, now)
 	g.lastTickTime = now
+}
+
+// hedgeFetches asks one other follower for each due fetch whose selected follower is silent.
+func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
+	var references []*peerpb.FetchReference
+	for ; g.hedgeTimers.Len() > 0 && g.hedgeTimers.Peek().dueTime <= now; g.hedgeTimers.Pop() {
+		timer := g.hedgeTimers.Peek()
+		held := g.held[timer.key]
+		unanswered := held.selected &^ held.mismatching
+		if unanswered == 0 || now-timer.dueTime > fetchAttesterTimeout {
+			continue
+		}
+		slot := unanswered.getFirstSlot()
+		if now-g.attestationTimes[slot] < hedgeDelay || len(references) == maxFetchReplayRequests {
+			break
+		}
+		g.penaltyEndTimes[slot] = max(g.penaltyEndTimes[slot], now+hedgePenalty)
+		references = append(references, timer.key.newReference())
+	}
+	if len(references) == 0 {
+		return
+	}
+	if selected := slotSet(g.SelectAttester()); selected != 0 {
+		follower := platform.NodeID{Group: g.config.Self.Group, Slot: selected.getFirstSlot()}
+		g.peers.Send(follower, &peerpb.Frame{FetchReplayRequests: references})
+	}
 }
 
 // fireTimers checks timers as of the previous tick: after a stall of this process, the attestations that arrived
@@ -254,8 +300,7 @@ func (g *FetchGate[Job]) isRefuted(held heldFetch[Job]) bool {
 }
 
 func (g *FetchGate[Job]) requestReplays(key fetchKey, held heldFetch[Job], now time.Duration) {
-	reference := &peerpb.FetchReference{Transaction: key.transaction, Operation: key.operation}
-	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{reference}}
+	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{key.newReference()}}
 	for slot := range platform.GroupSize {
 		if held.selected.containsSlot(slot) {
 			g.penaltyEndTimes[slot] = now + attesterPenalty
