@@ -5,7 +5,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 
 | Area | Entries |
 |---|---|
-| Execution | [step-function](step-function.md), [matching-in-apply](matching-in-apply.md), [executing-ahead](executing-ahead.md), [replay-before-commit](replay-before-commit.md), [worker-exchange](worker-exchange.md), [worker-isolation](worker-isolation.md), [payload-encoding](payload-encoding.md), [output-confirmation](output-confirmation.md) |
+| Execution | [step-function](step-function.md), [matching-in-apply](matching-in-apply.md), [executing-ahead](executing-ahead.md), [replay-before-commit](replay-before-commit.md), [faulty-follower-latency](faulty-follower-latency.md), [worker-exchange](worker-exchange.md), [worker-isolation](worker-isolation.md), [payload-encoding](payload-encoding.md), [output-confirmation](output-confirmation.md) |
 | Transactions | [cross-group-commit](cross-group-commit.md), [snapshot-reads](snapshot-reads.md), [group-time](group-time.md), [background-budget](background-budget.md), [id-conflicts](id-conflicts.md), [timeout-order](timeout-order.md), [channel-order](channel-order.md), [deadlock-detection](deadlock-detection.md), [rejected-messages](rejected-messages.md), [default-ttl](default-ttl.md) |
 | Fetches | [fetch-claims](fetch-claims.md), [fetch-client](fetch-client.md), [signature-verification](signature-verification.md), [endpoint-misconfiguration](endpoint-misconfiguration.md), [fetch-certainty](fetch-certainty.md), [fetch-attestation](fetch-attestation.md), [leader-lease](leader-lease.md) |
 | Consensus and recovery | [raft-driver](raft-driver.md), [slow-leader](slow-leader.md), [old-disk-recovery](old-disk-recovery.md), [snapshot-confirmation](snapshot-confirmation.md), [catch-up](catch-up.md), [lost-group-state](lost-group-state.md) |

@@ -17,6 +17,8 @@ These were compared by argument; only the last was built.
 | Two followers replay when they apply the entry | 2 | Twice the cost, to hide a rare stall of 40 ms |
 | The entry names one follower; the leader asks all after a timeout | 1 | A stalled follower delays the fetches of about 50 ms |
 
+A hedge later shortened that stall ([faulty-follower-latency.md](faulty-follower-latency.md)).
+
 ## Decisions
 
 - The follower hashes the endpoint and the body that its replay issues. The logged digest comes from the suspect worker,

@@ -35,6 +35,7 @@ therefore never awaited: on real nodes with a round trip of 40 ms, the first div
 - One timeout makes a replica overdue, so a dead one delays only the commits in progress. Lags are forgotten after 2 s, or
   a replica that was slow once would be skipped for the next commit on a quiet group.
 - Timeouts are judged as of the previous tick, so that a stalled leader first reads what has arrived.
+  [faulty-follower-latency.md](faulty-follower-latency.md) later refined these three rules.
 - A matching replay did not reset the count of sole dissents, so three rare dissents could exclude a sound replica and hide
   the fourth. It now does, but only for the same program: a machine that breaks one program of several is still excluded.
   One that breaks a small share of a program's transactions keeps refusing those, with an alarm.
