@@ -62,5 +62,6 @@ and each then waited for part of a batch interval. The third row's remaining cos
 | A recent history block | Wrong outcomes in the stream, `NOT_FOUND` for a commit, and a conflict for an identical retry. | Each block in memory has a checksum, which reads, indexing and the write verify. Blocks that outlive a job are copies. |
 | The receipt counts of two nodes, the first long rebuilt | Their reports added up to "two nodes", and the other group stopped for good. | The two counts must be equal. |
 | An input, copied into a replay that waited for a retry | The replay ran after a snapshot had replaced the damaged state. | Installing a snapshot drops the queued replays. |
+| A leader's reserved totals | It requested the replay of a fetch where its followers had another kind of operation, and they ran the program. | A follower abstains unless the operation is a fetch. |
 
-The last two appeared once each in about 8,000 schedules with damage about every 150 ms.
+The last three appeared once each in about 12,000 schedules with damage about every 150 ms.

@@ -87,7 +87,9 @@ func newFixture(results replayResults) *fixture {
 	f := &fixture{}
 	t := &f.state.transaction
 	t.Phase, t.Ending = enginepb.Phase_PHASE_FINISHED, &enginepb.Ending{Completion: []byte("logged")}
-	t.Pending = []*enginepb.PendingOperation{{Endpoint: "quotes", Body: []byte("logged")}}
+	t.Pending = []*enginepb.PendingOperation{
+		{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: "quotes", Body: []byte("logged")},
+	}
 	f.collector = NewCollector(CollectorConfig{
 		AttestationTimeout: testTimeout, Loop: fakePlatform{now: &f.now}, State: &f.state,
 		Logger:                   slog.New(slog.DiscardHandler),
@@ -265,4 +267,13 @@ func TestOutputWaitsForTheSameStateHash(t *testing.T) {
 	gate.AwaitConfirmation(recordResult)
 	gate.Close()
 	expectResults(true, false)
+}
+
+func TestReplayRequestForAnotherKindOfOperationRunsNoProgram(t *testing.T) {
+	f := newFixture(replayResults{})
+	f.state.transaction.Pending[0].Kind = programpb.OperationKind_OPERATION_KIND_LOCK
+	f.replayers[1].ReplayRequestedFetches(1, []*peerpb.FetchReference{{}})
+	if taskCount, _ := f.replayers[1].config.Tasks.GetBacklog(); taskCount != 0 {
+		t.Errorf("the replayer has queued %d tasks, expected 0", taskCount)
+	}
 }

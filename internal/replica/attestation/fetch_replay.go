@@ -82,10 +82,11 @@ func (p *Replayer) startBatch(index uint64, batch *fetchBatch) {
 }
 
 // continueReplay runs the next task, or finishes the replay. It abstains on a fetch that is not pending in t, which
-// may be nil: the fetch has ended, or this replica has not yet applied it.
+// may be nil: the fetch has ended, this replica has not yet applied it, or a damaged leader has named another
+// operation.
 func (p *Replayer) continueReplay(replay *fetchReplay, t *engine.Transaction) {
 	replay.operations = slices.DeleteFunc(replay.operations, func(id uint32) bool {
-		return t == nil || t.FindPending(id) == nil
+		return t == nil || t.FindPending(id) == nil || !engine.IsFetch(t.FindPending(id))
 	})
 	if len(replay.operations) == 0 {
 		p.finishReplay(replay)
