@@ -65,3 +65,18 @@ and each then waited for part of a batch interval. The third row's remaining cos
 | A leader's reserved totals | It requested the replay of a fetch where its followers had another kind of operation, and they ran the program. | A follower abstains unless the operation is a fetch. |
 
 The last three appeared once each in about 12,000 schedules with damage about every 150 ms.
+
+## The history's index
+
+Only the leader looks IDs up, so no peer confirms a miss. In `TestBitFlipInMemoryHidesNoEntry`, one flipped bit hid an entry,
+and a flush or merge then stored the damage under a valid checksum. Now each of these checks restarts the replica:
+
+| Structure | Check |
+|---|---|
+| The table in memory | A chain's head has the sum of its entries' checksums. A look-up reads the head and those entries anyway. |
+| A rehash, flush or merge | The sum over the output must equal the sum at the source. A filter is built only when its bucket is written. |
+| A cached bucket | Each look-up verifies the checksum that the stored format already has. |
+| A run's counts | They are compared with a copy. |
+
+`BenchmarkContract` with 3 million contracts, medians of five alternating runs: the history's CPU time per contract went from
+4.84 to 5.14 µs on a leader, and from 3.39 to 3.33 µs on a follower. The look-up's p99 at saturation went from 1.6 to 1.9 ms.

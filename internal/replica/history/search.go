@@ -144,7 +144,10 @@ func (r *searcher) visitCandidateBlocks(blocks blockView, visit func(sequence ui
 	if err := r.updateOverlay(blocks.tailBlocks[blocks.writtenCount:]); err != nil {
 		return err
 	}
-	r.matches, err = blocks.storage.index.Find(r.hashes, r.overlay.Find(r.hashes, r.matches[:0]))
+	r.matches, err = r.overlay.Find(r.hashes, r.matches[:0])
+	if err == nil {
+		r.matches, err = blocks.storage.index.Find(r.hashes, r.matches)
+	}
 	if err != nil {
 		return err
 	}

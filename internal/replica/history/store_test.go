@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -366,6 +367,41 @@ func TestFailedDatabaseRestartsReplica(t *testing.T) {
 }
 
 // BenchmarkAppend measures the work on the loop. No job runs.
+func TestDamagedIndexRestartsReplica(t *testing.T) {
+	lookUpID := func(r *replica) error {
+		_, err := r.lookUpKeys([]string{"c-1-0"}, nil, 0)
+		return err
+	}
+	damageFirstEntry := func(table reflect.Value) { *(*byte)(table.FieldByName("entries").UnsafePointer()) ^= 1 }
+	for _, name := range []string{"overlay look-up", "table look-up", "flush"} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1)
+			r := g.startReplica(0, 0)
+			g.addBlock(1)
+			r.applyBlocks()
+			g.checkError(lookUpID(r))
+			if name == "overlay look-up" {
+				damageFirstEntry(reflect.ValueOf(r.store.reader.lookupSearcher.overlay))
+			} else {
+				g.waitUntil("the block is written", func() bool { return r.store.GetBacklogBytes() == 0 })
+				damageFirstEntry(reflect.ValueOf(r.store.storage.index).Elem().FieldByName("table"))
+			}
+			if name == "flush" {
+				r.machine.Call(func() { r.store.Sync(func(error) {}) })
+			} else if err := lookUpID(r); !errors.Is(err, platform.ErrDamagedMemory) {
+				t.Fatalf("Lookup returned %v, expected ErrDamagedMemory", err)
+			}
+			r.position = 0
+			g.waitUntil("the replica restarts", func() bool { return r.machine.GetStartCount() == 2 })
+			if err := r.machine.GetLastError(); !errors.Is(err, platform.ErrDamagedMemory) {
+				t.Fatalf("the restart's cause is %v, expected ErrDamagedMemory", err)
+			}
+			r.applyBlocks()
+			r.checkContents(g.blocks)
+		})
+	}
+}
+
 func BenchmarkAppend(b *testing.B) {
 	store := newGroup(b, 1).startReplica(0, 0).store
 	encoded := make([]byte, 5000)

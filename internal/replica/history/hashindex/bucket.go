@@ -75,3 +75,10 @@ func appendEntry(encoded []byte, entry Entry) []byte {
 func decodeEntry(encoded []byte) Entry {
 	return Entry{hash: binary.LittleEndian.Uint64(encoded), value: binary.LittleEndian.Uint64(encoded[8:])}
 }
+
+func sumEntryChecksums(encoded []byte) (sum uint32) {
+	for ; len(encoded) > 0; encoded = encoded[entryBytes:] {
+		sum += decodeEntry(encoded).getChecksum()
+	}
+	return sum
+}

@@ -9,6 +9,7 @@ package hashindex
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ import (
 // maxCachedBucketBytes covers the newest 25 million entries. Each older run costs one read per hash.
 // The cache fills on demand, so it is empty on a replica that answers no queries.
 const maxCachedBucketBytes = 40 << 20
+
+var errDamagedIndex = fmt.Errorf("%w: the history's index does not match its checksum", platform.ErrDamagedMemory)
 
 // Index has two roles, which may run concurrently with each other but not with themselves: writing (Add,
 // GetUnflushedCount, Commit) and maintenance (Merge, Scrub). Any goroutine may call Find, which holds mutex throughout.
@@ -98,7 +101,10 @@ func (x *Index) GetUnflushedCount() int { return x.table.GetEntryCount() }
 func (x *Index) Find(hashes []uint64, matches []Match) (_ []Match, err error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	matches = x.table.Find(hashes, matches)
+	matches, err = x.table.Find(hashes, matches)
+	if err != nil {
+		return nil, err
+	}
 	for _, r := range x.runs {
 		matches, err = r.findMatches(hashes, matches, &x.findBuffers)
 		if err != nil {
@@ -117,6 +123,10 @@ func (x *Index) Commit(storeRuns func([]RunInfo) error) error {
 	x.mutex.Lock()
 	infos := make([]RunInfo, len(x.runs))
 	for index, r := range x.runs {
+		if r.RunInfo != r.infoCopy {
+			x.mutex.Unlock()
+			return errDamagedIndex
+		}
 		infos[index] = r.RunInfo
 	}
 	obsolete := slices.Clone(x.obsoleteRuns)
@@ -143,6 +153,7 @@ func (x *Index) flushTable() error {
 	if err != nil {
 		return err
 	}
+	writer.expectedChecksum = x.table.addedChecksum
 	for _, entry := range x.table.getSortedEntries() {
 		writer.addEntry(entry)
 	}

@@ -24,6 +24,8 @@ type cursor struct {
 	nextPage  uint64
 	buffers   readBuffers
 	remaining []byte
+	// checksum is the sum of the entries' checksums when their pages were read.
+	checksum uint32
 }
 
 // Merge processes up to maxEntryCount entries of a merge, and drops those that have expired at now. It
@@ -112,7 +114,9 @@ func (m *merge) copyEntries(now int64, maxEntryCount int) (isFinished bool, err 
 				lowestIndex, lowest = index, entry
 			}
 		}
-		if !lowest.isExpired(now) {
+		if lowest.isExpired(now) {
+			m.output.expectedChecksum -= lowest.getChecksum()
+		} else {
 			m.output.addEntry(lowest)
 		}
 		c := m.cursors[lowestIndex]
@@ -124,6 +128,7 @@ func (m *merge) copyEntries(now int64, maxEntryCount int) (isFinished bool, err 
 			return false, err
 		}
 		if len(c.remaining) == 0 {
+			m.output.expectedChecksum += c.checksum
 			m.cursors = slices.Delete(m.cursors, lowestIndex, lowestIndex+1)
 		}
 	}
@@ -132,11 +137,15 @@ func (m *merge) copyEntries(now int64, maxEntryCount int) (isFinished bool, err 
 
 // readNextPage skips pages without entries. It leaves remaining empty at the end of the run.
 func (c *cursor) readNextPage() error {
+	if c.run.RunInfo != c.run.infoCopy {
+		return errDamagedIndex
+	}
 	for ; len(c.remaining) == 0 && c.nextPage < c.run.getPageCount(); c.nextPage++ {
 		if err := c.run.readPage(c.nextPage, &c.buffers); err != nil {
 			return err
 		}
 		c.remaining = c.buffers.entries
+		c.checksum += sumEntryChecksums(c.remaining)
 	}
 	return nil
 }

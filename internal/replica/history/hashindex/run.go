@@ -29,6 +29,8 @@ type RunInfo struct {
 // A hash's bucket is therefore found by arithmetic, and a run needs no memory.
 type sortedRun struct {
 	RunInfo
+	// infoCopy equals RunInfo unless memory is damaged. A wrong BucketCount would select an intact but wrong bucket.
+	infoCopy   RunInfo
 	pathPrefix string
 	bucketFile platform.File
 	entryFile  platform.File
@@ -55,7 +57,7 @@ func (r *sortedRun) openFiles(openFile func(path string) (platform.File, error))
 }
 
 func openRun(fileSystem platform.FileSystem, directory string, info RunInfo) (*sortedRun, error) {
-	opened := &sortedRun{RunInfo: info, pathPrefix: getPathPrefix(directory, info.Number)}
+	opened := &sortedRun{RunInfo: info, infoCopy: info, pathPrefix: getPathPrefix(directory, info.Number)}
 	err := opened.openFiles(fileSystem.OpenReadOnly)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", platform.ErrCorrupt, err)
@@ -108,6 +110,9 @@ type readBuffers struct {
 
 // findMatches appends the run's matches for hashes.
 func (r *sortedRun) findMatches(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
+	if r.RunInfo != r.infoCopy {
+		return nil, errDamagedIndex
+	}
 	r.prefetchBuckets(hashes, buffers)
 	for queryIndex, hash := range hashes {
 		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)
@@ -159,7 +164,11 @@ func (r *sortedRun) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded
 			return nil, err
 		}
 	}
-	return r.pages[pageIndex][bucketIndex%bucketsPerPage*bucketBytes:][:bucketBytes], nil
+	encoded = r.pages[pageIndex][bucketIndex%bucketsPerPage*bucketBytes:][:bucketBytes]
+	if !(*bucket)(encoded).isIntact(r.getChecksumSeed(bucketIndex)) {
+		return nil, errDamagedIndex
+	}
+	return encoded, nil
 }
 
 // readPage reads and verifies the buckets of a page and their entries.

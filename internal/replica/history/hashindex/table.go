@@ -35,6 +35,9 @@ func NewEntry(hash, sequence uint64, expiryTime int64) Entry {
 
 func (e Entry) getSequence() uint64 { return e.value >> expiryDayBits }
 
+// getChecksum changes with every single bit of the entry. Sums of checksums do not depend on the entries' order.
+func (e Entry) getChecksum() uint32 { return uint32((e.hash + e.value) * probeMultiplier >> 32) }
+
 func (e Entry) isExpired(now int64) bool {
 	day := int64(e.value & maxExpiryDay)
 	return day != maxExpiryDay && day*microsecondsPerDay <= now
@@ -49,41 +52,63 @@ type Match struct {
 // Table is an in-memory index: a chained hash table without pointers. The zero value is empty.
 type Table struct {
 	entries []Entry
-	// heads, per chain, and links, per entry, contain an index into entries plus 1, or 0 at the end of a chain.
-	heads []uint32
+	heads   []chainHead
+	// links contains, per entry, the index of an earlier entry plus 1, or 0 at the end of a chain.
 	links []uint32
+	// addedChecksum and linkedChecksum are the sums of the entries' checksums when they were added and when they were
+	// last linked into a chain. They differ once a rehash has read a damaged entry.
+	addedChecksum, linkedChecksum uint32
 }
+
+// chainHead has the link to a chain's newest entry, and the sum of the checksums of the chain's entries.
+type chainHead struct{ link, checksum uint32 }
 
 // GetEntryCount returns the number of entries.
 func (t *Table) GetEntryCount() int { return len(t.entries) }
 
 // Add inserts entries. Several may have the same hash.
 func (t *Table) Add(entries []Entry) {
+	for _, entry := range entries {
+		t.addedChecksum += entry.getChecksum()
+	}
 	t.entries = append(t.entries, entries...)
 	if len(t.entries) > 2*len(t.heads) {
-		t.heads = make([]uint32, max(minChainCount, 2*len(t.entries)))
-		t.links = t.links[:0]
+		t.heads = make([]chainHead, max(minChainCount, 2*len(t.entries)))
+		t.links, t.linkedChecksum = t.links[:0], 0
 	}
-	for index := len(t.links); index < len(t.entries); index++ {
-		head := &t.heads[scaleHash(t.entries[index].hash, uint64(len(t.heads)))]
-		t.links = append(t.links, *head)
-		*head = uint32(index + 1)
+	for _, entry := range t.entries[len(t.links):] {
+		head := &t.heads[scaleHash(entry.hash, uint64(len(t.heads)))]
+		t.links = append(t.links, head.link)
+		*head = chainHead{link: uint32(len(t.links)), checksum: head.checksum + entry.getChecksum()}
+		t.linkedChecksum += entry.getChecksum()
 	}
 }
 
-// Find appends to matches one Match per entry whose hash is in hashes.
-func (t *Table) Find(hashes []uint64, matches []Match) []Match {
+// Find appends to matches one Match per entry whose hash is in hashes, or fails with platform.ErrDamagedMemory.
+func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
+	if t.linkedChecksum != t.addedChecksum || len(t.links) != len(t.entries) {
+		return nil, errDamagedIndex
+	}
 	if len(t.entries) == 0 {
-		return matches
+		return matches, nil
 	}
 	for queryIndex, hash := range hashes {
-		for link := t.heads[scaleHash(hash, uint64(len(t.heads)))]; link != 0; link = t.links[link-1] {
-			if entry := t.entries[link-1]; entry.hash == hash {
+		head := t.heads[scaleHash(hash, uint64(len(t.heads)))]
+		var checksum uint32
+		// maxLink ends the traversal at a damaged link that is out of range or forms a cycle.
+		for link, maxLink := head.link, uint32(len(t.links)); link != 0 && link <= maxLink; {
+			entry := t.entries[link-1]
+			if entry.hash == hash {
 				matches = append(matches, Match{QueryIndex: queryIndex, Sequence: entry.getSequence()})
 			}
+			checksum += entry.getChecksum()
+			link, maxLink = t.links[link-1], link-1
+		}
+		if checksum != head.checksum {
+			return nil, errDamagedIndex
 		}
 	}
-	return matches
+	return matches, nil
 }
 
 // Clear removes all entries. It keeps the memory only if most of it was in use.
@@ -92,7 +117,7 @@ func (t *Table) Clear() {
 		*t = Table{}
 		return
 	}
-	t.entries, t.links = t.entries[:0], t.links[:0]
+	*t = Table{entries: t.entries[:0], heads: t.heads, links: t.links[:0]}
 	clear(t.heads)
 }
 
