@@ -21,3 +21,12 @@ The medians rise by 6 ms and by 66 µs, or 14%. The checksums of history blocks 
 against the unchanged commit: `freight bench --groups 2 --rate 15000 --suspended 100000 --duration 12s`.
 
 A first series of four pairs was useless: the host withheld 35 to 231 CPU seconds per run, and the p50 ranged from 59 to 710 ms.
+The second, on another 32-core machine:
+
+| | p50, ms | p99, ms | CPU per contract, µs | Steal time, CPU s |
+|---|---|---|---|---|
+| Without | 41.9, 42.0, 42.5, 43.2 | 61, 66, 66, 71 | 601, 594, 600, 617 | 3, 2, 5, 8 |
+| With | 43.4, 45.2, 43.0, 44.1 | 73, 73, 71, 71 | 616, 631, 620, 637 | 1, 4, 5, 11 |
+
+Confirmations cost about 1.5 ms at the median, 6 ms at the p99 and 25 µs, or 4%. The other fixes were not separated.
+Confirmations also send the commit index at once, whose deferral had a gain on 48 groups; that is not yet measured again.
