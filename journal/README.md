@@ -12,7 +12,7 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 | Storage | [log-segments](log-segments.md), [log-recovery](log-recovery.md), [state-containers](state-containers.md), [committed-data-cache](committed-data-cache.md), [history-layout](history-layout.md), [history-recovery](history-recovery.md), [history-outside-snapshots](history-outside-snapshots.md), [id-lookup](id-lookup.md), [message-deduplication](message-deduplication.md) |
 | Network and clients | [peer-transport](peer-transport.md), [file-transfer](file-transfer.md), [client-transport](client-transport.md), [client-batching](client-batching.md), [leader-failure-detection](leader-failure-detection.md), [expired-outcomes](expired-outcomes.md), [stream-cursors](stream-cursors.md), [unknown-names](unknown-names.md) |
 | Structure | [package-layout](package-layout.md), [leader-components](leader-components.md), [mechanisms-measured-alone](mechanisms-measured-alone.md) |
-| Performance | [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [batch-interval](batch-interval.md), [event-loop-timers](event-loop-timers.md), [scale-out](scale-out.md) |
+| Performance | [reference](reference.md), [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [batch-interval](batch-interval.md), [event-loop-timers](event-loop-timers.md), [scale-out](scale-out.md) |
 | Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [migration-readings](migration-readings.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
 | Operations | [credentials](credentials.md), [diagnostics](diagnostics.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [shard-map](shard-map.md), [replicated-configuration](replicated-configuration.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md) |
 | Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md) |

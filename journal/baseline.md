@@ -1,6 +1,6 @@
 # Baseline
 
-The reference for later speed work is commit `d45f0e2f4b7b5ca1fc9d6ae015385b76b1114388` (tag `baseline`). With 3 million suspended
+[reference.md](reference.md) has the current reference. That for the first release's speed work was commit `d45f0e2f4b7b5ca1fc9d6ae015385b76b1114388` (tag `baseline`). With 3 million suspended
 contracts and a p99 of at most 100 ms, its median passing rate is 6,250 contracts/s on one group and 11,300/s on two.
 
 ## Method

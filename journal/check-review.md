@@ -320,3 +320,11 @@ A model that wrote none of these changes read them against their predecessors.
 | `TestClientsSettleContracts` | Stricter: it keeps the aborted duplicate and adds a conflict. |
 | `f94ff57` | As strict. It still requires `duplicate`, and `known_id_test.go` requires the command's conflict. |
 | `TestRepeatedProofPrecedesOverdueTimeouts` | Stricter. All results are still required. The refusal under version 2 moved to the first `resume`, and a restore by the previous release and a repeated message were added. |
+
+## Review of the restore's fetch timeout and of two replaced tests
+
+A model that wrote none of these changes found, by reading only, that `8dc2d42` excuses only the expiry of a quote timeout that the program set, although its
+clock tolerance of 500 ms cannot detect an early expiry of the shortest third of the workload's timeouts (1 to 1,500 ms).
+The changed test of `13da13d` is stricter, except that it requires no fetch after a mismatch at 30 ms instead of 40 ms, and
+`TestOnlyAHashThatCoversASnapshotConfirmsIt` is stricter than its predecessor: a preceding audit still cannot confirm a snapshot, an incoming snapshot still
+cancels it, and a later audit now confirms it only through the output chain.
