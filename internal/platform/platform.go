@@ -47,7 +47,7 @@ const (
 	QueueCount
 )
 
-// Loop is the single thread on which a replica runs. Its methods may be called only on that thread.
+// Loop runs callbacks one at a time. Its methods may be called only from those callbacks.
 type Loop interface {
 	// Now returns monotonic time since an arbitrary origin. A job may call it too.
 	Now() time.Duration
@@ -70,12 +70,21 @@ type Channel uint8
 
 // The channels between nodes.
 const (
-	ChannelConsensus Channel = iota // Raft, recovery and membership, within a group.
-	ChannelReplica                  // Attestations, outbox streams and reads.
-	ChannelTransfer                 // File transfers, within a group.
-	ChannelHistory                  // History backfill, within a group.
+	ChannelConsensus  Channel = iota // Raft, recovery and membership, within a group.
+	ChannelReplica                   // Attestations, outbox streams and reads.
+	ChannelTransfer                  // File transfers, within a group.
+	ChannelHistory                   // History backfill, within a group.
+	ChannelScheduling                // Messages for a leader's scheduling stage.
 	ChannelCount
 )
+
+// GetStage returns the stage on which the channel's messages are received.
+func (c Channel) GetStage() StageID {
+	if c == ChannelScheduling {
+		return StageScheduling
+	}
+	return StageState
+}
 
 // IsBulk reports whether the channel carries large messages that must not delay the other channels.
 func (c Channel) IsBulk() bool { return c == ChannelTransfer || c == ChannelHistory }
