@@ -1,6 +1,9 @@
 package localcluster
 
 import (
+	"io/fs"
+	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -13,6 +16,8 @@ const (
 	clockTick = 10 * time.Millisecond
 	// forkedWithoutExecFlag is the kernel's PF_FORKNOEXEC.
 	forkedWithoutExecFlag = 0x40
+	// statBlockBytes is the unit of syscall.Stat_t.Blocks.
+	statBlockBytes = 512
 )
 
 // Usage is the resource usage of nodes together with their workers.
@@ -44,6 +49,26 @@ func (c *Cluster) GetUsage() ClusterUsage {
 		total.addUsage(usage)
 	}
 	return total
+}
+
+// MeasureDiskUsage returns the bytes that the data directories of all nodes occupy.
+func (c *Cluster) MeasureDiskUsage() (byteCount int64) {
+	// Snapshots share files with the live database through hard links.
+	isCounted := map[uint64]bool{}
+	for _, node := range c.nodes {
+		// Errors are ignored, because files are deleted during the walk.
+		_ = filepath.Walk(c.GetPaths(node.id).DataDirectory, func(_ string, information fs.FileInfo, err error) error {
+			if err != nil {
+				return nil
+			}
+			if status := information.Sys().(*syscall.Stat_t); !isCounted[status.Ino] {
+				isCounted[status.Ino] = true
+				byteCount += status.Blocks * statBlockBytes
+			}
+			return nil
+		})
+	}
+	return byteCount
 }
 
 func (n *node) sampleUsage(table processTable) Usage {

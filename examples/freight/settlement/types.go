@@ -40,6 +40,8 @@ type Contract struct {
 	Voyage string `json:"voyage,omitempty"`
 	// QuoteTimeoutMillis, unless zero, aborts a delivered contract that has no valid quote after that time.
 	QuoteTimeoutMillis uint32 `json:"quote_timeout_ms,omitempty"`
+	// Document is free text, such as a cargo manifest. It is kept in the transaction's record.
+	Document string `json:"document,omitempty"`
 }
 
 // Validate refuses negative amounts, and names that are missing or too long.
@@ -80,8 +82,11 @@ func (d Deposit) Validate() error {
 	return cmp.Or(validateAccount("account", d.Account), validateAmount("amount", d.Amount))
 }
 
-// Proof is a carrier's proof of delivery. Its key and its sender carry all information.
-type Proof struct{}
+// Proof is a carrier's proof of delivery. Its key names the contract, and its sender the carrier.
+type Proof struct {
+	// Document is free text, such as a delivery note. It is kept in the transaction's record.
+	Document string `json:"document,omitempty"`
+}
 
 // Arrival announces the arrival of a voyage. Its key and its sender carry all information.
 type Arrival struct{}

@@ -76,8 +76,12 @@ type Result struct {
 	SuspendedCount    int        `json:"suspended"`
 	DurationSeconds   float64    `json:"duration_s"`
 	// AttestedByAllPercent and StealSeconds are those of the trial's summary.
-	AttestedByAllPercent *float64 `json:"attested_by_all_percent"`
-	StealSeconds         float64  `json:"steal_cpu_s"`
+	AttestedByAllPercent *float64   `json:"attested_by_all_percent"`
+	StealSeconds         float64    `json:"steal_cpu_s"`
+	ReadP99              trace.Time `json:"read_p99_ms"`
+	PlayerCPUPerContract float64    `json:"player_cpu_us_per_contract"`
+	FeedCPUPerContract   float64    `json:"feed_cpu_us_per_contract"`
+	DiskBytes            int64      `json:"disk_bytes"`
 }
 
 type benchmark struct {
@@ -184,6 +188,8 @@ func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
 		CPUPerContract: trial.CPU.Cluster, PeakMemoryBytes: trial.Memory.PeakBytes,
 		GroupCount: b.environment.GetGroupCount(), SuspendedCount: b.Workload.Suspended, DurationSeconds: b.Workload.Duration.Seconds(),
 		AttestedByAllPercent: trial.AttestedByAllPercent, StealSeconds: trial.StealSeconds,
+		ReadP99: trial.Latency.Read.P99, PlayerCPUPerContract: trial.CPU.Player, FeedCPUPerContract: trial.CPU.Feed,
+		DiskBytes: trial.DiskBytes,
 	}
 }
 

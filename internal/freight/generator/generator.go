@@ -42,12 +42,16 @@ type generator struct {
 	lowBalanceNames compact.StringList
 	// voyages holds the latest voyage of each carrier rank.
 	voyages map[int]voyage
+	// hotAccounts are the accounts of each hot read, of which hotReadCount have been scheduled.
+	hotAccounts  []string
+	hotReadCount int
 }
 
 func newGenerator(options Options, start checkpoint, consume func(*trace.Event) error) *generator {
 	start.suspended = slices.Clone(start.suspended)
+	population := newPopulation(&options)
 	return &generator{
-		Options: options, checkpoint: start, population: newPopulation(&options),
+		Options: options, checkpoint: start, population: population, hotAccounts: population.listHotAccounts(),
 		schedule:        schedule{consume: consume, buckets: map[trace.Time][]trace.Event{}},
 		random:          rand.New(rand.NewPCG(options.Seed, start.serial)),
 		proofDelay:      trace.NewTime(options.ProofDelay),
@@ -84,11 +88,14 @@ func (g *generator) generateTrace() error {
 	}
 	steadyCount := int(float64(g.Rate)*g.Duration.Seconds() + 0.5)
 	for index := range steadyCount {
-		if err := g.advanceTo(steadyAt + getOffset(index, g.Rate)); err != nil {
+		offset := getOffset(index, g.Rate)
+		g.addHotReads(steadyAt, offset)
+		if err := g.advanceTo(steadyAt + offset); err != nil {
 			return err
 		}
 		g.addSteadyContract()
 	}
+	g.addHotReads(steadyAt, trace.NewTime(g.Duration))
 	if g.SettlesSuspended {
 		if err := g.settleSuspended(steadyAt + trace.NewTime(g.Duration)); err != nil {
 			return err
@@ -245,6 +252,14 @@ func (g *generator) addSteadyContract() {
 	}
 }
 
+// addHotReads schedules the hot reads that precede endOffset in the steady phase.
+func (g *generator) addHotReads(steadyAt, endOffset trace.Time) {
+	for ; g.HotReadRate > 0 && getOffset(g.hotReadCount, g.HotReadRate) < endOffset; g.hotReadCount++ {
+		read := trace.Event{Operation: trace.OperationRead, Accounts: g.hotAccounts}
+		g.addEvent(steadyAt+getOffset(g.hotReadCount, g.HotReadRate), read)
+	}
+}
+
 func (g *generator) newContract() (contract trace.Event, carrier int) {
 	g.serial++
 	return g.population.deriveContract(g.serial)
@@ -269,6 +284,7 @@ func (g *generator) addProof(at trace.Time, contract string, carrier int) {
 	g.addMessage(at, trace.Event{
 		Operation: trace.OperationProof, MessageID: g.newID("p-"),
 		Contract: contract, Carrier: g.population.carrierNames.Get(carrier),
+		Document: drawDocument(g.random, g.DocumentBytes),
 	})
 }
 

@@ -24,6 +24,12 @@ type Options struct {
 	// at least 10,000.
 	LoadRate           int
 	Shippers, Carriers int
+	// HasUniformAccounts draws shippers and carriers uniformly instead of by a Zipf distribution.
+	HasUniformAccounts bool
+	// HotReadRate is the number of further reads per second of the two hottest shippers and the two hottest carriers.
+	HotReadRate int
+	// DocumentBytes is the length of the text that each contract and each proof carries.
+	DocumentBytes int
 	// ProofDelay is the longest time from a new contract to the proof, arrival, cancel or deadline that it schedules.
 	ProofDelay  time.Duration
 	FeedLatency time.Duration
@@ -122,6 +128,8 @@ func (o *Options) Validate() error {
 		checkRange("suspended", o.Suspended, 0, maxCount),
 		checkRange("shippers", o.Shippers, 1, maxAccounts),
 		checkRange("carriers", o.Carriers, 2, maxAccounts),
+		checkRange("hot-read-rate", o.HotReadRate, 0, maxRate),
+		checkRange("document-bytes", o.DocumentBytes, 0, trace.MaxDocumentBytes),
 		checkRange("proof-delay", o.ProofDelay, time.Millisecond, time.Hour),
 		checkRange("feed-latency", o.FeedLatency, 0, time.Hour),
 		checkRange("wake", o.WakeCount, 0, maxCount),

@@ -31,11 +31,12 @@ type population struct {
 	seed                       uint64
 	prefix, distantVoyage      string
 	voyagePercent              float64
+	documentBytes              int
 	shipperNames, carrierNames compact.StringList
 	// source is seeded anew for each contract. random and both distributions draw from it.
-	source                     *rand.PCG
-	random                     *rand.Rand
-	shipperRanks, carrierRanks *rand.Zipf
+	source                           *rand.PCG
+	random                           *rand.Rand
+	drawShipperRank, drawCarrierRank func() uint64
 }
 
 func newPopulation(options *Options) *population {
@@ -44,11 +45,20 @@ func newPopulation(options *Options) *population {
 	return &population{
 		seed: options.Seed, prefix: options.Prefix, source: source, random: random,
 		distantVoyage: options.Prefix + "v-at-sea", voyagePercent: options.Percents.Voyage,
-		shipperNames: newNames(options.Prefix+"shipper-", options.Shippers),
-		carrierNames: newNames(options.Prefix+"carrier-", options.Carriers),
-		shipperRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Shippers-1)),
-		carrierRanks: rand.NewZipf(random, zipfExponent, 1, uint64(options.Carriers-1)),
+		shipperNames:    newNames(options.Prefix+"shipper-", options.Shippers),
+		carrierNames:    newNames(options.Prefix+"carrier-", options.Carriers),
+		documentBytes:   options.DocumentBytes,
+		drawShipperRank: newRankDistribution(random, options.Shippers, options.HasUniformAccounts),
+		drawCarrierRank: newRankDistribution(random, options.Carriers, options.HasUniformAccounts),
 	}
+}
+
+// newRankDistribution returns a function that draws a rank below accountCount.
+func newRankDistribution(random *rand.Rand, accountCount int, isUniform bool) func() uint64 {
+	if isUniform {
+		return func() uint64 { return random.Uint64N(uint64(accountCount)) }
+	}
+	return rand.NewZipf(random, zipfExponent, 1, uint64(accountCount-1)).Uint64
 }
 
 func newNames(prefix string, count int) (names compact.StringList) {
@@ -56,6 +66,16 @@ func newNames(prefix string, count int) (names compact.StringList) {
 		names.Append(prefix + strconv.Itoa(index+1))
 	}
 	return names
+}
+
+// listHotAccounts returns the two carriers and the two shippers of the lowest ranks, in sorted order.
+func (p *population) listHotAccounts() (accounts []string) {
+	for _, names := range []*compact.StringList{&p.carrierNames, &p.shipperNames} {
+		for rank := range min(names.Len(), 2) {
+			accounts = append(accounts, names.Get(rank))
+		}
+	}
+	return accounts
 }
 
 func (p *population) hashSerial(serial uint64) xxh3.Uint128 {
@@ -82,10 +102,10 @@ func (p *population) formatID(kind string, serial uint64) string {
 func (p *population) deriveContract(serial uint64) (contract trace.Event, carrier int) {
 	hash := p.hashSerial(serial)
 	p.source.Seed(hash.Hi, hash.Lo)
-	carrier = int(p.carrierRanks.Uint64())
+	carrier = int(p.drawCarrierRank())
 	contract = trace.Event{
 		Operation: trace.OperationContract, Contract: p.formatID(ContractIDPrefix, serial),
-		Shipper: p.shipperNames.Get(int(p.shipperRanks.Uint64())), Carrier: p.carrierNames.Get(carrier),
+		Shipper: p.shipperNames.Get(int(p.drawShipperRank())), Carrier: p.carrierNames.Get(carrier),
 		Lane: lanes[p.random.IntN(len(lanes))],
 		Base: 20_000 + p.random.Int64N(100_000), FuelLitres: 50 + p.random.Int64N(450), Deadline: longDeadline,
 	}
@@ -93,5 +113,6 @@ func (p *population) deriveContract(serial uint64) (contract trace.Event, carrie
 	if 100*p.random.Float64() < p.voyagePercent {
 		contract.Voyage = p.distantVoyage
 	}
+	contract.Document = drawDocument(p.random, p.documentBytes)
 	return contract, carrier
 }

@@ -3,7 +3,7 @@ package generator
 import "github.com/gendry-freight/reprise/internal/freight/trace"
 
 // Sequence generates traces that share their accounts and suspended contracts: each inherits what the previous one
-// left. Their options must have the same Seed, Prefix, Shippers and Carriers. The zero value inherits nothing.
+// left. Their options must have the same Seed, Prefix, accounts and DocumentBytes. The zero value inherits nothing.
 type Sequence struct {
 	start, end checkpoint
 }

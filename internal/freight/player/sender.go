@@ -79,7 +79,11 @@ func (s *sender) sendEvent(event *trace.Event) error {
 
 func (s *sender) sendMessage(send func(context.Context, client.Message, client.Callback) error, event *trace.Event, name string, key ...string) {
 	s.sentCount.Add(1)
-	err := send(s.ctx, client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}, s.onMessage)
+	message := client.Message{ID: event.MessageID, Name: name, Key: key, Sender: event.Carrier}
+	if event.Document != "" {
+		message.Payload = &settlement.Proof{Document: event.Document}
+	}
+	err := send(s.ctx, message, s.onMessage)
 	if err != nil {
 		s.onMessage(client.WriteResult{}, err)
 	}
@@ -103,7 +107,7 @@ func (s *sender) sendContract(event *trace.Event) error {
 		Input: &settlement.Contract{
 			Shipper: event.Shipper, Carrier: event.Carrier, Lane: event.Lane, Voyage: event.Voyage,
 			Base: event.Base, FuelLitres: event.FuelLitres, Escrow: event.Escrow,
-			QuoteTimeoutMillis: uint32(s.QuoteTimeout.Milliseconds()),
+			QuoteTimeoutMillis: uint32(s.QuoteTimeout.Milliseconds()), Document: event.Document,
 		},
 	}
 	onResult := func(_ client.WriteResult, err error) {

@@ -251,6 +251,9 @@ func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
 	}
 	runSummary := summary.NewSummary(r.Index, result, r.samples)
 	runSummary.Restarts, runSummary.AttestedByAllPercent = r.restarts, r.attestations.getPercent()
+	if e.cluster != nil {
+		runSummary.DiskBytes = e.cluster.MeasureDiskUsage()
+	}
 	r.finalBalances = result.FinalBalances
 	if failure != nil {
 		runSummary.Passed, runSummary.Error = false, failure.Error()

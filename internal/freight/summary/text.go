@@ -65,6 +65,9 @@ func (s *Summary) FormatText() string {
 	if s.Memory.BytesPerSuspended > 0 {
 		fmt.Fprintf(table, "memory per suspended contract\t%.0f bytes per replica\n", s.Memory.BytesPerSuspended)
 	}
+	if s.DiskBytes > 0 {
+		fmt.Fprintf(table, "disk usage\tall nodes %d MiB\n", s.DiskBytes>>20)
+	}
 	table.Flush()
 	for _, example := range s.Check.Examples {
 		fmt.Fprintln(&text, example)

@@ -24,6 +24,8 @@ type Usage struct {
 	Memory Memory         `json:"memory"`
 	// StealSeconds is the increase of Sample.StealCPU over the run.
 	StealSeconds float64 `json:"steal_cpu_s"`
+	// DiskBytes is the size of all nodes' data directories after the run.
+	DiskBytes int64 `json:"disk_bytes"`
 }
 
 // CPUPerContract is the CPU time of the steady phase in microseconds, divided by its commits.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/limits"
 )
 
 // Operation is the "op" of a line.
@@ -39,6 +41,9 @@ const (
 // DefaultFeedLatency applies until the first feed event.
 const DefaultFeedLatency = 5 * Millisecond
 
+// MaxDocumentBytes limits Event.Document, so that an input or a message with it is within the limit of a payload.
+const MaxDocumentBytes = limits.MaxPayloadBytes / 2
+
 // Event is one line of a trace. Operation decides which other fields are set.
 type Event struct {
 	Operation Operation
@@ -54,6 +59,8 @@ type Event struct {
 	Shipper, Carrier, Lane, Voyage string
 	Base, FuelLitres, Escrow       int64
 	Deadline                       Time
+	// Document is the free text of a contract or proof.
+	Document string
 
 	// Accounts are the distinct accounts of a read.
 	Accounts []string

@@ -24,6 +24,7 @@ type line struct {
 	Escrow       *int64    `json:"escrow,omitzero"`
 	Deadline     *Time     `json:"deadline_ms,omitzero"`
 	Voyage       string    `json:"voyage,omitzero"`
+	Document     string    `json:"document,omitzero"`
 	Accounts     []string  `json:"accounts,omitzero"`
 	Action       Action    `json:"action,omitzero"`
 	Group        *int64    `json:"group,omitzero"`
@@ -52,6 +53,7 @@ func newLine(event *Event) line {
 	result := line{
 		At: &event.At, Operation: event.Operation, Account: event.Account, ID: event.MessageID, Contract: event.Contract,
 		Shipper: event.Shipper, Carrier: event.Carrier, Lane: event.Lane, Voyage: event.Voyage, Accounts: event.Accounts,
+		Document: event.Document,
 	}
 	switch event.Operation {
 	case OperationAccount:

@@ -106,6 +106,7 @@ func (p *lineParser) takeEvent(event *Event) {
 		event.MessageID = p.takeName("id", &l.ID)
 		event.Contract = p.takeName("contract", &l.Contract)
 		event.Carrier = p.takeName("carrier", &l.Carrier)
+		event.Document = p.takeDocument()
 	case OperationArrival:
 		event.MessageID = p.takeName("id", &l.ID)
 		event.Voyage = p.takeName("voyage", &l.Voyage)
@@ -132,9 +133,18 @@ func (p *lineParser) takeContract(event *Event) {
 	event.FuelLitres = takeNumber(p, "fuel_litres", &l.FuelLitres, math.MaxInt64)
 	event.Escrow = takeNumber(p, "escrow", &l.Escrow, math.MaxInt64)
 	event.Deadline = min(takeNumber(p, "deadline_ms", &l.Deadline, Never), maxTime)
+	event.Document = p.takeDocument()
 	if l.Voyage != "" {
 		event.Voyage = p.takeName("voyage", &l.Voyage)
 	}
+}
+
+func (p *lineParser) takeDocument() string {
+	document := takeField(&p.line.Document)
+	if len(document) > MaxDocumentBytes {
+		p.setError(`field "document" has %d bytes; the limit is %d`, len(document), MaxDocumentBytes)
+	}
+	return document
 }
 
 func (p *lineParser) takeFeedChange() *FeedChange {
