@@ -25,6 +25,10 @@ type Config struct {
 	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
 	ListTopologyConflicts func() []topology.Conflict
 
+	Stages platform.Stages
+	// SchedulingExecutor is called on the scheduling stage, and calls back on it.
+	SchedulingExecutor platform.Executor
+
 	Loop     platform.Loop
 	Network  platform.Network
 	Executor platform.Executor
