@@ -17,7 +17,7 @@ import (
 // maxFlatFields lets one uint64 hold a set of fields.
 const maxFlatFields = 64
 
-// flatStruct describes a struct whose fields are all exported strings, signed integers or booleans, and
+// flatStruct describes a struct whose fields are all exported strings, integers or booleans, and
 // that has no marshaling methods. Every step decodes its input and replies again, so these common types
 // bypass the libraries (journal/step-function.md).
 //
@@ -31,7 +31,7 @@ type flatStruct struct {
 type flatField struct {
 	name      string
 	index     int
-	kind      reflect.Kind // reflect.String, reflect.Bool or, for any signed integer, reflect.Int.
+	kind      reflect.Kind // The result of getFlatKind.
 	omitEmpty bool
 	cborKey   []byte
 }
@@ -66,12 +66,8 @@ func newFlatStruct(structType reflect.Type) *flatStruct {
 		if name == "" {
 			name = declared.Name
 		}
-		field := flatField{name, index, declared.Type.Kind(), options == "omitempty", appendString(nil, majorText, name)}
-		if field.kind >= reflect.Int && field.kind <= reflect.Int64 {
-			field.kind = reflect.Int
-		}
-		// A type without a package is predeclared, and so has no methods.
-		isScalar := declared.Type.PkgPath() == "" && (field.kind == reflect.Int || field.kind == reflect.String || field.kind == reflect.Bool)
+		field := flatField{name, index, getFlatKind(declared.Type), options == "omitempty", appendString(nil, majorText, name)}
+		isScalar := field.kind != reflect.Invalid
 		isDuplicate := slices.ContainsFunc(flat.fields, func(other flatField) bool { return other.name == name })
 		_, hasCBORTag := declared.Tag.Lookup("cbor")
 		if !isScalar || isDuplicate || hasCBORTag || !declared.IsExported() || !flatName.MatchString(name) || options != "" && !field.omitEmpty {
@@ -83,10 +79,27 @@ func newFlatStruct(structType reflect.Type) *flatStruct {
 	return flat
 }
 
+// getFlatKind returns reflect.Int for any signed integer, reflect.Uint for any unsigned one, reflect.String or
+// reflect.Bool. It returns reflect.Invalid for a type that the libraries do not encode by its kind alone.
+func getFlatKind(fieldType reflect.Type) reflect.Kind {
+	switch kind := fieldType.Kind(); {
+	case hasMarshalingMethod(fieldType) || !getTraits(fieldType).isPlain:
+		return reflect.Invalid
+	case kind >= reflect.Int && kind <= reflect.Int64:
+		return reflect.Int
+	case kind >= reflect.Uint && kind <= reflect.Uint64:
+		return reflect.Uint
+	case kind == reflect.String || kind == reflect.Bool:
+		return kind
+	}
+	return reflect.Invalid
+}
+
 // hasMarshalingMethod avoids listing methods by reflection, which would make the linker keep all methods.
-func hasMarshalingMethod(structType reflect.Type) bool {
-	switch reflect.New(structType).Interface().(type) {
-	case json.Marshaler, json.Unmarshaler, encoding.TextMarshaler, encoding.TextUnmarshaler, encoding.TextAppender, cbor.Marshaler, cbor.Unmarshaler:
+func hasMarshalingMethod(valueType reflect.Type) bool {
+	switch reflect.New(valueType).Interface().(type) {
+	case json.Marshaler, json.Unmarshaler, encoding.TextMarshaler, encoding.TextUnmarshaler, encoding.TextAppender,
+		encoding.BinaryMarshaler, encoding.BinaryUnmarshaler, cbor.Marshaler, cbor.Unmarshaler:
 		return true
 	}
 	return false
@@ -121,6 +134,8 @@ func (f *flatStruct) encodePayload(source reflect.Value) ([]byte, bool) {
 			body = appendHead(body, majorSimple, infoTrue)
 		case field.kind == reflect.Bool:
 			body = appendHead(body, majorSimple, infoFalse)
+		case field.kind == reflect.Uint:
+			body = appendHead(body, majorUnsigned, value.Uint())
 		case value.Int() < 0:
 			body = appendHead(body, majorNegative, uint64(^value.Int()))
 		default:
@@ -170,6 +185,8 @@ func (f *flatStruct) decodeCBOR(data []byte, target reflect.Value) bool {
 			value.SetString(content)
 		case field.kind == reflect.Bool && next.major == majorSimple && (next.info == infoTrue || next.info == infoFalse):
 			value.SetBool(next.info == infoTrue)
+		case field.kind == reflect.Uint && next.major == majorUnsigned && !value.OverflowUint(next.argument):
+			value.SetUint(next.argument)
 		case field.kind != reflect.Int || next.major > majorNegative || number < 0 || value.OverflowInt(number):
 			return false
 		case next.major == majorNegative:

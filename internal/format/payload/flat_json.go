@@ -51,6 +51,8 @@ func (f *flatStruct) encodeJSON(source reflect.Value) ([]byte, bool) {
 		switch {
 		case field.kind == reflect.Int:
 			data = strconv.AppendInt(data, value.Int(), 10)
+		case field.kind == reflect.Uint:
+			data = strconv.AppendUint(data, value.Uint(), 10)
 		case field.kind == reflect.Bool:
 			data = strconv.AppendBool(data, value.Bool())
 		case isPlainText(value.String()):
@@ -104,7 +106,15 @@ func (f *flatField) cutJSONValue(text string, target reflect.Value) (rest string
 		}
 		return text[end:], ok
 	}
-	// Unlike JSON, ParseInt accepts a plus sign and leading zeros.
+	// Unlike JSON, strconv accepts leading zeros, and ParseInt a plus sign.
+	if f.kind == reflect.Uint {
+		number, err := strconv.ParseUint(literal, 10, 64)
+		ok = err == nil && (literal == "0" || literal[0] > '0') && !target.OverflowUint(number)
+		if ok {
+			target.SetUint(number)
+		}
+		return text[end:], ok
+	}
 	number, err := strconv.ParseInt(literal, 10, 64)
 	ok = err == nil && (literal == "0" || strings.TrimPrefix(literal, "-")[0] > '0') && !target.OverflowInt(number)
 	if ok {

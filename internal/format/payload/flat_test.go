@@ -16,7 +16,14 @@ type flatSample struct {
 	Amount  int64  `json:"amount"`
 	Small   int8   `json:",omitempty"`
 	IsFinal bool
+	Count   uint64
+	Port    uint16 `json:",omitempty"`
+	Delay   time.Duration
 }
+
+type selfMarshalingNumber int
+
+func (selfMarshalingNumber) MarshalBinary() ([]byte, error) { return nil, nil }
 
 type selfMarshaling struct{ Name string }
 
@@ -25,7 +32,8 @@ func (*selfMarshaling) UnmarshalText([]byte) error { return nil }
 func TestOnlyPlainStructsAreFlat(t *testing.T) {
 	for _, value := range []any{
 		selfMarshaling{}, time.Time{}, (*flatSample)(nil), nil, 1,
-		struct{ A time.Duration }{}, struct{ A *int }{}, struct{ a int }{a: 1}, struct{ flatSample }{},
+		struct{ A selfMarshalingNumber }{}, struct{ A json.Number }{}, struct{ A uintptr }{},
+		struct{ A *int }{}, struct{ a int }{a: 1}, struct{ flatSample }{},
 		struct {
 			A int `json:"-"`
 		}{},
@@ -44,7 +52,7 @@ func TestOnlyPlainStructsAreFlat(t *testing.T) {
 			t.Errorf("%T is flat", value)
 		}
 	}
-	sample := flatSample{"a", "b", -300, 5, true}
+	sample := flatSample{"a", "b", -300, 5, true, math.MaxUint64, 80, time.Second}
 	source, flat := findFlatStruct(&sample)
 	encoded, _ := flat.encodePayload(source)
 	encodedCBOR := Split(encoded).CBOR
@@ -61,7 +69,10 @@ func FuzzFlatEncodingEqualsLibrary(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, text string, number int64) {
-		sample := flatSample{text, text[len(text)/2:], number, int8(number), number%2 == 0}
+		sample := flatSample{
+			text, text[len(text)/2:], number, int8(number), number%2 == 0,
+			uint64(number), uint16(number), time.Duration(number),
+		}
 		expected, _ := encodeMode.Marshal(sample)
 		actual, err := Marshal(sample)
 		if (err == nil) != (Validate(expected) == nil) || err == nil && !bytes.Equal(Split(actual).CBOR, expected) {
@@ -78,6 +89,7 @@ func FuzzFlatDecodingEqualsLibrary(f *testing.F) {
 	for _, text := range []string{
 		`{"name":"a","n":"b","amount":-9223372036854775808,"Small":-128,"IsFinal":true}`, `{"Small":128}`, `{"amount":9223372036854775808}`,
 		`{"amount":01}`, `{"amount":+1}`, `{"amount":-}`, `{"amount":1.0}`, `{"amount":1,}`, `{"amount":1}x`, `{"NAME":"a"}`, `{"name":"\n"}`,
+		`{"Count":18446744073709551615,"Port":65535,"Delay":-1}`, `{"Port":65536}`, `{"Count":-1}`, `{"Count":01}`,
 		`{"name":null}`, `{}`, `}`, "\xa2\x61n\x61a\x61n\x61b", "\xa1\x61n\x61\xff", "\xa1\x61n\x78", "\xbf\xff", "\xa0\x00",
 	} {
 		f.Add([]byte(text))
