@@ -1,0 +1,245 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// maxFreeAccounts bounds the memory that a burst leaves behind.
+const maxFreeAccounts = 8192
+
+// accountTable holds the counters and map entries that are in use: those of the present entry, and those that are
+// retained or prepared. Apply reaches the data store only through it.
+//
+// Apply must not read the disk, so it may call getAccount only for an address that
+//   - the entry names, as defined by VisitAddresses, because the replica loads those before Apply;
+//   - has a reservation, because the data store keeps those in memory (HasReservations); or
+//   - is retained or prepared, because this table then has its value.
+//
+// The retained and prepared accounts are replicated state: they are in the state hash and in snapshots.
+type accountTable struct {
+	data      cachedData
+	byAddress map[string]*account
+	// accounts lists the values of byAddress. Its order must not affect a result.
+	accounts []*account
+	// touched lists the accounts that getAccount has returned in this entry.
+	touched, freeList []*account
+	// hash is the sum of the checksums of the accounts, as of the last endEntry.
+	hash              uint64
+	prefetchAddresses [][]byte
+	// The buffers hold the encodings of one counter.
+	previousBuffer, currentBuffer [2 * binary.MaxVarintLen64]byte
+}
+
+// account is a counter or a map entry. For a counter, 0 <= reserved <= amount <= math.MaxInt64 - preparedCredit.
+type account struct {
+	accountValue
+	preparedCredit int64
+	retainCount    int64
+	isTouched      bool
+	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
+	checksum uint64
+	// address points into addressStorage if that is large enough.
+	address        []byte
+	addressStorage [56]byte
+	// stored is what the data store has.
+	stored    accountValue
+	prepared  preparedQueue
+	listIndex int
+}
+
+// accountValue is the part of an account that the data store holds. A counter is stored as the uvarints of amount and
+// reserved, without trailing zeros.
+type accountValue struct {
+	amount, reserved int64
+	// value is that of a map entry. Its bytes are immutable.
+	value []byte
+}
+
+// HasReservations reports whether a stored value is that of a counter with a reserved amount.
+func HasReservations(address, stored []byte) bool {
+	if keyspace.GetKind(address) != keyspace.Counter {
+		return false
+	}
+	_, amountLength := binary.Uvarint(stored)
+	return amountLength < len(stored)
+}
+
+// decodeAccountValue retains none of the memory of stored.
+func decodeAccountValue(address, stored []byte) accountValue {
+	if keyspace.GetKind(address) != keyspace.Counter {
+		return accountValue{value: bytes.Clone(stored)}
+	}
+	amount, amountLength := binary.Uvarint(stored)
+	reserved, _ := binary.Uvarint(stored[max(amountLength, 0):])
+	return accountValue{amount: int64(amount), reserved: int64(reserved)}
+}
+
+// encodeValue returns the stored form, for which a counter uses the empty buffer.
+func (v *accountValue) encodeValue(buffer []byte) []byte {
+	switch {
+	case v.reserved != 0:
+		return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(v.amount)), uint64(v.reserved))
+	case v.amount != 0:
+		return binary.AppendUvarint(buffer, uint64(v.amount))
+	default:
+		return v.value
+	}
+}
+
+// retain keeps the account in memory for a later entry that does not name it, until the matching release.
+func (a *account) retain() { a.retainCount++ }
+
+func (a *account) release() { a.retainCount-- }
+
+func (a *account) isInUse() bool { return a.retainCount > 0 || a.prepared.count > 0 }
+
+func (a *account) isModified() bool {
+	return a.amount != a.stored.amount || a.reserved != a.stored.reserved || !bytes.Equal(a.value, a.stored.value)
+}
+
+// getKey returns the account's key in accountTable.byAddress, which shares memory with the address.
+func (a *account) getKey() string { return unsafe.String(unsafe.SliceData(a.address), len(a.address)) }
+
+// computeChecksum returns an odd number.
+func (a *account) computeChecksum() uint64 {
+	var buffer [40]byte
+	binary.LittleEndian.PutUint64(buffer[0:], uint64(a.amount))
+	binary.LittleEndian.PutUint64(buffer[8:], uint64(a.reserved))
+	binary.LittleEndian.PutUint64(buffer[16:], uint64(a.preparedCredit))
+	binary.LittleEndian.PutUint64(buffer[24:], uint64(a.retainCount))
+	binary.LittleEndian.PutUint64(buffer[32:], a.prepared.hash)
+	seed := xxh3.Hash(buffer[:])
+	if len(a.value) > 0 {
+		seed = xxh3.HashSeed(a.value, seed)
+	}
+	return xxh3.HashSeed(a.address, seed) | 1
+}
+
+// verifyChecksum panics with platform.ErrDamagedMemory if the account has changed since the last endEntry.
+func (a *account) verifyChecksum() {
+	if a.computeChecksum() != a.checksum || a.isModified() {
+		panic(fmt.Errorf("%w: the account at address %q does not match its checksum",
+			platform.ErrDamagedMemory, a.address))
+	}
+}
+
+// attachData sets the data store. With nil, all committed values are absent.
+func (t *accountTable) attachData(data Data) {
+	cached, isCached := data.(cachedData)
+	if !isCached {
+		cached = plainData{data}
+	}
+	t.data = cached
+	if t.byAddress == nil {
+		t.byAddress = map[string]*account{}
+	}
+}
+
+// getAccount returns the account at address for reading and writing. It is valid until endEntry.
+func (t *accountTable) getAccount(address []byte) *account {
+	a := t.findAccount(address)
+	if a == nil {
+		a = t.addAccount(address)
+		a.stored = decodeAccountValue(address, t.data.View(address))
+		a.accountValue = a.stored
+	}
+	if !a.isTouched {
+		a.isTouched = true
+		t.touched = append(t.touched, a)
+	}
+	return a
+}
+
+// findAccount returns an account of this table for reading, or nil.
+func (t *accountTable) findAccount(address []byte) *account {
+	a := t.byAddress[string(address)]
+	if a != nil && !a.isTouched {
+		a.verifyChecksum()
+	}
+	return a
+}
+
+func (t *accountTable) addAccount(address []byte) (a *account) {
+	if count := len(t.freeList); count > 0 {
+		a, t.freeList = t.freeList[count-1], t.freeList[:count-1]
+	} else {
+		a = &account{}
+		a.address = a.addressStorage[:0]
+	}
+	a.address, a.listIndex = append(a.address[:0], address...), len(t.accounts)
+	t.byAddress[a.getKey()], t.accounts = a, append(t.accounts, a)
+	return a
+}
+
+func (t *accountTable) removeAccount(a *account) {
+	delete(t.byAddress, a.getKey())
+	lastIndex := len(t.accounts) - 1
+	last := t.accounts[lastIndex]
+	t.accounts[a.listIndex], last.listIndex = last, a.listIndex
+	t.accounts[lastIndex], t.accounts = nil, t.accounts[:lastIndex]
+	if len(t.freeList) < maxFreeAccounts {
+		a.value, a.stored.value, a.preparedCredit, a.retainCount, a.checksum = nil, nil, 0, 0, 0
+		t.freeList = append(t.freeList, a)
+	}
+}
+
+// endEntry checks, writes and hashes each account that the entry has used, once.
+func (t *accountTable) endEntry() {
+	for _, a := range t.touched {
+		if a.checksum != 0 && a.isModified() {
+			t.addPrefetch(a.address)
+		}
+	}
+	t.prefetch()
+	for _, a := range t.touched {
+		t.assertValid(a)
+		if a.isModified() {
+			t.data.Replace(a.address, a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
+			a.stored = a.accountValue
+		}
+		a.isTouched = false
+		t.hash -= a.checksum
+		if a.isInUse() {
+			a.checksum = a.computeChecksum()
+			t.hash += a.checksum
+		} else {
+			t.removeAccount(a)
+		}
+	}
+	clear(t.touched)
+	t.touched = t.touched[:0]
+}
+
+// assertValid panics if the account violates its invariants. After a failed read of the data store that is no defect:
+// the values are arbitrary, and the replica discards its state.
+func (t *accountTable) assertValid(a *account) {
+	isValid := 0 <= a.reserved && a.reserved <= a.amount && a.retainCount >= 0 &&
+		0 <= a.preparedCredit && a.preparedCredit <= math.MaxInt64-a.amount && (a.preparedCredit == 0 || a.isInUse())
+	if !isValid && t.data.Err() == nil {
+		panic(fmt.Sprintf("engine: %s has amount=%d, reserved=%d, prepared_credit=%d and retain_count=%d",
+			describeAddress(a.address), a.amount, a.reserved, a.preparedCredit, a.retainCount))
+	}
+}
+
+// addPrefetch announces a call of getAccount soon after the next prefetch.
+func (t *accountTable) addPrefetch(address []byte) {
+	t.prefetchAddresses = append(t.prefetchAddresses, address)
+}
+
+// prefetch loads the stored values of the announced addresses into the processor's cache.
+func (t *accountTable) prefetch() {
+	if len(t.prefetchAddresses) > 0 {
+		t.data.Prefetch(t.prefetchAddresses)
+		clear(t.prefetchAddresses)
+		t.prefetchAddresses = t.prefetchAddresses[:0]
+	}
+}

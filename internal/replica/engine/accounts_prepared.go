@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// maxIdlePreparedCapacity bounds the memory that an empty preparedQueue keeps.
+const maxIdlePreparedCapacity = 16
+
+// preparedQueue lists the transactions that are prepared on one account, by ascending timestamp. They end in nearly
+// that order, so a removal only marks its item, and the marked ones are dropped once they are the majority.
+type preparedQueue struct {
+	items []preparedItem
+	// firstIndex is that of the first item that is not removed, and count the number of such items.
+	firstIndex, count int
+	// hash is the sum of the hashes of the items.
+	hash uint64
+}
+
+type preparedItem struct {
+	timestamp   int64
+	transaction uint64
+	// hash is zero in a removed item.
+	hash uint64
+}
+
+func (item *preparedItem) computeHash() uint64 {
+	var buffer [16]byte
+	binary.LittleEndian.PutUint64(buffer[0:], uint64(item.timestamp))
+	binary.LittleEndian.PutUint64(buffer[8:], item.transaction)
+	return xxh3.Hash(buffer[:]) | 1
+}
+
+func (item preparedItem) isRemoved() bool { return item.hash == 0 }
+
+// addPrepared records the prepare of a transaction reference at timestamp, which is the highest so far. A repeated
+// call has no effect.
+func (a *account) addPrepared(timestamp int64, transaction uint64) {
+	q := &a.prepared
+	if q.count > 0 {
+		last := q.items[len(q.items)-1]
+		if last.timestamp == timestamp && last.transaction == transaction && !last.isRemoved() {
+			return
+		} else if last.timestamp >= timestamp {
+			panic(fmt.Sprintf("engine: a prepare on %s at %d follows one at %d",
+				describeAddress(a.address), timestamp, last.timestamp))
+		}
+	}
+	item := preparedItem{timestamp: timestamp, transaction: transaction}
+	item.hash = item.computeHash()
+	q.items = append(q.items, item)
+	q.count++
+	q.hash += item.hash
+}
+
+// removePrepared removes the prepare at timestamp, if there is one.
+func (a *account) removePrepared(timestamp int64) {
+	q := &a.prepared
+	remaining := q.items[q.firstIndex:]
+	index, exists := slices.BinarySearchFunc(remaining, timestamp, func(item preparedItem, timestamp int64) int {
+		return cmp.Compare(item.timestamp, timestamp)
+	})
+	if !exists || remaining[index].isRemoved() {
+		return
+	}
+	q.count--
+	q.hash -= remaining[index].hash
+	remaining[index].hash = 0
+	switch {
+	case q.count == 0 && cap(q.items) > maxIdlePreparedCapacity:
+		q.items, q.firstIndex = nil, 0
+	case 2*q.count < len(q.items):
+		q.items, q.firstIndex = slices.DeleteFunc(q.items, preparedItem.isRemoved), 0
+	default:
+		for q.items[q.firstIndex].isRemoved() {
+			q.firstIndex++
+		}
+	}
+}
+
+// findPrepared returns the reference of the earliest prepared transaction, if it is at or below timestamp.
+func (a *account) findPrepared(timestamp int64) (transaction uint64, exists bool) {
+	if a.prepared.count == 0 {
+		return 0, false
+	}
+	first := &a.prepared.items[a.prepared.firstIndex]
+	a.verifyPrepared(first)
+	return first.transaction, first.timestamp <= timestamp
+}
+
+func (a *account) verifyPrepared(item *preparedItem) {
+	if item.hash != item.computeHash() {
+		panic(fmt.Errorf("%w: a prepare on the account at address %q does not match its checksum",
+			platform.ErrDamagedMemory, a.address))
+	}
+}
+
+// findPrepared is account.findPrepared for any address. It does not use the data store.
+func (t *accountTable) findPrepared(address []byte, timestamp int64) (transaction uint64, exists bool) {
+	if a := t.findAccount(address); a != nil {
+		return a.findPrepared(timestamp)
+	}
+	return 0, false
+}
+
+// findAnyPrepared is findPrepared for all addresses. Which transaction it returns must not affect replicated state.
+func (t *accountTable) findAnyPrepared(timestamp int64) (transaction uint64, exists bool) {
+	for _, a := range t.accounts {
+		if transaction, exists := a.findPrepared(timestamp); exists {
+			return transaction, true
+		}
+	}
+	return 0, false
+}
