@@ -49,6 +49,7 @@ type cluster struct {
 	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
 	executeStep func(*Transaction) []byte
+	applyEntry  func(state *State, encoded []byte) *Result
 }
 
 func newCluster(t testing.TB, groupCount int) *cluster {
@@ -57,6 +58,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
+	c.applyEntry = applyEncoded
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
@@ -145,7 +147,7 @@ func (c *cluster) applyNext(group int) {
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
 	entry.FormatVersion = max(entry.FormatVersion, c.formatVersion)
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
-	result := applyEncoded(c.states[group], c.logs[group][len(c.logs[group])-1])
+	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
 		next.Steps = append(next.Steps, &enginepb.Step{
 			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.executeStep(t),
