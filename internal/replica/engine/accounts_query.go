@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // These methods are called between entries.
+
+// getLiveByteCount estimates the memory of the accounts in use.
+func (t *accountTable) getLiveByteCount() int { return len(t.accounts) * int(unsafe.Sizeof(account{})) }
 
 // getValue returns the committed value of a counter or map entry, without the reserved amount, or nil.
 func (t *accountTable) getValue(address []byte) []byte {

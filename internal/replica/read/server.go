@@ -55,6 +55,8 @@ type ServerConfig struct {
 	AwaitConfirmation func(done func(isConfirmed bool))
 	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
 	ReserveEntry func(byteCount int) *enginepb.Entry
+	// RaiseClock has a later log entry raise the group's clock to at least timestamp.
+	RaiseClock func(timestamp int64)
 }
 
 // Server serves a group's part of snapshot reads and exports, on its leader and for one term.
@@ -164,7 +166,9 @@ func (s *Server) beginCompletion(session *readSession, timestamp int64) {
 		s.failSession(session, "the read session is later than the read's timestamp")
 		return
 	}
-	if timestamp > s.config.State.GetClock() {
+	if timestamp > s.config.State.GetClock() && s.config.RaiseClock != nil {
+		s.config.RaiseClock(timestamp)
+	} else if timestamp > s.config.State.GetClock() {
 		entry := s.config.ReserveEntry(0)
 		entry.MinimumClock = max(entry.MinimumClock, timestamp)
 	}
