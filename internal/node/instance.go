@@ -22,6 +22,7 @@ import (
 const restartDelay = 500 * time.Millisecond
 
 type instance struct {
+	// loop is the state stage, and leads to the others.
 	loop    *eventloop.Loop
 	replica *replica.Replica
 }
@@ -62,17 +63,20 @@ func (n *node) runInstance(ctx context.Context) error {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
 		}
 	})
-	workers := workerpool.New(workerpool.Config{Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart})
+	workers, schedulingWorkers := n.newWorkerPool(loop), n.newWorkerPool(loop.GetStage(platform.StageScheduling))
 	defer workers.Close()
+	defer schedulingWorkers.Close()
 
-	n.transport.Reset()
+	stages := n.connectStages(loop)
 	opened, err := replica.Open(replica.Config{
 		ClusterID: config.Topology.ClusterID, Self: config.Self, GroupCount: len(config.Topology.Groups),
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
 		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
 		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
-		Loop: loop, Network: n.transport, FlushNetwork: n.transport.Flush, Executor: workers, Fetcher: n.metrics.MeasureFetcher(fetcher), Logger: config.Logger,
-		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory, Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
+		Stages: stages, Loop: loop, Network: loop, FlushNetwork: loop.FlushOutput, Logger: config.Logger,
+		Executor: workers, SchedulingExecutor: schedulingWorkers, Fetcher: n.metrics.MeasureFetcher(fetcher),
+		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,
+		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
 		Statistics: n.metrics.Statistics, MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
 	})
 	if err != nil {
@@ -81,14 +85,25 @@ func (n *node) runInstance(ctx context.Context) error {
 	running := &instance{loop, opened}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)
-	err = loop.Run(ctx, func() {
-		opened.Flush()
-		if !loop.IsStopped() {
-			n.transport.Flush()
-		}
-	})
+	err = loop.Run(ctx, opened.Flush)
 	n.instance.Store(nil)
 	return errors.Join(err, opened.Close())
+}
+
+func (n *node) newWorkerPool(stage *eventloop.Loop) *workerpool.Pool {
+	return workerpool.New(workerpool.Config{
+		Post: stage.Post, Logger: n.config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart,
+	})
+}
+
+// connectStages gives the transport to the stages of loop, which replace those of the previous instance.
+func (n *node) connectStages(loop *eventloop.Loop) (stages platform.Stages) {
+	n.transport.Reset()
+	for id := range platform.StageCount {
+		loop.GetStage(id).SetNetwork(n.transport.NewSender())
+		stages[id] = loop.GetStage(id)
+	}
+	return stages
 }
 
 func (n *node) deliverMessage(from platform.NodeID, channel platform.Channel, payload []byte, release func()) {
@@ -97,7 +112,7 @@ func (n *node) deliverMessage(from platform.NodeID, channel platform.Channel, pa
 		release()
 		return
 	}
-	current.loop.Post(func() {
+	current.loop.GetStage(channel.GetStage()).Dispatch(func() {
 		current.replica.Receive(from, channel, payload)
 		release()
 	})

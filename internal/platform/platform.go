@@ -44,8 +44,14 @@ const (
 	QueueLookup                   // History look-ups that writes wait for.
 	QueueQuery                    // Other reads of history.
 	QueueMaintenance              // Backfill, retention, scrubbing and file deletion.
-	QueueCount
+	QueueRead                     // Reads of committed data for clients.
+	QueueLoad                     // The first of the queues that read the committed data for which Apply waits.
+
+	QueueCount = QueueLoad + LoadQueueCount
 )
+
+// LoadQueueCount is the number of queues from QueueLoad on.
+const LoadQueueCount = 4
 
 // Loop runs callbacks one at a time. Its methods may be called only from those callbacks.
 type Loop interface {

@@ -29,33 +29,33 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	for group := 1; group < len(cluster.Groups); group++ {
-		transport, loop := startLoopNode(&cluster, platform.NodeID{Group: group}, func(transport *Transport, from platform.NodeID, payload []byte) {
-			transport.Send(from, platform.ChannelReplica, payload)
+		sender, loop := startLoopNode(&cluster, platform.NodeID{Group: group}, func(sender *Sender, from platform.NodeID, payload []byte) {
+			sender.Send(from, platform.ChannelReplica, payload)
 		})
-		go loop.Run(context.Background(), transport.Flush)
+		go loop.Run(context.Background(), sender.Flush)
 	}
 	fmt.Println("listening")
 	select {}
 }
 
 // startLoopNode wires a transport to an event loop as a node does.
-func startLoopNode(cluster *topology.Topology, id platform.NodeID, receive func(*Transport, platform.NodeID, []byte)) (*Transport, *eventloop.Loop) {
+func startLoopNode(cluster *topology.Topology, id platform.NodeID, receive func(*Sender, platform.NodeID, []byte)) (*Sender, *eventloop.Loop) {
 	listener, err := net.Listen("tcp", cluster.GetNode(id).Peer)
 	if err != nil {
 		panic(err)
 	}
 	loop := eventloop.New()
-	var transport *Transport
-	transport = New(Config{
+	var sender *Sender
+	sender = New(Config{
 		Self: id, Topology: cluster, Listener: listener,
 		Deliver: func(from platform.NodeID, _ platform.Channel, payload []byte, release func()) {
 			loop.Post(func() {
-				receive(transport, from, payload)
+				receive(sender, from, payload)
 				release()
 			})
 		},
-	})
-	return transport, loop
+	}).NewSender()
+	return sender, loop
 }
 
 // BenchmarkFanOut sends one small message to each peer, waits for all replies and then for a
@@ -68,7 +68,7 @@ func BenchmarkFanOut(b *testing.B) {
 			testkit.RequireNoError(b, err)
 			testkit.StartHelperProcess(b, echoVariable+"="+string(encodedCluster))
 			var (
-				sender         *Transport
+				sender         *Sender
 				loop           *eventloop.Loop
 				replyCount     int
 				roundStartTime time.Time
@@ -83,7 +83,7 @@ func BenchmarkFanOut(b *testing.B) {
 					sender.Send(platform.NodeID{Group: group}, platform.ChannelReplica, payload)
 				}
 			}
-			sender, loop = startLoopNode(cluster, firstID, func(*Transport, platform.NodeID, []byte) {
+			sender, loop = startLoopNode(cluster, firstID, func(*Sender, platform.NodeID, []byte) {
 				replyCount++
 				if replyCount%peerCount != 0 {
 					return
@@ -98,7 +98,7 @@ func BenchmarkFanOut(b *testing.B) {
 				}
 				loop.After(time.Millisecond, startRound)
 			})
-			defer sender.Close()
+			defer sender.transport.Close()
 			loop.Post(startRound)
 			testkit.RequireNoError(b, loop.Run(context.Background(), func() {
 				startTime := time.Now()

@@ -52,6 +52,7 @@ type delivery struct {
 
 type testNode struct {
 	*Transport
+	*Sender
 	deliveries chan delivery
 
 	logMutex sync.Mutex
@@ -70,6 +71,7 @@ func startNodeOnListener(t testing.TB, cluster *topology.Topology, id platform.N
 			node.deliveries <- delivery{from, message{channel, payload}, release}
 		},
 	})
+	node.Sender = node.NewSender()
 	t.Cleanup(func() { testkit.RequireNoError(t, node.Close()) })
 	return node
 }

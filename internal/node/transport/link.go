@@ -22,8 +22,6 @@ type link struct {
 	peer      platform.NodeID
 	isBulk    bool
 	window    receiveWindow
-	// unflushed belongs to the goroutine that calls Send.
-	unflushed []message
 
 	mutex sync.Mutex
 	// There are two connections if both nodes dialed at once, or if the peer has abandoned the dialed
@@ -47,19 +45,19 @@ func getAccountedBytes(messages ...message) (byteCount int) {
 	return byteCount
 }
 
-// flushMessages writes or queues the unflushed messages.
-func (l *link) flushMessages(mayWriteDirectly bool) {
+// flushMessages writes or queues messages. It writes them itself only if they fit in directBuffer.
+func (l *link) flushMessages(messages []message, directBuffer []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return
 	}
 	current := l.getConnectionLocked()
-	if mayWriteDirectly && !l.isWriting && current != nil && current.raw != nil && getAccountedBytes(l.unflushed...) <= maxDirectWriteBytes {
-		l.writeDirectlyLocked(current)
+	if !l.isWriting && current != nil && current.raw != nil && getAccountedBytes(messages...) <= cap(directBuffer) {
+		l.writeDirectlyLocked(current, messages, directBuffer)
 		return
 	}
-	for _, m := range l.unflushed {
+	for _, m := range messages {
 		if l.queuedBytes >= maxQueuedBytes {
 			break
 		}
@@ -69,12 +67,10 @@ func (l *link) flushMessages(mayWriteDirectly bool) {
 	l.processQueueLocked()
 }
 
-func (l *link) writeDirectlyLocked(current *connection) {
-	buffer := l.transport.directBuffer[:0]
-	for _, m := range l.unflushed {
+func (l *link) writeDirectlyLocked(current *connection, messages []message, buffer []byte) {
+	for _, m := range messages {
 		buffer = append(appendFrameHeader(buffer, m), m.payload...)
 	}
-	l.transport.directBuffer = buffer
 	if writtenBytes := current.writeWithoutBlocking(buffer); writtenBytes < len(buffer) {
 		remainder := slices.Clone(buffer[writtenBytes:])
 		l.isWriting = true

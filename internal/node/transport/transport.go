@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -63,21 +62,17 @@ type Config struct {
 	Deliver func(from platform.NodeID, channel platform.Channel, payload []byte, release func())
 }
 
-// Transport carries the messages of one node. Send, Flush and Reset must be called by one goroutine at
-// a time, normally the loop's. The other methods are safe for concurrent use.
+// Transport carries the messages of one node, which each loop sends through its own Sender. It is safe for
+// concurrent use.
 type Transport struct {
 	config Config
-	// links is indexed as in getLink.
+	// links is indexed by getLinkIndex.
 	links []link
 	// addresses starts as config.Topology.
 	addresses atomic.Pointer[topology.Topology]
 	// blockedSlotMask has bit N set if slot N of the own group is blocked.
 	blockedSlotMask atomic.Uint32
 	conflicts       conflictList
-
-	// unflushedLinks are the links with unflushed messages.
-	unflushedLinks []*link
-	directBuffer   []byte
 
 	// ctx ends at Close, which closes every connection.
 	ctx        context.Context
@@ -87,8 +82,6 @@ type Transport struct {
 	warningMutex    sync.Mutex
 	lastWarningTime time.Time
 }
-
-var _ platform.Network = (*Transport)(nil)
 
 // New starts accepting connections. It dials a peer only when there is a message for it.
 func New(config Config) *Transport {
@@ -110,45 +103,9 @@ func New(config Config) *Transport {
 	return t
 }
 
-// Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
-// unreachable, or if 32 MiB are already waiting for it.
-func (t *Transport) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
-	if len(payload) > platform.MaxMessageBytes || channel >= platform.ChannelCount {
-		panic(fmt.Sprintf("message to %v on channel %d has %d bytes; the limits are channel %d and %d bytes",
-			to, channel, len(payload), platform.ChannelCount-1, platform.MaxMessageBytes))
-	}
-	if t.isBlocked(to) {
-		return
-	}
-	link := t.getLink(to, channel.IsBulk())
-	if len(link.unflushed) == 0 {
-		t.unflushedLinks = append(t.unflushedLinks, link)
-	}
-	link.unflushed = append(link.unflushed, message{channel: channel, payload: payload})
-}
-
-// Flush passes the messages since the last call to the network, with one write per peer. It never blocks.
-func (t *Transport) Flush() {
-	mayWriteDirectly := len(t.unflushedLinks) <= maxDirectWriteCount
-	for _, link := range t.unflushedLinks {
-		link.flushMessages(mayWriteDirectly)
-	}
-	t.discardUnflushed()
-}
-
-func (t *Transport) discardUnflushed() {
-	for _, link := range t.unflushedLinks {
-		clear(link.unflushed)
-		link.unflushed = link.unflushed[:0]
-	}
-	t.unflushedLinks = t.unflushedLinks[:0]
-}
-
-// Reset prepares the transport for a new replica instance. It discards unflushed messages and treats
-// all delivered messages as released, because a loop that has stopped drops its callbacks. Call it
-// after Deliver has stopped posting to the old loop.
+// Reset prepares the transport for a new replica instance. It treats all delivered messages as released, because a
+// loop that has stopped drops its callbacks. Call it after Deliver has stopped posting to the old loops.
 func (t *Transport) Reset() {
-	t.discardUnflushed()
 	for index := range t.links {
 		t.links[index].window.startGeneration()
 	}
@@ -185,11 +142,15 @@ func (t *Transport) isBlocked(peer platform.NodeID) bool {
 }
 
 func (t *Transport) getLink(peer platform.NodeID, isBulk bool) *link {
+	return &t.links[getLinkIndex(peer, isBulk)]
+}
+
+func getLinkIndex(peer platform.NodeID, isBulk bool) int {
 	index := 2 * (peer.Group*platform.GroupSize + peer.Slot)
 	if isBulk {
 		index++
 	}
-	return &t.links[index]
+	return index
 }
 
 // logWarning logs at most once per warningInterval, because a misconfigured peer redials constantly.

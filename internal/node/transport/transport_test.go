@@ -164,6 +164,7 @@ func TestResetDiscardsUnflushedMessages(t *testing.T) {
 	sender, receiver := startNode(t, cluster, firstID, nil), startNode(t, cluster, secondID, nil)
 	sender.Send(secondID, platform.ChannelReplica, []byte("old"))
 	sender.Reset()
+	sender.Sender = sender.NewSender()
 	sender.sendText(secondID, "new")
 	receiver.expectText(t, firstID, "new")
 }

@@ -2,41 +2,31 @@ package eventloop
 
 import "sync"
 
-// mailbox passes items from any goroutine to one consumer, in batches. It does not limit its length:
+// mailbox passes items from any goroutine to the one that has acquired it, in batches. It does not limit its length:
 // each producer limits the items that it has outstanding.
+//
+// Invariant: a mailbox with items is acquired.
 type mailbox[Item any] struct {
-	// signal is sent to when items becomes non-empty, so a batch costs one wake-up at most.
-	signal chan struct{}
 	// batch belongs to the consumer. Its array is reused for the batch after the next.
 	batch []Item
 
-	mutex    sync.Mutex
-	items    []Item
-	isClosed bool
+	mutex      sync.Mutex
+	items      []Item
+	isAcquired bool
+	isClosed   bool
 }
 
-func newMailbox[Item any]() *mailbox[Item] { return &mailbox[Item]{signal: make(chan struct{}, 1)} }
-
-// putItem appends item, or drops it if the mailbox is closed.
-func (m *mailbox[Item]) putItem(item Item) {
+// putItems appends items, or drops them if the mailbox is closed. If it returns true, the caller has acquired the
+// mailbox, and must consume it or pass that duty on.
+func (m *mailbox[Item]) putItems(items ...Item) (hasAcquired bool) {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.isClosed {
-		m.mutex.Unlock()
-		return
+		return false
 	}
-	m.items = append(m.items, item)
-	isFirst := len(m.items) == 1
-	m.mutex.Unlock()
-	if isFirst {
-		m.wakeConsumer()
-	}
-}
-
-func (m *mailbox[Item]) wakeConsumer() {
-	select {
-	case m.signal <- struct{}{}:
-	default:
-	}
+	m.items = append(m.items, items...)
+	hasAcquired, m.isAcquired = !m.isAcquired, true
+	return hasAcquired
 }
 
 // takeItems returns all items, without waiting. The result is valid until the next call.
@@ -48,10 +38,23 @@ func (m *mailbox[Item]) takeItems() []Item {
 	return m.batch
 }
 
-// closeQueue drops all items and wakes the consumer.
+func (m *mailbox[Item]) hasWork() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.items) > 0
+}
+
+// releaseIfIdle gives up the acquired mailbox and returns true, unless it has items.
+func (m *mailbox[Item]) releaseIfIdle() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isAcquired = len(m.items) > 0
+	return !m.isAcquired
+}
+
+// closeQueue drops all present and later items.
 func (m *mailbox[Item]) closeQueue() {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.items, m.isClosed = nil, true
-	m.mutex.Unlock()
-	m.wakeConsumer()
 }

@@ -8,14 +8,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// Process is the code that a machine runs. Its methods are called on its loop.
+// Process is the code that a machine runs.
 type Process interface {
+	// Receive is called on the stage of channel.
 	Receive(from platform.NodeID, channel platform.Channel, payload []byte)
-	// Flush is called after each event or batch of events.
+	// Flush is called after each event or batch of events of the state stage.
 	Flush()
 }
 
-// Factory opens a process. It runs on the new loop, and must call Machine.GetFileSystem and
+// Factory opens a process. It runs on the new state stage, and must call Machine.GetFileSystem and
 // Machine.GetMarkerFileSystem each time, because those of an earlier process no longer work.
 type Factory func(loop platform.Loop, network platform.Network) (Process, error)
 
@@ -93,11 +94,13 @@ func (m *Machine) Start(factory Factory) error {
 	m.factory = factory
 	m.lifecycleCount++
 	m.startCount++
-	p := &process{machine: m, world: m.world, startTime: m.world.now, random: newRandom(m.world.random.Uint64())}
+	p := newProcess(m)
 	m.process = p
 	var err error
-	p.handleEvent(func() {
-		p.handler, err = factory(p, p)
+	state := p.stages[platform.StageState]
+	state.SetFlush(func() { p.handler.Flush() })
+	state.handleEvent(func() {
+		p.handler, err = factory(state, state)
 		if err == nil && m.process != p {
 			err = ErrCrashed
 		}
@@ -173,21 +176,44 @@ func (m *Machine) SetDiskStalled(isStalled bool) {
 	}
 }
 
-// Post runs callback on the loop of the current process once delay has passed. The callback is dropped
-// if there is no process or if that process ends first.
-func (m *Machine) Post(delay time.Duration, callback func()) {
+// GetStages returns the stages of the running process. A Factory may call it.
+func (m *Machine) GetStages() (stages platform.Stages) {
+	for id, running := range m.process.stages {
+		stages[id] = running
+	}
+	return stages
+}
+
+// StallStage makes one stage of the current process handle no event for duration, as if a callback took that long.
+func (m *Machine) StallStage(id platform.StageID, duration time.Duration) {
 	if m.process != nil {
-		m.process.After(delay, callback)
+		m.process.stages[id].stallFor(duration)
 	}
 }
 
-// Call runs callback on the loop at once and returns true, unless the process is missing or paused.
-// It must not be called from that loop.
-func (m *Machine) Call(callback func()) bool {
-	if m.process == nil || m.process.isPaused {
+// Post is PostOn for the state stage.
+func (m *Machine) Post(delay time.Duration, callback func()) {
+	m.PostOn(platform.StageState, delay, callback)
+}
+
+// PostOn runs callback on a stage of the current process once delay has passed. The callback is dropped
+// if there is no process or if that process ends first.
+func (m *Machine) PostOn(id platform.StageID, delay time.Duration, callback func()) {
+	if m.process != nil {
+		m.process.stages[id].After(delay, callback)
+	}
+}
+
+// Call is CallOn for the state stage.
+func (m *Machine) Call(callback func()) bool { return m.CallOn(platform.StageState, callback) }
+
+// CallOn runs callback on a stage at once and returns true, unless the process is missing or paused, or the stage is
+// stalled. It must not be called from that stage.
+func (m *Machine) CallOn(id platform.StageID, callback func()) bool {
+	if m.process == nil || m.process.isPaused || m.process.stages[id].isStalled() {
 		return false
 	}
-	m.process.handleEvent(callback)
+	m.process.stages[id].handleEvent(callback)
 	return true
 }
 

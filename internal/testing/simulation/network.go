@@ -164,7 +164,9 @@ func (m *Machine) getLink(destination *Machine) *link {
 func (m *Machine) receiveMessage(message Message) {
 	if p := m.process; p != nil {
 		p.dispatchCallback(func() {
-			p.handleEvent(func() { p.handler.Receive(message.From, message.Channel, bytes.Clone(message.Payload)) })
+			p.stages[message.Channel.GetStage()].deliverEvent(func() {
+				p.handler.Receive(message.From, message.Channel, bytes.Clone(message.Payload))
+			})
 		})
 	}
 }

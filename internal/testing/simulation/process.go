@@ -7,20 +7,20 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// process is one run of a Factory. It implements platform.Loop and platform.Network.
+// process is one run of a Factory.
 type process struct {
 	machine   *Machine
 	world     *World
 	handler   Process
 	random    *rand.Rand
 	startTime time.Duration
+	stages    [platform.StageCount]*stage
 	queues    [platform.QueueCount]jobQueue
 
 	// isStopped is set by a crash and by Restart. From then on nothing runs and nothing is sent.
-	isStopped        bool
-	isPaused         bool
-	isFlushScheduled bool
-	pausedCallbacks  []func()
+	isStopped       bool
+	isPaused        bool
+	pausedCallbacks []func()
 }
 
 // jobQueue holds the jobs and completions of one platform.Queue. An event takes whichever is first in
@@ -31,31 +31,26 @@ type jobQueue struct {
 	isJobScheduled bool
 }
 
-func (p *process) Now() time.Duration  { return p.world.now - p.startTime }
-func (p *process) WallTime() time.Time { return p.machine.GetWallTime() }
-func (p *process) Random() *rand.Rand  { return p.random }
-
-func (p *process) After(delay time.Duration, callback func()) {
-	p.scheduleCallback(max(delay, 0), func() { p.handleEvent(callback) })
+func newProcess(machine *Machine) *process {
+	world := machine.world
+	p := &process{machine: machine, world: world, startTime: world.now, random: newRandom(world.random.Uint64())}
+	for id := range p.stages {
+		p.stages[id] = &stage{process: p, world: world}
+	}
+	return p
 }
 
-func (p *process) Submit(queue platform.Queue, job func() func()) {
+func (p *process) submitJob(queue platform.Queue, job func() func()) {
 	q := &p.queues[queue]
 	q.jobs = append(q.jobs, job)
 	p.scheduleJob(q)
 }
 
-func (p *process) Restart(cause error) {
+func (p *process) requestRestart(cause error) {
 	if !p.isStopped {
 		p.isStopped = true
 		p.machine.lastError = cause
 		p.world.After(0, p.restartIfRequested) // In case a test calls this outside of an event.
-	}
-}
-
-func (p *process) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
-	if !p.isStopped {
-		p.world.sendMessage(p.machine, Message{From: p.machine.id, To: to, Channel: channel, Payload: payload})
 	}
 }
 
@@ -82,28 +77,6 @@ func (p *process) resumeCallbacks() {
 	p.pausedCallbacks = nil
 }
 
-// handleEvent runs callback on the loop, and calls Flush either at once or after a delay.
-func (p *process) handleEvent(callback func()) {
-	defer platform.RestartOnDamagedMemory(p)
-	callback()
-	if !p.isStopped && !p.isFlushScheduled {
-		p.isFlushScheduled = true
-		if p.isPaused || p.world.drawChance(0.5) {
-			p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxFlushDelay), p.flushHandler)
-		} else {
-			p.flushHandler()
-		}
-	}
-	p.restartIfRequested()
-}
-
-func (p *process) flushHandler() {
-	defer platform.RestartOnDamagedMemory(p)
-	p.isFlushScheduled = false
-	p.handler.Flush()
-	p.restartIfRequested()
-}
-
 func (p *process) restartIfRequested() {
 	if p.isStopped && p.machine.process == p {
 		p.machine.scheduleRestart()
@@ -115,11 +88,7 @@ func (p *process) scheduleJob(q *jobQueue) {
 		return
 	}
 	q.isJobScheduled = true
-	limit := p.world.timing.MaxJobDelay
-	if p.world.drawChance(1.0 / 64) {
-		limit *= 16
-	}
-	p.scheduleCallback(p.machine.diskDelay+p.world.drawDelay(limit), func() { p.runJob(q) })
+	p.scheduleCallback(p.machine.diskDelay+p.world.drawSkewedDelay(p.world.timing.MaxJobDelay), func() { p.runJob(q) })
 }
 
 func (p *process) runJob(q *jobQueue) {
@@ -129,7 +98,7 @@ func (p *process) runJob(q *jobQueue) {
 	}
 	if completion := popFirst(&q.jobs)(); completion != nil {
 		q.completions = append(q.completions, completion)
-		p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { p.handleEvent(popFirst(&q.completions)) })
+		p.scheduleCallback(p.world.drawDelay(p.world.timing.MaxCompletionDelay), func() { popFirst(&q.completions)() })
 	}
 	p.scheduleJob(q)
 }

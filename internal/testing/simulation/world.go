@@ -17,7 +17,9 @@ type Timing struct {
 	MaxJobDelay time.Duration
 	// MaxCompletionDelay is the time between a job and its completion.
 	MaxCompletionDelay time.Duration
-	// MaxFlushDelay is the time for which a process may handle further events before Flush.
+	// MaxPostDelay is the time between Stage.PostTo and its callback. One post in 64 takes up to 16 times as long.
+	MaxPostDelay time.Duration
+	// MaxFlushDelay is the time for which a stage may handle further events before Flush.
 	MaxFlushDelay time.Duration
 	// MaxRestartDelay is the time between Loop.Restart and the new process.
 	MaxRestartDelay time.Duration
@@ -27,6 +29,7 @@ type Timing struct {
 var DefaultTiming = Timing{
 	MaxJobDelay:        time.Millisecond,
 	MaxCompletionDelay: 200 * time.Microsecond,
+	MaxPostDelay:       100 * time.Microsecond,
 	MaxFlushDelay:      200 * time.Microsecond,
 	MaxRestartDelay:    50 * time.Millisecond,
 }
@@ -39,6 +42,7 @@ type World struct {
 	eventCount uint64
 	digest     digest
 	timing     Timing
+	isInJob    bool
 	// random makes the simulator's own decisions. Tests draw from callerRandom.
 	random       *rand.Rand
 	callerRandom *rand.Rand
@@ -103,6 +107,9 @@ func (w *World) RunUntil(condition func() bool, timeout time.Duration) bool {
 	return true
 }
 
+// IsInJob reports whether the caller runs in a background job, as opposed to a loop's callback.
+func (w *World) IsInJob() bool { return w.isInJob }
+
 // GetEventCount returns the number of events that have run.
 func (w *World) GetEventCount() uint64 { return w.eventCount }
 
@@ -112,6 +119,14 @@ func (w *World) GetDigest() uint64 { return uint64(w.digest) }
 // drawDelay returns a uniform duration in (0, limit].
 func (w *World) drawDelay(limit time.Duration) time.Duration {
 	return 1 + time.Duration(w.random.Int64N(int64(max(limit, 1))))
+}
+
+// drawSkewedDelay is drawDelay with 16 times the limit in one call of 64.
+func (w *World) drawSkewedDelay(limit time.Duration) time.Duration {
+	if w.drawChance(1.0 / 64) {
+		limit *= 16
+	}
+	return w.drawDelay(limit)
 }
 
 func (w *World) drawChance(probability float64) bool {

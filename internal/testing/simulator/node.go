@@ -65,10 +65,16 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 	n.state, n.data, n.history, n.clock.hasAppliedRecentEntry = nil, nil, nil, false
 	n.endAlteration()
 	fileSystem := n.trackLogFiles(n.GetFileSystem())
+	stages := n.GetStages()
+	for id, stage := range stages {
+		stages[id] = observedStage{stage, n}
+	}
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
-		Loop: observedLoop{loop, n}, Network: network, Executor: newExecutor(n, loop, fileSystem), Fetcher: fetcher{n, loop},
-		Logger: slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
+		Stages: stages, Loop: stages[platform.StageState], Network: network, Fetcher: fetcher{n, loop},
+		Executor:           newExecutor(n, loop, fileSystem),
+		SchedulingExecutor: newExecutor(n, stages[platform.StageScheduling], fileSystem),
+		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,
@@ -133,16 +139,16 @@ func (n *Node) superviseProcess() {
 	n.noticeRecovery()
 }
 
-// observedLoop reports why a replica restarts itself.
-type observedLoop struct {
-	platform.Loop
+// observedStage reports why a replica restarts itself.
+type observedStage struct {
+	platform.Stage
 	node *Node
 }
 
-func (l observedLoop) Restart(cause error) {
-	l.node.cluster.logEvent("replica restarts itself", "node", l.node.ID, "cause", cause)
-	l.node.checkStopCause(cause)
-	l.Loop.Restart(cause)
+func (s observedStage) Restart(cause error) {
+	s.node.cluster.logEvent("replica restarts itself", "node", s.node.ID, "cause", cause)
+	s.node.checkStopCause(cause)
+	s.Stage.Restart(cause)
 }
 
 // observer implements replica.Observer.

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Sender implements platform.Network for one loop. It collects messages, so that each peer gets one write per batch.
+type Sender struct {
+	transport *Transport
+	// unflushedMessages is indexed like Transport.links, and unflushedIndexes lists its elements that are not empty.
+	unflushedMessages [][]message
+	unflushedIndexes  []int
+	directBuffer      []byte
+}
+
+var _ platform.Network = (*Sender)(nil)
+
+// NewSender returns a Sender, which is not safe for concurrent use. Different ones may be used concurrently.
+func (t *Transport) NewSender() *Sender {
+	return &Sender{
+		transport: t, unflushedMessages: make([][]message, len(t.links)),
+		directBuffer: make([]byte, 0, maxDirectWriteBytes),
+	}
+}
+
+// Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
+// unreachable, or if 32 MiB are already waiting for it.
+func (s *Sender) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
+	if len(payload) > platform.MaxMessageBytes || channel >= platform.ChannelCount {
+		panic(fmt.Sprintf("message to %v on channel %d has %d bytes; the limits are channel %d and %d bytes",
+			to, channel, len(payload), platform.ChannelCount-1, platform.MaxMessageBytes))
+	}
+	if s.transport.isBlocked(to) {
+		return
+	}
+	index := getLinkIndex(to, channel.IsBulk())
+	if len(s.unflushedMessages[index]) == 0 {
+		s.unflushedIndexes = append(s.unflushedIndexes, index)
+	}
+	s.unflushedMessages[index] = append(s.unflushedMessages[index], message{channel: channel, payload: payload})
+}
+
+// Flush passes the messages since the last call to the network, with one write per peer. It never blocks.
+func (s *Sender) Flush() {
+	directBuffer := s.directBuffer
+	if len(s.unflushedIndexes) > maxDirectWriteCount {
+		directBuffer = nil
+	}
+	for _, index := range s.unflushedIndexes {
+		messages := s.unflushedMessages[index]
+		s.transport.links[index].flushMessages(messages, directBuffer)
+		clear(messages)
+		s.unflushedMessages[index] = messages[:0]
+	}
+	s.unflushedIndexes = s.unflushedIndexes[:0]
+}
