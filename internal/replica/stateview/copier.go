@@ -1,0 +1,263 @@
+package stateview
+
+import (
+	"bytes"
+	"strings"
+	"unsafe"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// maxCopiedBytes bounds the inputs and records that one call copies. The copies of further transactions are partial.
+const maxCopiedBytes = 4 << 20
+
+// Work is what an entry, or an earlier leader, leaves to the leader.
+type Work struct {
+	Runnable []Transaction
+	// NewFetches were issued by the entry. PendingFetches are older ones, which the entry may have changed.
+	NewFetches, PendingFetches []Fetch
+	// StartChecks and ScheduledStarts hold sequences.
+	StartChecks, ScheduledStarts []uint64
+	// Undecided holds the numbers of the transactions whose attestations went to an earlier leader.
+	Undecided []uint64
+}
+
+// AppliedEntry is all that the scheduling stage learns about an applied entry.
+type AppliedEntry struct {
+	Work
+	// StateHash is engine.State.GetAttestedHash.
+	Index, StateHash uint64
+	RandomSeed       []byte
+	Summary          Summary
+	// Chunks are those that the entry has added to the outbox. Their Group is the destination.
+	Chunks []*enginepb.Chunk
+
+	// The remaining fields are those of engine.Result. No transaction of Replays is partial.
+	Cancellations                []engine.CancelStatus
+	ClaimedFetches, EndedFetches []FetchKey
+	Replays                      []Transaction
+}
+
+// Copier copies parts of the state for the scheduling stage, during one term.
+type Copier struct {
+	state  *engine.State
+	reader Reader
+	// summary describes the state after the last entry that CopyEntry was given.
+	summary Summary
+	buffers allocator.Bytes
+	// lastProgram and lastEndpoint avoid copies while the names repeat.
+	lastProgram, lastEndpoint string
+}
+
+// NewCopier returns a Copier, whose CopyEntry must be called for each later entry.
+func NewCopier(state *engine.State, groupCount int) *Copier {
+	c := &Copier{state: state, reader: NewReader(state)}
+	c.summary.copyDeployments(state)
+	c.updateSummary(groupCount)
+	return c
+}
+
+// GetState returns the state, for queries whose answers share no memory with it.
+func (c *Copier) GetState() *engine.State { return c.state }
+
+// GetSummary returns the summary of the present state.
+func (c *Copier) GetSummary() Summary { return c.summary }
+
+func (c *Copier) updateSummary(groupCount int) {
+	s, state := &c.summary, c.state
+	s.Time, s.Usage, s.HasWakeUps = state.GetTime(), state.GetUsage(), state.HasWakeUps()
+	s.nextTimerTime, s.monotonicTimerDelay = state.GetNextTimerTime(), state.GetMonotonicTimerDelay()
+	// Apply replaces the configuration instead of modifying it.
+	s.BackupEpoch, s.Configuration = state.GetBackupCut().GetEpoch(), state.GetConfiguration()
+	s.Exclusion, s.Restoration = proto.CloneOf(state.GetExclusion()), proto.CloneOf(state.GetRestoration())
+	s.Streams = make([]StreamPosition, groupCount)
+	for group := range s.Streams {
+		stream := state.GetStream(group)
+		s.Streams[group] = StreamPosition{
+			stream.LastSent, stream.LastAcknowledged, stream.LastReceived, int(stream.UnacknowledgedBytes),
+		}
+	}
+}
+
+// CopyEntry describes the entry at index, which has just been applied.
+func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, result *engine.Result) *AppliedEntry {
+	previousStreams := c.summary.Streams
+	c.updateSummary(len(previousStreams))
+	if result.DeploymentsChanged || entry.Resumption != nil {
+		c.summary.copyDeployments(c.state)
+	}
+	applied := &AppliedEntry{
+		Work: c.copyNewWork(entry, result), Index: index, StateHash: stateHash, Summary: c.summary,
+		RandomSeed: c.buffers.Clone(entry.RandomSeed), Replays: make([]Transaction, len(result.Replays)),
+		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
+	}
+	applied.Cancellations = append(applied.Cancellations, result.Cancellations...)
+	for position, t := range c.reader.ViewReplays(result) {
+		c.detachTransaction(&t)
+		applied.Replays[position] = t
+	}
+	for group, previous := range previousStreams {
+		for sequence := previous.LastSent + 1; sequence <= c.summary.Streams[group].LastSent; sequence++ {
+			applied.Chunks = append(applied.Chunks, c.copyChunk(group, sequence))
+		}
+	}
+	return applied
+}
+
+func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work Work) {
+	budget := maxCopiedBytes
+	work.Runnable = make([]Transaction, 0, min(len(result.Runnable), len(entry.Starts)))
+	c.reader.visitRunnable(result, func(t Transaction) {
+		c.detachWithinBudget(&t, &budget)
+		work.Runnable = append(work.Runnable, t)
+	})
+	work.NewFetches = make([]Fetch, 0, len(result.Fetches))
+	for _, key := range ListFetchKeys(result.Fetches) {
+		work.NewFetches = c.appendFetch(work.NewFetches, key, &budget)
+	}
+	for _, key := range ListFetchKeys(result.Claimed) {
+		work.PendingFetches = c.appendFetch(work.PendingFetches, key, new(0))
+	}
+	for _, update := range entry.FetchUpdates {
+		work.PendingFetches = c.appendFetch(work.PendingFetches, FetchKey{update.Transaction, update.Operation}, new(0))
+	}
+	if entry.Resumption != nil {
+		work.PendingFetches = c.CopyInheritedWork().PendingFetches
+	}
+	work.StartChecks = append(work.StartChecks, result.StartChecks...)
+	work.ScheduledStarts = append(work.ScheduledStarts, result.ScheduledStarts...)
+	return work
+}
+
+// CopyInheritedWork returns all that waits for the leader, in partial copies. During the pause after a restore it omits
+// the fetches, which the entry that ends the pause then has.
+func (c *Copier) CopyInheritedWork() (work Work) {
+	var numbers []uint64
+	numbers, work.ScheduledStarts = c.state.ListLeaderWork()
+	work.StartChecks = c.state.ListStartChecks()
+	for _, number := range numbers {
+		switch t, _ := c.reader.FindTransaction(number); t.Status {
+		case Runnable:
+			c.detachWithinBudget(&t, new(0))
+			work.Runnable = append(work.Runnable, t)
+		case Undecided:
+			work.Undecided = append(work.Undecided, number)
+		}
+		if !c.summary.Restoration.GetIsPaused() {
+			c.reader.visitPendingFetches(number, func(fetch Fetch) {
+				c.detachFetch(&fetch, new(0))
+				work.PendingFetches = append(work.PendingFetches, fetch)
+			})
+		}
+	}
+	return work
+}
+
+// CopyRunnable returns complete copies of the runnable transactions among the first visitedCount of numbers.
+func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction, visitedCount int) {
+	for budget := maxCopiedBytes; budget > 0 && visitedCount < len(numbers); visitedCount++ {
+		if t, _ := c.reader.FindTransaction(numbers[visitedCount]); t.Status == Runnable {
+			c.detachWithinBudget(&t, &budget)
+			runnable = append(runnable, t)
+		}
+	}
+	return runnable, visitedCount
+}
+
+// PredictMatches returns, for each of messages, the suspended transaction that it would resume if it were applied now,
+// with the record that would result. Transaction.Number is zero if there is none.
+func (c *Copier) PredictMatches(messages []*enginepb.Message) []Transaction {
+	receivers, budget := make([]Transaction, len(messages)), maxCopiedBytes
+	for i, message := range messages {
+		if i%engine.PrefetchBatchSize == 0 {
+			c.state.PrefetchMatches(messages[i:min(len(messages), i+engine.PrefetchBatchSize)])
+		}
+		if t, exists := c.reader.predictMatch(message.Content); exists {
+			c.detachWithinBudget(&t, &budget)
+			receivers[i] = t
+		}
+	}
+	return receivers
+}
+
+// PredictAnswers returns the suspended transactions that chunks of other groups would resume if they were applied now,
+// with the records that would result.
+func (c *Copier) PredictAnswers(chunkContents [][]byte) (resumed []Transaction) {
+	budget := maxCopiedBytes
+	for _, content := range chunkContents {
+		c.reader.predictAnswers(content, func(t Transaction) {
+			c.detachWithinBudget(&t, &budget)
+			resumed = append(resumed, t)
+		})
+	}
+	return resumed
+}
+
+// PredictSelect is engine.State.PredictSelect.
+func (c *Copier) PredictSelect(record, encodedStep []byte) []byte {
+	return bytes.Clone(c.state.PredictSelect(record, encodedStep))
+}
+
+// CopyChunks returns about maxBytes of the outbox to group, from firstSequence on.
+func (c *Copier) CopyChunks(group int, firstSequence uint64, maxBytes int) (chunks []*enginepb.Chunk) {
+	position := c.summary.Streams[group]
+	firstSequence = max(firstSequence, position.LastAcknowledged+1)
+	for sequence := firstSequence; sequence <= position.LastSent && maxBytes > 0; sequence++ {
+		chunk := c.copyChunk(group, sequence)
+		chunks, maxBytes = append(chunks, chunk), maxBytes-len(chunk.Content)
+	}
+	return chunks
+}
+
+func (c *Copier) copyChunk(group int, sequence uint64) *enginepb.Chunk {
+	content := bytes.Clone(c.state.GetChunk(group, sequence))
+	return &enginepb.Chunk{Group: uint32(group), Sequence: sequence, Content: content}
+}
+
+// appendFetch appends nothing unless the fetch with the given key is pending.
+func (c *Copier) appendFetch(fetches []Fetch, key FetchKey, budget *int) []Fetch {
+	fetch, isPending := c.reader.FindFetch(key)
+	if !isPending {
+		return fetches
+	}
+	c.detachFetch(&fetch, budget)
+	return append(fetches, fetch)
+}
+
+func (c *Copier) detachFetch(fetch *Fetch, budget *int) {
+	c.detachWithinBudget(&fetch.Transaction, budget)
+	fetch.Endpoint, fetch.Body = internName(&c.lastEndpoint, fetch.Endpoint), c.buffers.Clone(fetch.Body)
+	if reply := fetch.UnverifiedReply; reply != nil {
+		fetch.UnverifiedReply = proto.CloneOf(reply)
+	}
+}
+
+// detachWithinBudget makes t partial if budget is used up, and otherwise charges it.
+func (c *Copier) detachWithinBudget(t *Transaction, budget *int) {
+	if *budget <= 0 {
+		t.MakePartial()
+	}
+	*budget -= t.GetByteCount()
+	c.detachTransaction(t)
+}
+
+// detachTransaction replaces the memory that t shares with the state by copies.
+func (c *Copier) detachTransaction(t *Transaction) {
+	id := append(c.buffers.New(len(t.ID)), t.ID...)
+	t.ID, t.Program = unsafe.String(unsafe.SliceData(id), len(id)), internName(&c.lastProgram, t.Program)
+	if !t.IsPartial {
+		t.Input, t.Record = c.buffers.Clone(t.Input), c.buffers.Clone(t.Record)
+		t.Completion = c.buffers.Clone(t.Completion)
+	}
+}
+
+func internName(last *string, name string) string {
+	if *last != name {
+		*last = strings.Clone(name)
+	}
+	return *last
+}

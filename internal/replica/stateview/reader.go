@@ -1,0 +1,149 @@
+package stateview
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// Reader converts the engine's transactions and fetches. The values that it returns share memory with the state, and
+// are valid until the next call of the Reader or the State.
+type Reader struct{ state *engine.State }
+
+// NewReader returns the Reader of state.
+func NewReader(state *engine.State) Reader { return Reader{state} }
+
+func viewTransaction(t *engine.Transaction) Transaction {
+	view := Transaction{
+		Number: t.Number, ID: t.Id, Program: t.Program, Input: t.Input, Record: t.Record,
+		Completion: t.Ending.GetCompletion(), Deployment: t.Deployment,
+		OperationCount: t.OperationCount, CancellationCount: t.CancellationCount,
+	}
+	switch {
+	case t.IsRunnable():
+		view.Status = Runnable
+	case t.IsSuspended():
+		view.Status = Suspended
+	case t.IsHeld():
+		view.Status = Held
+	case t.NeedsDecision():
+		view.Status = Undecided
+	}
+	return view
+}
+
+func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOperation) Fetch {
+	state := operation.Fetch
+	return Fetch{
+		Transaction: viewTransaction(t), Endpoint: operation.Endpoint, Body: operation.Body, Digest: operation.Digest,
+		Operation: operation.Id, IsClaimed: operation.Claimed, HasTimeout: operation.TimeoutTime != 0,
+		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
+		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
+	}
+}
+
+// FindTransaction returns the open transaction with the given number.
+func (r Reader) FindTransaction(number uint64) (view Transaction, isOpen bool) {
+	if t := r.state.FindTransaction(number); t != nil {
+		return viewTransaction(t), true
+	}
+	return Transaction{}, false
+}
+
+// FindFetch returns the pending fetch with the given key.
+func (r Reader) FindFetch(key FetchKey) (view Fetch, isPending bool) {
+	if t := r.state.FindTransaction(key.Transaction); t != nil {
+		if operation := t.FindPending(key.Operation); operation != nil && engine.IsFetch(operation) {
+			return r.viewFetch(t, operation), true
+		}
+	}
+	return Fetch{}, false
+}
+
+// visitPendingFetches requires that the transaction with the given number is open.
+func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
+	t := r.state.FindTransaction(number)
+	for _, operation := range t.Pending {
+		if engine.IsFetch(operation) {
+			visit(r.viewFetch(t, operation))
+		}
+	}
+}
+
+// CopyDiagnostic returns the description of the panic of the held transaction with the given number.
+func (r Reader) CopyDiagnostic(number uint64) string {
+	return strings.Clone(r.state.FindTransaction(number).Ending.Diagnostic)
+}
+
+// CheckReplay evaluates the result of Transaction.NewReplayTask on the deployment target. It returns the migration, or
+// the reason why the open transaction with the given number cannot move.
+func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.TaskResult) (*enginepb.Migration, string) {
+	return r.state.FindTransaction(number).CheckReplay(target, result)
+}
+
+// predictMatch returns the transaction that content would resume, with the record that it would then have.
+func (r Reader) predictMatch(content *enginepb.MessageContent) (view Transaction, exists bool) {
+	t, record := r.state.PredictMatch(content)
+	if t != nil {
+		view = viewTransaction(t)
+		view.Record = record
+	}
+	return view, t != nil
+}
+
+// predictAnswers visits the transactions that a chunk would resume, with the records that they would then have.
+func (r Reader) predictAnswers(chunkContent []byte, visit func(Transaction)) {
+	r.state.PredictAnswers(chunkContent, func(t *engine.Transaction, record []byte) {
+		view := viewTransaction(t)
+		view.Record = record
+		visit(view)
+	})
+}
+
+// The remaining methods take the result of the last applied entry.
+
+func (Reader) visitRunnable(result *engine.Result, visit func(Transaction)) {
+	for _, t := range result.Runnable {
+		if t.IsRunnable() {
+			visit(viewTransaction(t))
+		}
+	}
+}
+
+// ViewReplays yields result.Replays with their positions.
+func (Reader) ViewReplays(result *engine.Result) iter.Seq2[int, Transaction] {
+	return func(yield func(int, Transaction) bool) {
+		for position, t := range result.Replays {
+			if !yield(position, viewTransaction(t)) {
+				return
+			}
+		}
+	}
+}
+
+// VisitResumedIDs calls visit with the ID of each transaction in result.Resumed.
+func VisitResumedIDs(result *engine.Result, visit func(id string)) {
+	for _, t := range result.Resumed {
+		visit(t.Id)
+	}
+}
+
+// FindLastHeld returns the last transaction that the entry has put on hold, if it is still held.
+func (Reader) FindLastHeld(result *engine.Result) (view Transaction, exists bool) {
+	if t := result.LastHeld; t != nil && t.IsHeld() {
+		return viewTransaction(t), true
+	}
+	return Transaction{}, false
+}
+
+// ListFetchKeys returns the keys of one of the lists of fetches in an engine.Result.
+func ListFetchKeys(fetches []engine.Fetch) []FetchKey {
+	keys := make([]FetchKey, len(fetches))
+	for i, fetch := range fetches {
+		keys[i] = FetchKey{fetch.Transaction.Number, fetch.Operation.Id}
+	}
+	return keys
+}

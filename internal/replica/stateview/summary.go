@@ -1,0 +1,86 @@
+package stateview
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// Summary holds the parts of the state whose size does not depend on the transactions. Nothing that it refers to is
+// ever modified, so successive summaries share what has not changed.
+type Summary struct {
+	Time  int64
+	Usage engine.Usage
+	// Streams is indexed by group.
+	Streams       []StreamPosition
+	BackupEpoch   uint64
+	Configuration *enginepb.Configuration
+	Exclusion     *enginepb.Exclusion
+	Restoration   *enginepb.Restoration
+	HasWakeUps    bool
+
+	nextTimerTime, monotonicTimerDelay int64
+	deployments                        []Deployment
+	routes                             map[route]uint32
+}
+
+// StreamPosition has the fields of enginepb.Stream.
+type StreamPosition struct {
+	LastSent, LastAcknowledged, LastReceived uint64
+	UnacknowledgedBytes                      int
+}
+
+// Deployment is what running a program needs to know about its deployment.
+type Deployment struct {
+	Digest                  []byte
+	Number, ProtocolVersion uint32
+	// IsPaused also covers the pause after a restore.
+	IsPaused bool
+}
+
+type route struct {
+	kind programpb.TaskKind
+	name string
+}
+
+// GetDeployment returns a deployment whose Number is zero if none has the given number.
+func (s *Summary) GetDeployment(number uint32) Deployment {
+	// The latest deployment has most of the work.
+	for i := len(s.deployments) - 1; i >= 0; i-- {
+		if s.deployments[i].Number == number {
+			return s.deployments[i]
+		}
+	}
+	return Deployment{}
+}
+
+// FindRoute is engine.State.FindRoute.
+func (s *Summary) FindRoute(kind programpb.TaskKind, name string) uint32 {
+	return s.routes[route{kind, name}]
+}
+
+// HasDueTimer reports whether the next entry would fire a timer if it had the given Time and ElapsedTime.
+func (s *Summary) HasDueTimer(entryTime, elapsedTime int64) bool {
+	return s.nextTimerTime <= entryTime || s.monotonicTimerDelay <= elapsedTime
+}
+
+func (s *Summary) copyDeployments(state *engine.State) {
+	s.deployments, s.routes = nil, map[route]uint32{}
+	addRoutes := func(kind programpb.TaskKind, names []string) {
+		for _, name := range names {
+			s.routes[route{kind, strings.Clone(name)}] = state.FindRoute(kind, name)
+		}
+	}
+	for _, deployment := range state.GetDeployments() {
+		s.deployments = append(s.deployments, Deployment{
+			Digest: bytes.Clone(deployment.Digest), Number: deployment.Number,
+			ProtocolVersion: deployment.Manifest.ProtocolVersion, IsPaused: state.IsPaused(deployment.Number),
+		})
+		addRoutes(programpb.TaskKind_TASK_KIND_STEP, deployment.Manifest.Programs)
+		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, deployment.Manifest.Channels)
+		addRoutes(programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION, deployment.Manifest.Topics)
+	}
+}

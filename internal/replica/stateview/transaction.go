@@ -1,0 +1,105 @@
+// Package stateview presents the applied state as plain values that do not depend on the engine's layout.
+//
+// A Reader returns values that share memory with the state, and a Copier returns values that another stage may keep.
+// Both run on the state stage. reader.go is the only file outside the engine that uses engine.Transaction.
+package stateview
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// Status tells what an open transaction waits for.
+type Status uint8
+
+// The values of Status.
+const (
+	Ending    Status = iota // It is decided or aborted, and waits for its participants.
+	Runnable                // It waits for a step.
+	Suspended               // It waits for the answer to an operation.
+	Held                    // It has panicked, and waits for a migration.
+	Undecided               // Its program has ended, and it waits for attestations.
+)
+
+// Transaction is an open transaction at one log index.
+type Transaction struct {
+	Number        uint64
+	ID, Program   string
+	Input, Record []byte
+	// Completion is set once the program has ended.
+	Completion                                    []byte
+	Deployment, OperationCount, CancellationCount uint32
+	Status                                        Status
+	// IsPartial is set in a copy without Input, Record and Completion.
+	IsPartial bool
+}
+
+// NewTask returns the task that executes the transaction on its record.
+func (t *Transaction) NewTask() *programpb.Task {
+	return &programpb.Task{
+		TransactionId: t.ID, Name: t.Program, Input: t.Input, Record: t.Record,
+		KnownOperationCount: t.OperationCount, KnownCancellationCount: t.CancellationCount,
+	}
+}
+
+// NewReplayTask returns the task whose result Reader.CheckReplay evaluates.
+func (t *Transaction) NewReplayTask() *programpb.Task {
+	task := t.NewTask()
+	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
+	return task
+}
+
+// HashRecord returns the record_hash of the step that NewTask produces.
+func (t *Transaction) HashRecord() uint64 { return engine.HashTask(t.NewTask()) }
+
+// HashInput returns the input_hash of a step of the transaction.
+func (t *Transaction) HashInput() uint32 { return engine.HashInput(t.ID, t.Program, t.Input) }
+
+// HashExecution is engine.HashExecution. deploymentDigest belongs to t.Deployment.
+func (t *Transaction) HashExecution(deploymentDigest []byte) engine.Digest {
+	return engine.HashExecution(deploymentDigest, t.ID, t.Program, t.Input, t.Record)
+}
+
+// CanMigrate reports whether the transaction's program has not ended.
+func (t *Transaction) CanMigrate() bool { return t.Status != Undecided && t.Status != Ending }
+
+// GetByteCount returns the size of the fields that a partial copy lacks.
+func (t *Transaction) GetByteCount() int { return len(t.Input) + len(t.Record) + len(t.Completion) }
+
+// MakePartial drops the fields that only an execution needs.
+func (t *Transaction) MakePartial() {
+	t.Input, t.Record, t.Completion, t.IsPartial = nil, nil, nil, true
+}
+
+// FetchKey identifies a fetch operation.
+type FetchKey struct {
+	Transaction uint64
+	Operation   uint32
+}
+
+// Fetch is a pending fetch operation at one log index.
+type Fetch struct {
+	Transaction Transaction
+	Endpoint    string
+	Body        []byte
+	// Digest is the operation's, which its choice repeats.
+	Digest                uint64
+	Operation             uint32
+	IsClaimed, HasTimeout bool
+
+	// HasState is set if the operation has an enginepb.FetchState, from which the next three fields are taken.
+	HasState                 bool
+	FirstSendTime, RetryTime int64
+	UnverifiedReply          *enginepb.UnverifiedReply
+	// SourceSendTime is engine.State.GetSourceSendTime.
+	SourceSendTime int64
+}
+
+// GetKey returns the key of the operation.
+func (f *Fetch) GetKey() FetchKey { return FetchKey{f.Transaction.Number, f.Operation} }
+
+// HashRequest returns a hash of everything that determines the request.
+func (f *Fetch) HashRequest() uint64 {
+	return engine.HashRequest(f.Transaction.ID, f.Operation, f.Endpoint, f.Body)
+}
