@@ -36,7 +36,8 @@ var layers = []struct{ name, imports string }{
 	{"replica/*", "topology consensus program"},
 	{"replica/engine", "replica/*"},
 	{"replica/read", "replica/engine"},
-	{"replica/attestation", "replica/engine"},
+	{"replica/stateview", "replica/engine"},
+	{"replica/attestation", "replica/stateview"},
 	{"replica/leader", "replica/read replica/attestation"},
 	{"replica", "replica/leader"},
 
