@@ -7,6 +7,7 @@ package kv
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -61,6 +62,9 @@ type Database interface {
 	// Write applies batch atomically and in order, and retains none of its memory. After an error the
 	// batch may or may not have been applied.
 	Write(batch []Mutation) error
+	// WriteSorted is a cheaper Write for many mutations, given as keys and values in strictly ascending order of the
+	// keys. It must not run concurrently with another WriteSorted or a Write.
+	WriteSorted(mutations iter.Seq2[[]byte, []byte]) error
 	// DropRange durably deletes the keys in [start, end) without reading or rewriting their values.
 	// It may flush the database.
 	DropRange(start, end []byte) error

@@ -3,43 +3,104 @@ package datastore
 import (
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 )
 
-// BenchmarkCounter measures counters on Pebble with the default cache. Background writes run in the same
-// goroutine and are included. An update is a Get and a Put.
-func BenchmarkCounter(b *testing.B) {
-	for _, accountCount := range []int{1000, 100_000, 1_000_000} {
-		f := newFixture(b, 1, true)
-		f.store.config.CacheBytes = DefaultCacheBytes
-		var value [8]byte
-		for number := range accountCount {
-			f.store.Put(getAddress(number), value[:])
-			f.world.RunFor(time.Microsecond)
+const (
+	benchmarkAccountCount = 10_000_000
+	// An entry of 300 contracts changes about addressesPerEntry accounts, and a snapshot follows entriesPerCheckpoint.
+	addressesPerEntry    = 900
+	entriesPerCheckpoint = 2000
+)
+
+// newBenchmarkFixture returns a store on Pebble with benchmarkAccountCount counters.
+func newBenchmarkFixture(b *testing.B, cacheBytes int) *fixture {
+	f := newFixture(b, 1, true)
+	f.checkError(f.store.Shutdown())
+	f.config.CacheBytes = cacheBytes
+	f.store = f.loadStore("")
+	for number := range benchmarkAccountCount {
+		f.store.Replace(getAddress(number), nil, binary.AppendUvarint(nil, 1<<30+f.world.Random().Uint64N(1<<30)))
+		if number%1024 == 0 {
+			f.world.RunFor(time.Millisecond)
 		}
-		zipf := rand.NewZipf(f.world.Random(), 1.1, 1, uint64(accountCount-1))
-		addresses := make([][]byte, 1<<22)
-		for index := range addresses {
-			addresses[index] = getAddress(int(zipf.Uint64()))
-		}
-		b.Run(fmt.Sprint("get-", accountCount), func(b *testing.B) {
-			b.ReportAllocs()
-			for index := 0; b.Loop(); index++ {
-				f.store.Get(addresses[index%len(addresses)])
-			}
-		})
-		b.Run(fmt.Sprint("update-", accountCount), func(b *testing.B) {
-			b.ReportAllocs()
-			for index := 0; b.Loop(); index++ {
-				address := addresses[index%len(addresses)]
-				binary.LittleEndian.PutUint64(value[:], binary.LittleEndian.Uint64(f.store.Get(address))+1)
-				f.store.Put(address, value[:])
-				if index%1024 == 0 {
-					f.world.RunFor(time.Millisecond)
+	}
+	f.writeCheckpoint()
+	return f
+}
+
+func (f *fixture) writeCheckpoint() {
+	started := f.startCheckpoint("checkpoint")
+	f.checkError(f.waitForCheckpoint(started))
+	f.checkError(os.RemoveAll(started.directory))
+}
+
+func getProcessTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkUniformCounters changes uniformly drawn counters. One operation is the period between two checkpoints; use
+// -benchtime 12x to include compactions. "loop-ns" is the time per change of pinning, reading and writing on the loop,
+// and "cpu-ns" that of the whole process, with loads, checkpoints and compactions.
+func BenchmarkUniformCounters(b *testing.B) {
+	for _, cacheMebibytes := range []int{2048, 384} {
+		b.Run(fmt.Sprint(cacheMebibytes, "MiB"), func(b *testing.B) {
+			f := newBenchmarkFixture(b, cacheMebibytes<<20)
+			addresses, buffer := make([][]byte, addressesPerEntry*entriesPerCheckpoint), []byte(nil)
+			var loopTime, processTime time.Duration
+			for b.Loop() {
+				buffer = slices.Grow(buffer[:0], 32*len(addresses))
+				generationStart, processStart := time.Now(), getProcessTime()
+				for index := range addresses {
+					start := len(buffer)
+					buffer = appendAddress(buffer, f.world.Random().IntN(benchmarkAccountCount))
+					addresses[index] = buffer[start:]
 				}
+				processStart += time.Since(generationStart)
+				for entry := range slices.Chunk(addresses, addressesPerEntry) {
+					loopTime += f.applyEntry(entry)
+				}
+				f.writeCheckpoint()
+				processTime += getProcessTime() - processStart
 			}
+			changeCount := float64(b.N * len(addresses))
+			b.ReportMetric(float64(loopTime)/changeCount, "loop-ns")
+			b.ReportMetric(float64(processTime)/changeCount, "cpu-ns")
+			var statistics runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&statistics)
+			b.ReportMetric(float64(statistics.HeapAlloc>>20), "heap-MiB")
 		})
 	}
+}
+
+// applyEntry increments the counters at addresses as a replica does, and returns the time without the jobs.
+func (f *fixture) applyEntry(addresses [][]byte) time.Duration {
+	start, pin := time.Now(), (*Pin)(nil)
+	if !f.store.IsComplete() {
+		pin = f.store.Pin(addresses, func() {})
+	}
+	pinTime := time.Since(start)
+	f.world.RunFor(time.Second)
+	start = time.Now()
+	var buffer [binary.MaxVarintLen64]byte
+	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
+		f.store.Prefetch(batch)
+		for _, address := range batch {
+			previous := f.store.View(address)
+			amount, _ := binary.Uvarint(previous)
+			f.store.Replace(address, previous, binary.AppendUvarint(buffer[:0], amount+1))
+		}
+	}
+	if pin != nil {
+		pin.Release()
+	}
+	return pinTime + time.Since(start)
 }

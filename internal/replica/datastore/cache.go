@@ -1,126 +1,161 @@
 package datastore
 
 import (
-	"github.com/zeebo/xxh3"
+	"fmt"
 
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// maxRecentSlots bounds cache.recent.
-const maxRecentSlots = 1 << 16
+const (
+	// maxSweepCount bounds the slots that one insertion or release examines. The cache therefore exceeds its limit if
+	// fewer than one in maxSweepCount of its items can be evicted.
+	maxSweepCount = 64
+	// maxFreeCount bounds the obsolete slots that one insertion or write frees. Each creates at most one.
+	maxFreeCount = 8
+	// handlesPerPage is the size of the parts of a handleList.
+	handlesPerPage = 4096
+)
 
-// itemOverheadBytes estimates the memory of an item besides its address and value: the struct, its map
-// slot, its position in the eviction queue and allocation rounding.
-const itemOverheadBytes = 136
+var errMissingItem = fmt.Errorf("%w: a cached value is missing from the index", platform.ErrDamagedMemory)
 
-// cacheItem is the current value of an address. A nil value records that the address is absent.
-type cacheItem struct {
-	address string
-	// value is immutable; setValue replaces it.
-	value []byte
-	// hash is hashItem of value. The store's hash is incremental, so only this one shows a change in place.
-	hash uint64
-	// batch is the latest unwritten batch that contains the item, at batchIndex. An item with a batch is
-	// never evicted, because the database has an older value.
-	batch        *batch
-	batchIndex   int32
+// item is the current value of an address. An empty value records that the address is absent.
+type item = memory.MutableRecord[itemState]
+
+// itemState is the metadata of an item.
+type itemState struct {
+	// batchNumber is that of the batch that has this version of the item, or zero. The item is not evicted before that
+	// batch is written, and this field and the value are immutable while the batch is sealed.
+	batchNumber uint32
+	// pinCount is the number of Pins that prevent the eviction.
+	pinCount uint32
+	// isLoading is set while the value is unknown. Such an item is pinned.
+	isLoading bool
+	// isResident is the result of Config.IsResident.
+	isResident bool
+	// isReferenced is set by each use, and cleared by the sweep.
 	isReferenced bool
-	isQueued     bool
+	// isObsolete is set in a slot from which the item has moved.
+	isObsolete bool
 }
 
-func (i *cacheItem) getSize() int { return itemOverheadBytes + len(i.address) + len(i.value) }
-
-// cache evicts by the second-chance algorithm. It never iterates over its map.
+// cache holds items in pointer-free memory, and evicts by the second-chance algorithm.
 type cache struct {
-	items map[string]*cacheItem
-	// recent is a direct-mapped index of some of the items. Unlike the map, it can be prefetched. Its length is a
-	// power of two.
-	recent []*cacheItem
-	// evictionQueue contains the items with isQueued set, which include every item without a batch.
-	evictionQueue []*cacheItem
-	sizeBytes     int
+	items      memory.MutableTable[itemState]
+	isResident func(address, value []byte) bool
+	// maxBytes bounds the items that are not resident. residentBytes is the size of the others.
+	maxBytes, residentBytes int
+	// isComplete is set while the cache has every stored value, so that any other address is known to be absent.
+	isComplete bool
+	// writtenBatchNumber is that of the last batch that the database has.
+	writtenBatchNumber uint32
+	// freeableSlots lists the obsolete slots of written batches.
+	freeableSlots handleList
 }
 
-func (c *cache) getItem(address []byte, addressHash uint64) *cacheItem {
-	slot := c.getRecentSlot(addressHash)
-	cached := *slot
-	if cached == nil || cached.address != string(address) {
-		cached = c.items[string(address)]
-		if cached == nil {
-			return nil
+// findItem sets found to the item of address, and reports whether there is one.
+func (c *cache) findItem(address []byte, found *item) bool {
+	if !c.items.Find(address, found) {
+		return false
+	}
+	found.Metadata.isReferenced = true
+	return true
+}
+
+// addItem inserts an address that has no item, and sets added to the result.
+func (c *cache) addItem(address, value []byte, added *item) {
+	c.evictItems()
+	c.items.Insert(address, value, added)
+	c.updateResidency(added)
+}
+
+// setValue changes the value of an item, in place if mayOverwrite is set and the slot is large enough. Otherwise it
+// adds the previous slot to obsoleteSlots, and the item then belongs to no batch.
+func (c *cache) setValue(cached *item, value []byte, mayOverwrite bool, obsoleteSlots *handleList) {
+	previous := cached.Metadata
+	if previous.isResident {
+		c.residentBytes -= cached.GetSizeBytes()
+	}
+	previous.isLoading = false
+	if !mayOverwrite || !cached.TrySetValue(value) {
+		if mayOverwrite {
+			previous.batchNumber = 0 // The open batch must not write the previous value.
 		}
-		*slot = cached
+		previous.isObsolete = true
+		obsoleteSlots.addHandle(cached.Handle)
+		c.freeObsoleteSlots()
+		c.items.Move(cached, value)
+		*cached.Metadata = itemState{pinCount: previous.pinCount, isReferenced: true}
 	}
-	cached.isReferenced = true
-	return cached
+	c.updateResidency(cached)
 }
 
-func (c *cache) getRecentSlot(addressHash uint64) **cacheItem {
-	return &c.recent[addressHash&uint64(len(c.recent)-1)]
+// finishLoading sets the value of an item that is loading.
+func (c *cache) finishLoading(loading *item, value []byte) {
+	if !loading.TrySetValue(value) {
+		previousHandle, state := loading.Handle, *loading.Metadata
+		c.items.Move(loading, value)
+		c.items.Free(previousHandle)
+		*loading.Metadata = state
+	}
+	loading.Metadata.isLoading = false
+	c.updateResidency(loading)
 }
 
-// Prefetch loads the cached values of addresses into the processor's cache. It affects no result.
-func (s *Store) Prefetch(addresses [][]byte) {
-	var storage [128]**cacheItem
-	slots := storage[:min(len(addresses), len(storage))]
-	for i := range slots {
-		slots[i] = s.cache.getRecentSlot(xxh3.Hash(addresses[i]))
-		memory.Prefetch(slots[i])
-	}
-	for _, slot := range slots {
-		memory.Prefetch(*slot)
-	}
-	for _, slot := range slots {
-		if cached := *slot; cached != nil {
-			memory.PrefetchString(cached.address)
-			memory.PrefetchSlice(cached.value)
-		}
-	}
-}
-
-func (c *cache) addItem(address string, value []byte) *cacheItem {
-	added := &cacheItem{address: address, value: value, hash: hashItem(xxh3.HashString(address), value)}
-	c.items[address] = added
-	if 4*len(c.items) > len(c.recent) && len(c.recent) < maxRecentSlots {
-		c.recent = make([]*cacheItem, 2*len(c.recent))
-	}
-	c.sizeBytes += added.getSize()
-	c.enqueueItem(added)
-	return added
-}
-
-func (c *cache) setValue(cached *cacheItem, value []byte, hash uint64) {
-	c.sizeBytes += len(value) - len(cached.value)
-	cached.value, cached.hash = nil, hash
-	if len(value) > 0 {
-		cached.value = make([]byte, len(value))
-		copy(cached.value, value)
+func (c *cache) updateResidency(cached *item) {
+	cached.Metadata.isResident = c.isResident(cached.Key, cached.Value)
+	if cached.Metadata.isResident {
+		c.residentBytes += cached.GetSizeBytes()
 	}
 }
 
-func (c *cache) enqueueItem(cached *cacheItem) {
-	if !cached.isQueued {
-		cached.isQueued = true
-		c.evictionQueue = append(c.evictionQueue, cached)
+func (c *cache) isFull() bool { return c.items.GetSizeBytes()-c.residentBytes > c.maxBytes }
+
+func (c *cache) freeObsoleteSlots() {
+	for count := 0; count < maxFreeCount && len(c.freeableSlots) > 0; count++ {
+		c.items.Free(c.freeableSlots.removeLast())
 	}
 }
 
-// evictItems evicts until sizeBytes is at most maxBytes or only unwritten items remain.
-func (c *cache) evictItems(maxBytes int) {
-	for c.sizeBytes > maxBytes && len(c.evictionQueue) > 0 {
-		candidate := c.evictionQueue[0]
-		c.evictionQueue[0] = nil
-		c.evictionQueue = c.evictionQueue[1:]
-		candidate.isQueued = false
-		switch {
-		case candidate.batch != nil: // It is queued again when its batch has been written.
-		case candidate.isReferenced:
-			candidate.isReferenced = false
-			c.enqueueItem(candidate)
+// evictItems does a bounded amount of work towards the limit of the cache.
+func (c *cache) evictItems() {
+	c.freeObsoleteSlots()
+	for count := 0; count < maxSweepCount && len(c.freeableSlots) == 0 && c.isFull(); count++ {
+		switch state, handle := c.items.Sweep(); {
+		case state.isObsolete || state.isResident || state.pinCount > 0 || state.batchNumber > c.writtenBatchNumber:
+		case state.isReferenced:
+			state.isReferenced = false
 		default:
-			delete(c.items, candidate.address)
-			*c.getRecentSlot(xxh3.HashString(candidate.address)) = nil
-			c.sizeBytes -= candidate.getSize()
+			var evicted item
+			if !c.items.Find(c.items.GetKey(handle), &evicted) || evicted.Handle != handle {
+				panic(errMissingItem)
+			}
+			c.isComplete = c.isComplete && len(evicted.Value) == 0
+			c.items.Delete(&evicted)
 		}
 	}
+}
+
+// handleList is a list of slots in pages, so that its growth copies at most one page.
+type handleList [][]memory.Handle
+
+func (l *handleList) addHandle(handle memory.Handle) {
+	switch count := len(*l); {
+	case count == 0:
+		*l = append(*l, nil)
+	case len((*l)[count-1]) == handlesPerPage:
+		*l = append(*l, make([]memory.Handle, 0, handlesPerPage))
+	}
+	lastPage := &(*l)[len(*l)-1]
+	*lastPage = append(*lastPage, handle)
+}
+
+func (l *handleList) removeLast() memory.Handle {
+	lastPage := &(*l)[len(*l)-1]
+	handle := (*lastPage)[len(*lastPage)-1]
+	*lastPage = (*lastPage)[:len(*lastPage)-1]
+	if len(*lastPage) == 0 {
+		*lastPage, *l = nil, (*l)[:len(*l)-1]
+	}
+	return handle
 }

@@ -18,7 +18,7 @@ func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
 	} {
 		f := newFixture(t, 1, false)
 		f.store.Put(address, []byte{100})
-		f.store.Get(address)[0]++
+		f.store.View(address)[0]++
 		f.machine.Post(0, func() { useValue(f.store) })
 		f.world.RunUntil(func() bool { return f.machine.GetLastError() != nil }, time.Second)
 		if cause := f.machine.GetLastError(); !errors.Is(cause, platform.ErrDamagedMemory) {

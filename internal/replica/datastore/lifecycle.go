@@ -14,14 +14,17 @@ import (
 )
 
 // Load returns a store with the contents of a checkpoint, or an empty one if checkpointDirectory is "".
-// It blocks while it reads all data to compute the hash, and does not use config.Loop. It never modifies
-// the checkpoint, which may be removed afterwards. Other stores of config.Directory may be open, but
+// It blocks while it reads all data to compute the hash and to fill the cache, and does not use config.Loop. It
+// never modifies the checkpoint, which may be removed afterwards. Other stores of config.Directory may be open, but
 // only one Load may run at a time.
 //
 // The caller must compare GetHash with the hash that it recorded for the checkpoint: some damage to a
 // database's metadata makes it open in an earlier state without an error.
 func Load(config Config, checkpointDirectory string) (*Store, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
+	if config.IsResident == nil {
+		config.IsResident = func(_, _ []byte) bool { return false }
+	}
 	directory, err := allocateDirectory(config)
 	if err != nil {
 		return nil, fmt.Errorf("prepare working copy in %s: %w", config.Directory, err)
@@ -29,8 +32,8 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	s := &Store{
 		config:    config,
 		directory: directory,
-		cache:     cache{items: map[string]*cacheItem{}, recent: make([]*cacheItem, 1)},
-		writeback: writeback{open: &batch{}},
+		cache:     cache{isResident: config.IsResident, maxBytes: config.CacheBytes, isComplete: true},
+		writeback: writeback{open: &batch{number: 1}},
 	}
 	if checkpointDirectory == "" {
 		s.database, err = config.Engine.Open(directory, kv.ProfileRandom)
@@ -40,8 +43,7 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.hash, err = computeHash(s.database)
-	if err != nil {
+	if err := s.scanDatabase(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load checkpoint %s: %w", checkpointDirectory, err), s.Shutdown())
 	}
 	return s, nil
@@ -70,27 +72,41 @@ func allocateDirectory(config Config) (string, error) {
 	return filepath.Join(config.Directory, strconv.Itoa(lastNumber+1)), nil
 }
 
-func computeHash(database kv.Database) (hash uint64, err error) {
+// scanDatabase computes the hash, and caches the resident values and as many others as fit.
+func (s *Store) scanDatabase() error {
 	var formatError error
-	err = database.Scan(nil, nil, func(key, value []byte) bool {
+	var added item
+	err := s.database.Scan(nil, nil, func(key, value []byte) bool {
 		if len(key) < keyPrefixBytes || key[0] != formatVersion {
-			formatError = fmt.Errorf("%w: key %q does not have format version %d", platform.ErrUnsupportedFormat, key, formatVersion)
+			formatError = fmt.Errorf("%w: key %q does not have format version %d",
+				platform.ErrUnsupportedFormat, key, formatVersion)
 			return false
 		}
-		hash += hashItem(xxh3.Hash(key[keyPrefixBytes:]), value)
+		address := key[keyPrefixBytes:]
+		s.hash += hashItem(xxh3.Hash(address), value)
+		if !s.cache.isFull() || s.cache.isResident(address, value) {
+			s.cache.addItem(address, value, &added)
+		} else {
+			s.cache.isComplete = false
+		}
 		return true
 	})
-	return hash, cmp.Or(err, formatError)
+	return cmp.Or(err, formatError)
 }
 
 // Close discards unwritten changes, removes the working copy and calls done unless it is nil. A checkpoint
 // that has started completes; the others fail with ErrClosed. Only Shutdown may be called afterwards.
 func (s *Store) Close(done func()) {
 	s.writeback.isClosed = true
-	s.config.Loop.Submit(platform.QueueData, func() func() {
-		_ = s.Shutdown() // The next Load removes what remains.
-		return done
-	})
+	s.onLoadsFinished = func() {
+		s.config.Loop.Submit(platform.QueueData, func() func() {
+			_ = s.Shutdown() // The next Load removes what remains.
+			return done
+		})
+	}
+	if s.loadJobCount == 0 {
+		s.onLoadsFinished()
+	}
 }
 
 // Shutdown is the blocking variant of Close, for use when no job of the store can run: after the loop has

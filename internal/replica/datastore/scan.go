@@ -1,12 +1,9 @@
 package datastore
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -19,42 +16,28 @@ const (
 	scanWriteTimeout = 8 * time.Second
 )
 
-// Peek is like Get for many addresses, but reads the database off the loop and leaves the cache as it is. The values
-// are those at the time of done: a write that follows the job in its queue has not left the cache by then.
-func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) {
-	if err := s.checkReadable(); err != nil {
-		s.config.Loop.After(0, func() { done(nil, err) })
-		return
-	}
-	values := make([][]byte, len(addresses))
-	copyCached := func() (uncachedIndexes []int) {
-		for index, address := range addresses {
-			if cached := s.cache.items[string(address)]; cached != nil {
-				cached.verifyValue(xxh3.Hash(address))
-				values[index] = cached.value
-			} else {
-				uncachedIndexes = append(uncachedIndexes, index)
-			}
-		}
-		return uncachedIndexes
-	}
-	uncachedIndexes := copyCached()
-	s.config.Loop.Submit(platform.QueueData, func() func() {
-		for _, index := range uncachedIndexes {
-			var err error
-			values[index], err = s.database.Get(appendKey(nil, addresses[index]))
-			if err != nil {
-				return func() { done(nil, err) }
-			}
-		}
-		return func() {
-			copyCached()
-			done(values, nil)
+// ScanResident visits the resident addresses in one of memory.PartCount parts; see memory.Table.ScanPart. It returns
+// the number of cached items in that part.
+func (s *Store) ScanResident(part int, visit func(address []byte)) int {
+	return s.cache.items.ScanPart(part, func(cached *item) {
+		if cached.Metadata.isResident {
+			visit(cached.Key)
 		}
 	})
 }
 
-// checkReadable returns nil if a job may read the database. Close uses the same queue, so it waits for the job.
+// Peek passes the values of addresses to done, once they are cached.
+func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) {
+	s.RunWhenCached(addresses, 1<<30, func(err error) {
+		var values [][]byte
+		for index := 0; err == nil && index < len(addresses); index++ {
+			values = append(values, s.Get(addresses[index]))
+		}
+		done(values, err)
+	})
+}
+
+// checkReadable returns nil if a job may read the database. Close waits for the job.
 func (s *Store) checkReadable() error {
 	if s.err == nil && s.writeback.isClosed {
 		return ErrClosed
@@ -105,7 +88,7 @@ func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int
 		var err error
 		shard, endShard := firstShard, min(keyspace.ShardCount, firstShard+stride*maxShardCount)
 		for ; shard < endShard && len(items) < maxItemCount && err == nil; shard += stride {
-			start := append(binary.BigEndian.AppendUint16([]byte{formatVersion}, uint16(shard)), scan.prefix...)
+			start := append(appendKeyPrefix(nil, shard), scan.prefix...)
 			err = s.database.Scan(start, slices.Concat(start, []byte{0xff}), func(key, value []byte) bool {
 				addressStart := len(buffer)
 				buffer = append(append(buffer, key[keyPrefixBytes:]...), value...)

@@ -2,12 +2,16 @@
 //
 // A Store is a write-back cache over a working copy of a database. The working copy is disposable:
 // only checkpoints are durable, and a restart loads the checkpoint of its snapshot.
+//
+// The loop must not wait for the disk, so its users load the values that they need beforehand, with Pin or
+// RunWhenCached. A use of any other address reads the database at once. Results thus never depend on the cache.
 package datastore
 
 import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -17,8 +21,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv"
 )
 
-// DefaultCacheBytes holds about 300,000 counters.
+// DefaultCacheBytes holds about 700,000 counters.
 const DefaultCacheBytes = 48 << 20
+
+// prefetchBatchSize is the number of look-ups whose cache misses overlap.
+const prefetchBatchSize = 64
 
 // A stored key is the format version (1 byte), the shard (2 bytes, big-endian) and the address.
 const (
@@ -28,18 +35,21 @@ const (
 
 // Config is the environment of a Store.
 type Config struct {
+	// Loop may be nil for a store that is used only through Get, View, Put, Replace and WriteCheckpoint.
 	Loop       platform.Loop
 	FileSystem platform.FileSystem
 	Engine     kv.Engine
 	// Directory is the parent of the working copies. It must contain nothing else.
 	Directory string
-	// CacheBytes bounds the cache, including unwritten values, and has no effect on results.
-	// Zero means DefaultCacheBytes.
+	// CacheBytes bounds the cache, including unwritten values, and has no effect on results. The memory is allocated on
+	// demand. Zero means DefaultCacheBytes.
 	CacheBytes int
+	// IsResident, unless nil, selects the values that are always cached. They do not count towards CacheBytes.
+	IsResident func(address, value []byte) bool
 }
 
 // Store maps keyspace addresses to values. All methods except Shutdown are called on the loop, and every
-// done callback runs on the loop after the method has returned.
+// done callback runs on the loop.
 type Store struct {
 	config    Config
 	directory string
@@ -48,33 +58,72 @@ type Store struct {
 	hash      uint64
 	err       error
 	cache     cache
-	keyBuffer []byte
 	writeback writeback
+	// loadJobCount is the number of unfinished jobs of Pins. onLoadsFinished is set if Close waits for them.
+	loadJobCount    int
+	onLoadsFinished func()
 
 	shutdownOnce  sync.Once
 	shutdownError error
 }
 
-// Get returns the value at address, or nil if there is none or the read failed (see Err). The result
-// stays valid and must not be modified.
-func (s *Store) Get(address []byte) []byte {
-	if cached := s.getItem(address); cached != nil {
-		return cached.value
+// Get returns a copy of the value at address, or nil if there is none or the read failed (see Err).
+func (s *Store) Get(address []byte) []byte { return bytes.Clone(s.View(address)) }
+
+// View is Get without the copy. The result must not be modified, and is valid until the next call of a method.
+func (s *Store) View(address []byte) []byte {
+	var cached item
+	exists := s.cache.findItem(address, &cached)
+	switch {
+	case exists && len(cached.Value) > 0:
+		return cached.Value
+	case exists && !cached.Metadata.isLoading, s.cache.isComplete, s.err != nil:
+		return nil
 	}
-	return nil
+	value, err := s.database.Get(appendKey(nil, address))
+	switch {
+	case err != nil:
+		s.err = newReadError(address, err)
+	case exists:
+		s.cache.finishLoading(&cached, value)
+	default:
+		s.cache.addItem(address, value, &cached)
+	}
+	return value
 }
 
 // Put stores a copy of value at address. An empty value deletes.
 func (s *Store) Put(address, value []byte) {
-	cached := s.getItem(address)
-	if cached == nil || bytes.Equal(cached.value, value) {
+	if previous := s.View(address); !bytes.Equal(previous, value) {
+		s.Replace(address, previous, value)
+	}
+}
+
+// Replace is Put for a caller that knows the previous value. It never reads the database.
+func (s *Store) Replace(address, previous, value []byte) {
+	if s.err != nil {
 		return
 	}
-	hash := hashItem(xxh3.Hash(address), value)
-	s.hash += hash - cached.hash
-	growthBytes := len(value) - len(cached.value)
-	s.cache.setValue(cached, value, hash)
-	s.markDirty(cached, growthBytes)
+	addressHash := xxh3.Hash(address)
+	s.hash += hashItem(addressHash, value) - hashItem(addressHash, previous)
+	var cached item
+	if s.cache.findItem(address, &cached) {
+		if !cached.Metadata.isLoading && !bytes.Equal(cached.Value, previous) {
+			panic(fmt.Errorf("%w: the cached value at address %q differs from the writer's copy",
+				platform.ErrDamagedMemory, address))
+		}
+		s.setValue(&cached, value)
+	} else {
+		s.cache.addItem(address, value, &cached)
+	}
+	s.markDirty(&cached)
+}
+
+// Prefetch loads the cached values of addresses into the processor's cache. It affects no result.
+func (s *Store) Prefetch(addresses [][]byte) {
+	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
+		s.cache.items.Prefetch(batch)
+	}
 }
 
 // GetHash returns the sum of the hashes of all items. It depends only on the contents.
@@ -84,40 +133,16 @@ func (s *Store) GetHash() uint64 { return s.hash }
 // the results of Get and GetHash are meaningless and the store must be replaced.
 func (s *Store) Err() error { return s.err }
 
-// getItem returns the cached item of address, reading it if necessary. It returns nil after an error.
-func (s *Store) getItem(address []byte) *cacheItem {
-	addressHash := xxh3.Hash(address)
-	if cached := s.cache.getItem(address, addressHash); cached != nil {
-		cached.verifyValue(addressHash)
-		return cached
-	}
-	if s.err != nil {
-		return nil
-	}
-	s.keyBuffer = appendKey(s.keyBuffer[:0], address)
-	value, err := s.database.Get(s.keyBuffer)
-	if err != nil {
-		s.err = fmt.Errorf("read committed data at address %q: %w", address, err)
-		return nil
-	}
-	s.cache.evictItems(s.config.CacheBytes)
-	return s.cache.addItem(string(address), value)
-}
-
-// verifyValue panics with platform.ErrDamagedMemory if the value has changed in place.
-func (i *cacheItem) verifyValue(addressHash uint64) {
-	if hashItem(addressHash, i.value) != i.hash {
-		panic(newDamageError(i.address))
-	}
-}
-
-func newDamageError(address string) error {
-	return fmt.Errorf("%w: the cached value at address %q does not match its checksum", platform.ErrDamagedMemory, address)
+func newReadError(address []byte, err error) error {
+	return fmt.Errorf("read committed data at address %q: %w", address, err)
 }
 
 func appendKey(key, address []byte) []byte {
-	key = binary.BigEndian.AppendUint16(append(key, formatVersion), uint16(keyspace.GetShard(address)))
-	return append(key, address...)
+	return append(appendKeyPrefix(key, keyspace.GetShard(address)), address...)
+}
+
+func appendKeyPrefix(key []byte, shard int) []byte {
+	return binary.BigEndian.AppendUint16(append(key, formatVersion), uint16(shard))
 }
 
 // hashItem returns 0 for an absent value. The state hash of a group depends on it.

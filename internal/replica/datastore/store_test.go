@@ -3,7 +3,9 @@ package datastore
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,7 +20,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
-const addressCount = 100
+const (
+	addressCount = 100
+	// maxExcessBytes is the size of two items, by which the cache may exceed its limit.
+	maxExcessBytes = 140
+)
 
 type idleProcess struct{}
 
@@ -43,7 +49,7 @@ func newFixture(t testing.TB, seed uint64, usesPebble bool) *fixture {
 	}
 	f.machine = f.world.GetMachine(platform.NodeID{})
 	f.checkError(f.machine.Start(func(loop platform.Loop, _ platform.Network) (simulation.Process, error) {
-		f.config = Config{Loop: loop, FileSystem: f.machine.GetFileSystem(), Directory: f.root + "/data", CacheBytes: 4 << 10}
+		f.config = Config{Loop: loop, FileSystem: f.machine.GetFileSystem(), Directory: f.root + "/data", CacheBytes: 1 << 10}
 		f.config.Engine = memorykv.NewEngine(f.config.FileSystem)
 		if usesPebble {
 			f.config.FileSystem, f.config.Engine = disk.OS{}, pebblekv.NewEngine(nil)
@@ -55,9 +61,13 @@ func newFixture(t testing.TB, seed uint64, usesPebble bool) *fixture {
 	return f
 }
 
-func getAddress(number int) []byte {
-	return keyspace.NewAddress(keyspace.Counter, "accounts", fmt.Sprint("account-", number))
+var addressPrefix = keyspace.NewAddress(keyspace.Counter, "accounts", "account-")
+
+func appendAddress(buffer []byte, number int) []byte {
+	return strconv.AppendInt(append(buffer, addressPrefix...), int64(number), 10)
 }
+
+func getAddress(number int) []byte { return appendAddress(nil, number) }
 
 func (f *fixture) checkError(err error) {
 	f.Helper()
@@ -158,7 +168,8 @@ func TestCheckpointHasStateAtCall(t *testing.T) {
 		}
 		f.world.RunFor(time.Second)
 		f.checkContents(f.store, f.model, f.store.GetHash())
-		if size := f.store.cache.sizeBytes; size > f.config.CacheBytes+2*itemOverheadBytes || f.store.GetBacklogBytes() != 0 {
+		size := f.store.cache.items.GetSizeBytes()
+		if size > f.config.CacheBytes+maxExcessBytes || f.store.GetBacklogBytes() != 0 {
 			t.Fatalf("seed %d: cache has %d bytes and backlog %d", seed, size, f.store.GetBacklogBytes())
 		}
 	}
@@ -262,13 +273,16 @@ func (d *observedDatabase) Get(key []byte) ([]byte, error) {
 	return d.Database.Get(key)
 }
 
-func (d *observedDatabase) Write(batch []kv.Mutation) error {
-	d.mutationCount += len(batch)
-	return d.Database.Write(batch)
+func (d *observedDatabase) WriteSorted(mutations iter.Seq2[[]byte, []byte]) error {
+	for range mutations {
+		d.mutationCount++
+	}
+	return d.Database.WriteSorted(mutations)
 }
 
 func TestFailedReadIsStickyAndPreventsCheckpoints(t *testing.T) {
 	f := newFixture(t, 1, false)
+	f.store.cache.isComplete = false
 	observed := &observedDatabase{Database: f.store.database, readError: syscall.EIO}
 	f.store.database = observed
 	f.store.Put(getAddress(1), []byte("value"))

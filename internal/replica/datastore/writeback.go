@@ -1,39 +1,37 @@
 package datastore
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
 	writeRetryDelay = 500 * time.Millisecond
-	// maxWriteBytes bounds one database write, which copies its keys and values.
-	maxWriteBytes = 512 << 10
+	// maxBatchBytes bounds the time for which a checkpoint or a scan waits for the preceding changes.
+	maxBatchBytes = 256 << 20
 )
 
 // ErrClosed is the result of a checkpoint that had not started when the store was closed.
 var ErrClosed = errors.New("data store is closed")
 
-// change is the value that an item had when its batch was sealed.
-type change struct {
-	item  *cacheItem
-	value []byte
-	hash  uint64
-}
-
-// batch has at most one change per item. Its changes are immutable once it is sealed.
+// batch lists the slots of the items that were changed in one period. Sealing it copies no item: its slots become
+// immutable, and an item that changes again before the batch is written moves to a new slot.
 type batch struct {
-	changes   []change
-	sizeBytes int
+	number uint32
+	// items may include slots with a zero itemState.batchNumber, which are not written.
+	items                handleList
+	itemCount, sizeBytes int
+	// slots is set when the batch is sealed.
+	slots memory.SlotView[itemState]
+	// obsoleteSlots lists those of items from which the item has moved.
+	obsoleteSlots handleList
 	// onCheckpoint is set if a checkpoint in checkpointDirectory must follow this batch.
 	onCheckpoint        func(error)
 	checkpointDirectory string
@@ -57,36 +55,60 @@ func (s *Store) Checkpoint(directory string, done func(error)) {
 	s.sealBatch()
 }
 
-// GetBacklogBytes returns the size of the changes that wait for the disk. It exceeds half of CacheBytes
-// only briefly, unless the disk is full or stalled; the caller bounds it by admission control.
-func (s *Store) GetBacklogBytes() int { return s.writeback.sealedBytes }
-
-func (s *Store) markDirty(cached *cacheItem, growthBytes int) {
-	open, latest := s.writeback.open, change{cached, cached.value, cached.hash}
-	if cached.batch == open {
-		open.sizeBytes += growthBytes
-		open.changes[cached.batchIndex] = latest
-	} else {
-		cached.batch, cached.batchIndex = open, int32(len(open.changes))
-		open.changes = append(open.changes, latest)
-		open.sizeBytes += cached.getSize()
+// WriteCheckpoint is the blocking variant of Checkpoint, for a store without a loop.
+func (s *Store) WriteCheckpoint(directory string) error {
+	if s.err != nil {
+		return s.err
 	}
-	if open.sizeBytes >= s.config.CacheBytes/2 {
+	s.sealBatch()
+	for len(s.writeback.sealed) > 0 {
+		if err := writeBatch(s.database, s.writeback.sealed[0]); err != nil {
+			return fmt.Errorf("write committed data: %w", err)
+		}
+		s.finishWrite(nil)
+	}
+	return s.database.Checkpoint(directory)
+}
+
+// GetBacklogBytes returns by how much the changes that wait for the disk exceed their half of CacheBytes. It is nearly
+// zero unless the disk is full or stalled; the caller bounds it by admission control.
+func (s *Store) GetBacklogBytes() int { return max(0, s.writeback.sealedBytes-s.config.CacheBytes/2) }
+
+// setValue changes an item without modifying a slot of a sealed batch.
+func (s *Store) setValue(cached *item, value []byte) {
+	owner := s.writeback.open
+	if number := cached.Metadata.batchNumber; s.cache.writtenBatchNumber < number && number < owner.number {
+		owner = s.writeback.sealed[number-s.cache.writtenBatchNumber-1]
+	}
+	s.cache.setValue(cached, value, owner == s.writeback.open, &owner.obsoleteSlots)
+}
+
+func (s *Store) markDirty(cached *item) {
+	open := s.writeback.open
+	if cached.Metadata.batchNumber == open.number {
+		return
+	}
+	cached.Metadata.batchNumber = open.number
+	open.items.addHandle(cached.Handle)
+	open.itemCount++
+	open.sizeBytes += cached.GetSizeBytes()
+	if open.sizeBytes >= min(s.config.CacheBytes/2, maxBatchBytes) {
 		s.sealBatch()
 	}
 }
 
 func (s *Store) sealBatch() {
 	w := &s.writeback
+	w.open.slots = s.cache.items.ViewSlots()
 	w.sealed = append(w.sealed, w.open)
 	w.sealedBytes += w.open.sizeBytes
-	w.open = &batch{}
+	w.open = &batch{number: w.open.number + 1}
 	s.startWrite()
 }
 
 func (s *Store) startWrite() {
 	w := &s.writeback
-	if w.isBusy || len(w.sealed) == 0 {
+	if w.isBusy || len(w.sealed) == 0 || s.config.Loop == nil {
 		return
 	}
 	if s.err != nil || w.isClosed {
@@ -97,7 +119,7 @@ func (s *Store) startWrite() {
 	next := w.sealed[0]
 	needsCheckpoint := next.onCheckpoint != nil
 	s.config.Loop.Submit(platform.QueueData, func() func() {
-		if err := writeChanges(s.database, next.changes); err != nil {
+		if err := writeBatch(s.database, next); err != nil {
 			return func() { s.handleWriteError(fmt.Errorf("write committed data: %w", err)) }
 		}
 		var checkpointError error
@@ -114,13 +136,12 @@ func (s *Store) finishWrite(checkpointError error) {
 	w.sealed = slices.Delete(w.sealed, 0, 1)
 	w.sealedBytes -= written.sizeBytes
 	w.isBusy = false
-	for _, change := range written.changes {
-		if change.item.batch == written {
-			change.item.batch = nil
-			s.cache.enqueueItem(change.item)
-		}
+	s.cache.writtenBatchNumber = written.number
+	s.cache.freeableSlots = append(s.cache.freeableSlots, written.obsoleteSlots...)
+	// Later insertions continue the eviction.
+	for range min(written.itemCount, maxSweepCount) {
+		s.cache.evictItems()
 	}
-	s.cache.evictItems(s.config.CacheBytes)
 	s.recordPermanentError(checkpointError)
 	s.startWrite()
 	if written.onCheckpoint != nil {
@@ -154,31 +175,4 @@ func (s *Store) failCheckpoints(err error) {
 			s.config.Loop.After(0, func() { done(err) })
 		}
 	}
-}
-
-// writeChanges runs in a job and reads only the immutable address of each item. It writes in key order,
-// which makes insertion into a memtable cheaper.
-func writeChanges(database kv.Database, changes []change) error {
-	mutations := make([]kv.Mutation, len(changes))
-	for index, change := range changes {
-		address := change.item.address
-		// Once the item is evicted, the database's value would be taken as valid.
-		if hashItem(xxh3.HashString(address), change.value) != change.hash {
-			return newDamageError(address)
-		}
-		key := appendKey(make([]byte, 0, keyPrefixBytes+len(address)), []byte(address))
-		mutations[index] = kv.Mutation{Key: key, Value: change.value}
-	}
-	slices.SortFunc(mutations, func(a, b kv.Mutation) int { return bytes.Compare(a.Key, b.Key) })
-	for len(mutations) > 0 {
-		count := 0
-		for sizeBytes := 0; count < len(mutations) && sizeBytes < maxWriteBytes; count++ {
-			sizeBytes += len(mutations[count].Key) + len(mutations[count].Value)
-		}
-		if err := database.Write(mutations[:count]); err != nil {
-			return err
-		}
-		mutations = mutations[count:]
-	}
-	return nil
 }

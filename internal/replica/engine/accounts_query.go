@@ -33,12 +33,13 @@ func (t *accountTable) getTentativeAmounts(address []byte) TentativeAmounts {
 // residentScanner is a Data that can list the counters with reservations without reading the disk.
 type residentScanner interface {
 	ScanResident(part int, visit func(address []byte)) (scannedCount int)
-	GetPart(address []byte) int
 }
 
 // scanTentativeAddresses returns the addresses with prefix that have a reservation or a prepared credit, from
 // firstPart on; see memory.Table.ScanPart. It stops after the part in which it has scanned scanLimit addresses.
-func (t *accountTable) scanTentativeAddresses(prefix []byte, firstPart, scanLimit int) (addresses [][]byte, nextPart int) {
+func (t *accountTable) scanTentativeAddresses(
+	prefix []byte, firstPart, scanLimit int,
+) (addresses [][]byte, nextPart int) {
 	scanner, canScan := t.data.(residentScanner)
 	if !canScan {
 		return nil, memory.PartCount
@@ -52,7 +53,7 @@ func (t *accountTable) scanTentativeAddresses(prefix []byte, firstPart, scanLimi
 		scanLimit -= scanner.ScanResident(nextPart, addAddress)
 	}
 	for _, a := range t.accounts {
-		if part := scanner.GetPart(a.address); a.preparedCredit != 0 && firstPart <= part && part < nextPart {
+		if part := memory.GetPart(a.address); a.preparedCredit != 0 && firstPart <= part && part < nextPart {
 			addAddress(a.address)
 		}
 	}

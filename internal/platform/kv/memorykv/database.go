@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -107,6 +108,21 @@ func (d *database) Write(batch []kv.Mutation) error {
 	for _, mutation := range batch {
 		encoded = appendMutation(encoded, mutation.Key, mutation.Value)
 	}
+	return d.writeEncoded(encoded)
+}
+
+func (d *database) WriteSorted(mutations iter.Seq2[[]byte, []byte]) error {
+	var encoded, previousKey []byte
+	for key, value := range mutations {
+		if encoded != nil && bytes.Compare(previousKey, key) >= 0 {
+			return fmt.Errorf("key %q follows key %q, expected ascending order", key, previousKey)
+		}
+		encoded, previousKey = appendMutation(encoded, key, value), append(previousKey[:0], key...)
+	}
+	return d.writeEncoded(encoded)
+}
+
+func (d *database) writeEncoded(encoded []byte) error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	d.applyMutations(encoded)

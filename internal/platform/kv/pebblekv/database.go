@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,9 +15,13 @@ import (
 // database passes the result of every operation through tracker.checkResult, because Pebble continues
 // after it has reported a fatal error to the failureTracker.
 type database struct {
-	db      *pebble.DB
-	lock    *pebble.Lock
-	tracker *failureTracker
+	db        *pebble.DB
+	lock      *pebble.Lock
+	tracker   *failureTracker
+	options   *pebble.Options
+	directory string
+	// hasUsedMemtable is set by the first Write.
+	hasUsedMemtable atomic.Bool
 
 	// flushMutex makes each Flush the only receiver of tracker.flushFailures.
 	flushMutex sync.Mutex
@@ -38,6 +43,7 @@ func (d *database) Get(key []byte) ([]byte, error) {
 }
 
 func (d *database) Write(mutations []kv.Mutation) error {
+	d.hasUsedMemtable.Store(true)
 	batch := d.db.NewBatch()
 	defer batch.Close()
 	for _, mutation := range mutations {

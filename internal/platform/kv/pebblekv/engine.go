@@ -105,6 +105,7 @@ func (e *engine) openDatabase(directory string, options *pebble.Options) (kv.Dat
 	options.Logger = tracker
 	options.EventListener = tracker.newEventListener()
 	options.FS = &guardedFileSystem{FS: e.fileSystem, directory: directory, tracker: tracker}
+	options.EnsureDefaults()
 	tracker.isOpening.Store(true)
 	db, err := pebble.Open(directory, options)
 	tracker.isOpening.Store(false)
@@ -121,7 +122,7 @@ func (e *engine) openDatabase(directory string, options *pebble.Options) (kv.Dat
 	}
 	tracker.isOpen.Store(true)
 	scheduler.startCompactions()
-	return &database{db: db, lock: lock, tracker: tracker}, nil
+	return &database{db: db, lock: lock, tracker: tracker, options: options, directory: directory}, nil
 }
 
 // lockDirectory takes Pebble's lock, which excludes this process as well as others.

@@ -1,0 +1,139 @@
+package datastore
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// minLoadJobSize is the number of reads that justifies the wake-up of another thread.
+const minLoadJobSize = 32
+
+// ErrTooLarge is the result of RunWhenCached for values that exceed its limit.
+var ErrTooLarge = errors.New("the values exceed the size limit")
+
+// Pin loads the values of some addresses off the loop, and keeps them in the cache until Release.
+//
+// An address that is not cached has its latest value in the database. It gets an item with isLoading, which a write
+// meanwhile clears. That item is pinned and cannot be replaced by another, so a job never installs an outdated value.
+type Pin struct {
+	store     *Store
+	addresses [][]byte
+	// jobCount is the number of jobs that have not completed.
+	jobCount int
+	err      error
+	onLoaded func()
+}
+
+// IsComplete reports whether all values are cached. No Pin is needed then, until the next write or Pin.
+func (s *Store) IsComplete() bool { return s.cache.isComplete }
+
+// Pin starts to load the values that a log entry needs, with parallel reads. Unless IsLoaded holds at once, it calls
+// onLoaded when that holds. A failed read sets Err. The addresses must not be modified afterwards.
+func (s *Store) Pin(addresses [][]byte, onLoaded func()) *Pin {
+	pin, missing := s.pinItems(addresses)
+	pin.onLoaded = func() {
+		s.err = cmp.Or(s.err, pin.err)
+		onLoaded()
+	}
+	if s.checkReadable() == nil {
+		queue, jobSize := platform.QueueLoad, max(minLoadJobSize, len(missing)/platform.LoadQueueCount+1)
+		for part := range slices.Chunk(missing, jobSize) {
+			pin.startJob(queue, part, math.MaxInt)
+			queue++
+		}
+	}
+	return pin
+}
+
+// RunWhenCached calls done at a time at which the values of all addresses are cached, at once if they are now. Its
+// reads do not delay those of Pin, and end with ErrTooLarge once they have exceeded maxBytes.
+func (s *Store) RunWhenCached(addresses [][]byte, maxBytes int, done func(error)) {
+	if err := s.checkReadable(); err != nil || s.IsComplete() {
+		done(err)
+		return
+	}
+	pin, missing := s.pinItems(addresses)
+	pin.onLoaded = func() {
+		s.recordPermanentError(pin.err)
+		done(cmp.Or(pin.err, s.checkReadable()))
+		pin.Release()
+	}
+	if len(missing) > 0 {
+		pin.startJob(platform.QueueRead, missing, maxBytes)
+	} else {
+		pin.onLoaded()
+	}
+}
+
+func (s *Store) pinItems(addresses [][]byte) (pin *Pin, missing [][]byte) {
+	var pinned item
+	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
+		s.cache.items.Prefetch(batch)
+		for _, address := range batch {
+			if !s.cache.findItem(address, &pinned) {
+				s.cache.addItem(address, nil, &pinned)
+				pinned.Metadata.isLoading = !s.cache.isComplete
+			}
+			pinned.Metadata.pinCount++
+			if pinned.Metadata.isLoading {
+				missing = append(missing, address)
+			}
+		}
+	}
+	return &Pin{store: s, addresses: addresses}, missing
+}
+
+func (p *Pin) startJob(queue platform.Queue, addresses [][]byte, maxBytes int) {
+	s := p.store
+	p.jobCount++
+	s.loadJobCount++
+	s.config.Loop.Submit(queue, func() func() {
+		items, err := readItems(s.database, addresses, maxBytes)
+		return func() { p.finishJob(items, err) }
+	})
+}
+
+func (p *Pin) finishJob(items []Item, err error) {
+	s := p.store
+	p.jobCount, p.err = p.jobCount-1, cmp.Or(p.err, err)
+	s.loadJobCount--
+	if s.loadJobCount == 0 && s.onLoadsFinished != nil {
+		s.onLoadsFinished()
+	}
+	if isReleased := p.addresses == nil; isReleased {
+		return
+	}
+	var loading item
+	for _, loaded := range items {
+		if s.cache.findItem(loaded.Address, &loading) && loading.Metadata.isLoading {
+			s.cache.finishLoading(&loading, loaded.Value)
+		}
+	}
+	if p.IsLoaded() {
+		p.onLoaded()
+	}
+}
+
+// IsLoaded reports whether all reads have ended.
+func (p *Pin) IsLoaded() bool { return p.jobCount == 0 }
+
+// Release allows the eviction of the values, and cancels the call of onLoaded.
+func (p *Pin) Release() {
+	c := &p.store.cache
+	var pinned item
+	for _, address := range p.addresses {
+		if !c.items.Find(address, &pinned) {
+			panic(errMissingItem)
+		}
+		pinned.Metadata.pinCount--
+		if pinned.Metadata.isLoading && pinned.Metadata.pinCount == 0 {
+			c.items.Delete(&pinned)
+		}
+		c.evictItems()
+	}
+	p.addresses = nil
+}
