@@ -20,7 +20,7 @@ const maxFreeAccounts = 8192
 // retained or prepared. Apply reaches the data store only through it.
 //
 // Apply must not read the disk, so it may call getAccount only for an address that
-//   - the entry names, as defined by VisitAddresses, because the replica loads those before Apply;
+//   - the entry names, as defined by AppendAddresses, because the replica loads those before Apply;
 //   - has a reservation, because the data store keeps those in memory (HasReservations); or
 //   - is retained or prepared, because this table then has its value.
 //

@@ -1,0 +1,66 @@
+package simulator
+
+import (
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
+)
+
+// checkLoopReads is violated by a read of a database on a loop, where it would stall a real replica.
+const checkLoopReads checker.Check = "loop_reads"
+
+// getDataCacheBytes gives the replicas of a group caches for no value, a few values and all values. Their state hashes
+// show any result that depends on the cache.
+func (n *Node) getDataCacheBytes() int {
+	sizes := [...]int{1, 512, 0}
+	return sizes[(n.cluster.options.Seed+uint64(n.ID.Slot))%uint64(len(sizes))]
+}
+
+// checkedEngine opens databases that fail the run if a loop reads them.
+type checkedEngine struct {
+	kv.Engine
+	node *Node
+}
+
+func (n *Node) newDatabaseEngine(fileSystem platform.FileSystem) kv.Engine {
+	return checkedEngine{memorykv.NewEngine(fileSystem), n}
+}
+
+func (e checkedEngine) Open(directory string, profile kv.Profile) (kv.Database, error) {
+	return e.wrapDatabase(e.Engine.Open(directory, profile))
+}
+
+func (e checkedEngine) Restore(checkpointDirectory, directory string, profile kv.Profile) (kv.Database, error) {
+	return e.wrapDatabase(e.Engine.Restore(checkpointDirectory, directory, profile))
+}
+
+func (e checkedEngine) wrapDatabase(database kv.Database, err error) (kv.Database, error) {
+	if err != nil {
+		return nil, err
+	}
+	return checkedDatabase{database, e.node}, nil
+}
+
+type checkedDatabase struct {
+	kv.Database
+	node *Node
+}
+
+func (d checkedDatabase) Get(key []byte) ([]byte, error) {
+	d.checkRead(key)
+	return d.Database.Get(key)
+}
+
+func (d checkedDatabase) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	d.checkRead(start)
+	return d.Database.Scan(start, end, visit)
+}
+
+// checkRead exempts a replica that is being opened, and one whose state a fault has altered.
+func (d checkedDatabase) checkRead(key []byte) {
+	n := d.node
+	if !n.cluster.World.IsInJob() && n.GetReplica() != nil && n.loss.alteration == notAltered {
+		checker.Fail(checkLoopReads, "node %v reads the key %q from a database on a loop", n.ID, key)
+	}
+}
