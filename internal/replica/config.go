@@ -50,6 +50,8 @@ type Config struct {
 	Engine     kv.Engine
 	// PaceSnapshot, unless nil, wraps the destination of each memory dump.
 	PaceSnapshot func(io.Writer) io.Writer
+	// DataCacheBytes is datastore.Config.CacheBytes.
+	DataCacheBytes int
 	// SegmentBytes is the size of a log segment. Zero selects the default.
 	SegmentBytes int64
 	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.

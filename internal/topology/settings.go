@@ -43,6 +43,8 @@ type Settings struct {
 	// MaxOutboxBytes is the size of the unacknowledged messages to one group at which starts that involve it
 	// are refused.
 	MaxOutboxBytes int `toml:"max_outbox_bytes,omitempty"`
+	// DataCacheBytes is the memory in which a node caches counters and map entries. The default depends on the machine.
+	DataCacheBytes int `toml:"data_cache_bytes,omitempty"`
 	// Retention is how long results and records are kept after a transaction has finished.
 	Retention Duration `toml:"retention,omitempty"`
 }
@@ -54,6 +56,7 @@ func (s Settings) ApplyDefaults() Settings {
 	return Settings{
 		AttestationTimeout:  cmp.Or(s.AttestationTimeout, Duration(DefaultAttestationTimeout)),
 		BatchInterval:       cmp.Or(s.BatchInterval, Duration(DefaultBatchInterval)),
+		DataCacheBytes:      s.DataCacheBytes,
 		SnapshotLogBytes:    cmp.Or(s.SnapshotLogBytes, DefaultSnapshotLogBytes),
 		MaxOpenTransactions: cmp.Or(s.MaxOpenTransactions, DefaultMaxOpenTransactions),
 		MaxBacklog:          cmp.Or(s.MaxBacklog, DefaultMaxBacklog),
@@ -80,6 +83,9 @@ func (s Settings) validateFields() error {
 	}
 	if s.MaxBacklog < 0 {
 		return newFieldError("settings.max_backlog", "is %d, expected 0 or more", s.MaxBacklog)
+	}
+	if s.DataCacheBytes < 0 {
+		return newFieldError("settings.data_cache_bytes", "is %d, expected 0 or more", s.DataCacheBytes)
 	}
 	if s.MaxOutboxBytes < 0 {
 		return newFieldError("settings.max_outbox_bytes", "is %d, expected 0 or more", s.MaxOutboxBytes)

@@ -76,6 +76,7 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 		SchedulingExecutor: newExecutor(n, stages[platform.StageScheduling], fileSystem),
 		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
+		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,
 	})

@@ -705,10 +705,12 @@ func (x *Mismatch) GetDescription() string {
 
 // ReadRequest opens a read session if addresses is set, and completes it at timestamp otherwise.
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Addresses     [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Timestamp     int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Addresses [][]byte               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Timestamp int64                  `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Set on an opening request if no other group takes part. The server then completes the read at its own clock.
+	IsOnlyGroup   bool `protobuf:"varint,4,opt,name=is_only_group,json=isOnlyGroup,proto3" json:"is_only_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *ReadRequest) GetTimestamp() int64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIsOnlyGroup() bool {
+	if x != nil {
+		return x.IsOnlyGroup
+	}
+	return false
 }
 
 // ReadReply carries the clock for an opened session, the values of a completed one, or a failure.
@@ -915,11 +924,12 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"H\n" +
 	"\bMismatch\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"Y\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"}\n" +
 	"\vReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\fR\taddresses\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\"~\n" +
+	"\ttimestamp\x18\x03 \x01(\x03R\ttimestamp\x12\"\n" +
+	"\ris_only_group\x18\x04 \x01(\bR\visOnlyGroup\"~\n" +
 	"\tReadReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x16\n" +
