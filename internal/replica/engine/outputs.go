@@ -28,6 +28,12 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 		hash := HashTransaction(s.HashExecutionOf(r.Replays[i]), r.Replays[i].Ending.Completion)
 		buffer = append(buffer, hash[:]...)
 	}
+	for _, id := range entry.AuditedIds {
+		if number, isOpen := s.FindTransactionNumber(id); isOpen {
+			t := s.FindTransaction(number)
+			buffer = binary.LittleEndian.AppendUint64(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program)))
+		}
+	}
 	for _, status := range r.Cancellations {
 		buffer = append(buffer, byte(status))
 	}

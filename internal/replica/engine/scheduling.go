@@ -51,3 +51,11 @@ func (s *State) GetMonotonicTimerDelay() int64 {
 	first, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
 	return int64(first.Key-monotonicKeyBase) - s.root.MonotonicTime
 }
+
+// PrefetchIDs prepares for FindTransactionNumber.
+func (s *State) PrefetchIDs(ids []string) {
+	for _, id := range ids {
+		s.transactionNumbers.AddPrefetch([]byte(id))
+	}
+	s.transactionNumbers.Prefetch()
+}

@@ -232,6 +232,8 @@ type Entry struct {
 	Configuration *Configuration `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	StartChecks   []*StartCheck  `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
 	FetchUpdates  []*FetchUpdate `protobuf:"bytes,27,rep,name=fetch_updates,json=fetchUpdates,proto3" json:"fetch_updates,omitempty"`
+	// The output hash covers the program and the input of each of these transactions that is open after the entry.
+	AuditedIds []string `protobuf:"bytes,28,rep,name=audited_ids,json=auditedIds,proto3" json:"audited_ids,omitempty"`
 	// Bit i is set if the replica in slot i attests the fetches of this entry without being asked.
 	FetchAttesters uint32 `protobuf:"varint,35,opt,name=fetch_attesters,json=fetchAttesters,proto3" json:"fetch_attesters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -474,6 +476,13 @@ func (x *Entry) GetStartChecks() []*StartCheck {
 func (x *Entry) GetFetchUpdates() []*FetchUpdate {
 	if x != nil {
 		return x.FetchUpdates
+	}
+	return nil
+}
+
+func (x *Entry) GetAuditedIds() []string {
+	if x != nil {
+		return x.AuditedIds
 	}
 	return nil
 }
@@ -1982,7 +1991,7 @@ var File_reprise_engine_v1_log_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xa5\f\n" +
+	"\x1breprise/engine/v1/log.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1dreprise/engine/v1/start.proto\x1a reprise/program/v1/program.proto\"\xc6\f\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1f\n" +
@@ -2023,7 +2032,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\tshard_map\x18\x18 \x01(\v2\x1b.reprise.engine.v1.ShardMapR\bshardMap\x12F\n" +
 	"\rconfiguration\x18\x19 \x01(\v2 .reprise.engine.v1.ConfigurationR\rconfiguration\x12@\n" +
 	"\fstart_checks\x18\x1a \x03(\v2\x1d.reprise.engine.v1.StartCheckR\vstartChecks\x12C\n" +
-	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\x12'\n" +
+	"\rfetch_updates\x18\x1b \x03(\v2\x1e.reprise.engine.v1.FetchUpdateR\ffetchUpdates\x12\x1f\n" +
+	"\vaudited_ids\x18\x1c \x03(\tR\n" +
+	"auditedIds\x12'\n" +
 	"\x0ffetch_attesters\x18# \x01(\rR\x0efetchAttesters\"5\n" +
 	"\tBackupCut\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -88,6 +88,17 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.AuditedIds) > 0 {
+		for iNdEx := len(m.AuditedIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AuditedIds[iNdEx])
+			copy(dAtA[i:], m.AuditedIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditedIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.FetchUpdates) > 0 {
 		for iNdEx := len(m.FetchUpdates) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.FetchUpdates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1823,10 +1834,11 @@ func (m *Entry) ResetVT() {
 			mm.Reset()
 		}
 		f14 := m.FetchUpdates[:0]
+		f15 := m.AuditedIds[:0]
 		for _, mm := range m.Migrations {
 			mm.Reset()
 		}
-		f15 := m.Migrations[:0]
+		f16 := m.Migrations[:0]
 		m.Reset()
 		m.DeploymentChanges = f0
 		m.Acknowledgments = f1
@@ -1843,7 +1855,8 @@ func (m *Entry) ResetVT() {
 		m.RandomSeed = f12
 		m.StartChecks = f13
 		m.FetchUpdates = f14
-		m.Migrations = f15
+		m.AuditedIds = f15
+		m.Migrations = f16
 	}
 }
 func (m *Entry) ReturnToVTPool() {
@@ -1989,6 +2002,12 @@ func (m *Entry) SizeVT() (n int) {
 	if len(m.FetchUpdates) > 0 {
 		for _, e := range m.FetchUpdates {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AuditedIds) > 0 {
+		for _, s := range m.AuditedIds {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3567,6 +3586,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err := m.FetchUpdates[len(m.FetchUpdates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditedIds = append(m.AuditedIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
@@ -7938,6 +7989,42 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.FetchUpdates[len(m.FetchUpdates)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AuditedIds = append(m.AuditedIds, stringValue)
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
