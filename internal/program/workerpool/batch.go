@@ -13,6 +13,7 @@ import (
 //
 // Invariant: until the batch is finished, every task without a result is in exactly one job.
 type batch struct {
+	post    func(func())
 	deliver func([]*programpb.TaskResult, error)
 	// results holds the results that have not been delivered.
 	results []*programpb.TaskResult
@@ -90,7 +91,7 @@ func (p *Pool) deliverResultsLocked(b *batch) {
 		results := b.results
 		b.hasDelivered = true
 		b.results = make([]*programpb.TaskResult, len(results))
-		p.callbacks = append(p.callbacks, func() { b.deliver(results, nil) })
+		p.callbacks = append(p.callbacks, callback{b.post, func() { b.deliver(results, nil) }})
 	}
 }
 
@@ -108,5 +109,5 @@ func (p *Pool) finishBatchLocked(b *batch, err error) {
 	if err != nil {
 		results = nil
 	}
-	p.callbacks = append(p.callbacks, func() { b.deliver(results, err) })
+	p.callbacks = append(p.callbacks, callback{b.post, func() { b.deliver(results, err) }})
 }

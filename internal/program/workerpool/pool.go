@@ -39,19 +39,50 @@ type Pool struct {
 	isolatedWorkerCount int
 	batchCount          int
 	// callbacks are posted once mutex has been released.
-	callbacks        []func()
+	callbacks        []callback
 	maintenanceTimer *time.Timer
 	closed           bool
 }
 
 var _ platform.Executor = (*Pool)(nil)
 
+// callback is a function that is due, and the Config.Post of its loop.
+type callback struct {
+	post func(func())
+	run  func()
+}
+
+// boundPool is a Pool that calls back on another loop.
+type boundPool struct {
+	pool *Pool
+	post func(func())
+}
+
+// BindTo returns an executor that shares the pool's workers and limits, and uses post instead of Config.Post.
+func (p *Pool) BindTo(post func(func())) platform.Executor { return boundPool{p, post} }
+
+func (b boundPool) Describe(path string, done func(*programpb.Manifest, error)) {
+	b.pool.addDescriber(path, describer{b.post, done})
+}
+
+func (b boundPool) Execute(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
+	b.pool.addBatch(path, tasks, &batch{post: b.post, deliver: deliver})
+}
+
+func (b boundPool) Release(path string) { b.pool.Release(path) }
+
+// describer is one call of Describe.
+type describer struct {
+	post func(func())
+	done func(*programpb.Manifest, error)
+}
+
 // executable is the state of one path.
 type executable struct {
 	path string
 	// manifest is nil until a worker has started. describers wait for it.
 	manifest   *programpb.Manifest
-	describers []func(*programpb.Manifest, error)
+	describers []describer
 	// queue holds the jobs that wait for a shared worker.
 	queue []*job
 	// sharedWorkers is ordered by age. The oldest idle one gets the next job, which keeps its cache of
@@ -74,14 +105,18 @@ func New(config Config) *Pool {
 
 // Describe returns the manifest of the executable at path, and leaves a worker running for it.
 func (p *Pool) Describe(path string, done func(*programpb.Manifest, error)) {
+	p.addDescriber(path, describer{p.config.Post, done})
+}
+
+func (p *Pool) addDescriber(path string, d describer) {
 	p.mutex.Lock()
 	defer p.unlockOnLoop()
 	if p.closed {
-		p.callbacks = append(p.callbacks, func() { done(nil, errClosed) })
+		p.callbacks = append(p.callbacks, callback{d.post, func() { d.done(nil, errClosed) }})
 		return
 	}
 	e := p.getExecutableLocked(path)
-	e.describers = append(e.describers, done)
+	e.describers = append(e.describers, d)
 	if e.manifest != nil {
 		p.answerDescribersLocked(e, nil)
 	}
@@ -93,7 +128,10 @@ func (p *Pool) Describe(path string, done func(*programpb.Manifest, error)) {
 // Execute implements platform.Executor. It copies tasks. While a suspected task runs, it delivers the
 // results of the others.
 func (p *Pool) Execute(path string, tasks []byte, deliver func([]*programpb.TaskResult, error)) {
-	b := &batch{deliver: deliver}
+	p.addBatch(path, tasks, &batch{post: p.config.Post, deliver: deliver})
+}
+
+func (p *Pool) addBatch(path string, tasks []byte, b *batch) {
 	taskCount, err := protocol.CountElements(tasks)
 	if len(tasks) > protocol.MaxBodyBytes {
 		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), protocol.MaxBodyBytes)
@@ -179,31 +217,31 @@ func (p *Pool) failWaitingCallsLocked(e *executable, cause error) {
 
 func (p *Pool) answerDescribersLocked(e *executable, err error) {
 	manifest := e.manifest // It is nil if err is not, because describers wait only for the first manifest.
-	for _, done := range e.describers {
-		p.callbacks = append(p.callbacks, func() { done(manifest, err) })
+	for _, d := range e.describers {
+		p.callbacks = append(p.callbacks, callback{d.post, func() { d.done(manifest, err) }})
 	}
 	e.describers = nil
 }
 
 // unlockAndPost releases the mutex and posts the callbacks that became due while it was held.
-func (p *Pool) unlockAndPost() { p.postCallbacks(p.unlockAndTakeCallbacks()) }
+func (p *Pool) unlockAndPost() { postCallbacks(p.unlockAndTakeCallbacks()) }
 
 // unlockOnLoop is like unlockAndPost for callers on the loop, which must not wait for Post.
 func (p *Pool) unlockOnLoop() {
 	if callbacks := p.unlockAndTakeCallbacks(); len(callbacks) > 0 {
-		go p.postCallbacks(callbacks)
+		go postCallbacks(callbacks)
 	}
 }
 
-func (p *Pool) unlockAndTakeCallbacks() []func() {
+func (p *Pool) unlockAndTakeCallbacks() []callback {
 	callbacks := p.callbacks
 	p.callbacks = nil
 	p.mutex.Unlock()
 	return callbacks
 }
 
-func (p *Pool) postCallbacks(callbacks []func()) {
-	for _, callback := range callbacks {
-		p.config.Post(callback)
+func postCallbacks(callbacks []callback) {
+	for _, due := range callbacks {
+		due.post(due.run)
 	}
 }

@@ -195,3 +195,18 @@ func TestExecutableRunByHandExplainsDeployment(t *testing.T) {
 		t.Fatalf("%v with the output %q", command.ProcessState, output)
 	}
 }
+
+func TestBoundPoolSharesWorkersAndUsesItsOwnLoop(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, stableConfig)
+	h.getWorkerID()
+	callbacks := make(chan func(), 1)
+	var outcomes []string
+	h.BindTo(func(callback func()) { callbacks <- callback }).Execute(
+		faultyPath, encodeBatch(h.newEcho("bound")),
+		func(results []*programpb.TaskResult, _ error) { outcomes = h.listOutcomes(results) })
+	(<-callbacks)()
+	if workerCount := h.getSharedWorkerCount(); workerCount != 1 || !slices.Equal(outcomes, []string{"bound"}) {
+		t.Fatalf("%d workers returned %q, expected one worker and the echo", workerCount, outcomes)
+	}
+}
