@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
@@ -25,7 +24,7 @@ type testProcess struct {
 	loop       platform.Loop
 	fileSystem platform.FileSystem
 	node       *Node
-	transfer   *transfer.Service
+	client     *Client
 
 	state    testState
 	isLoaded bool
@@ -40,16 +39,12 @@ type testProcess struct {
 }
 
 func (p *testProcess) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
-	if channel == platform.ChannelTransfer {
-		p.transfer.Receive(from, payload)
-	} else {
-		p.node.Receive(from, payload)
-	}
+	p.client.Receive(from, channel, payload)
 }
 
 func (p *testProcess) Flush() {
-	p.node.Flush()
-	status, reported := p.node.GetStatus(), p.reportedStatus
+	p.client.Flush()
+	status, reported := p.client.GetStatus(), p.reportedStatus
 	if status.Role != reported.Role || status.Term != reported.Term || status.LeaderSlot != reported.LeaderSlot || status.Serving != reported.Serving {
 		p.cluster.failTest("slot %d has status %+v after Flush, but ChangeRole last saw %+v", p.slot, status, reported)
 	}
@@ -76,7 +71,7 @@ func (p *testProcess) Apply(index, term uint64, data []byte) {
 }
 
 func (p *testProcess) ChangeRole() {
-	p.reportedStatus = p.node.GetStatus()
+	p.reportedStatus = p.client.GetStatus()
 	if p.reportedStatus.Role == RoleLeader {
 		p.cluster.checkLeader(p, p.reportedStatus.Term)
 	}
@@ -88,14 +83,17 @@ func (p *testProcess) CanVote() bool { return !p.cluster.cannotVote[p.slot] }
 
 // proposeEntry proposes an entry that names its term and its number in that term.
 func (p *testProcess) proposeEntry(paddingBytes int) error {
-	if term := p.node.GetStatus().Term; term != p.proposalTerm {
+	if term := p.client.GetStatus().Term; term != p.proposalTerm {
 		p.proposalTerm, p.proposalCount = term, 0
 	}
 	data := make([]byte, 24+paddingBytes)
 	binary.LittleEndian.PutUint64(data, p.proposalTerm)
 	binary.LittleEndian.PutUint64(data[8:], p.proposalCount+1)
-	binary.LittleEndian.PutUint64(data[16:], p.loop.Random().Uint64())
-	err := p.node.Propose(data)
+	// Random padding keeps its size in the log.
+	for offset := 16; offset+8 <= len(data); offset += 8 {
+		binary.LittleEndian.PutUint64(data[offset:], p.loop.Random().Uint64())
+	}
+	err := p.client.Propose(data)
 	if err == nil {
 		p.proposalCount++
 	}
@@ -105,7 +103,7 @@ func (p *testProcess) proposeEntry(paddingBytes int) error {
 // checkReadIndex checks that a successful ReadIndex covers everything that any node had applied before it.
 func (p *testProcess) checkReadIndex(done func(error)) {
 	expectedIndex := p.cluster.getCommittedIndex()
-	p.node.ReadIndex(func(err error) {
+	p.client.ReadIndex(func(err error) {
 		if err == nil && p.state.Index < expectedIndex {
 			p.cluster.failTest("slot %d reads at index %d, but index %d was applied before the read", p.slot, p.state.Index, expectedIndex)
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,16 +12,20 @@ import (
 )
 
 const (
-	// One batch of entries is limited to these two numbers, or to one entry. Flush starts no further
-	// batch once it has applied half of either, which keeps heartbeats timely during a long replay.
+	// One batch of entries is limited to these two numbers, or to one entry.
 	maxApplyBytes   = 1 << 20
 	maxApplyEntries = 128
 )
 
-// applyBudget is what one Flush may still apply.
+// applyBudget is what one Client.Flush may still apply. It keeps the state stage responsive during a long replay.
 type applyBudget struct{ byteCount, entryCount int }
 
 func newApplyBudget() applyBudget { return applyBudget{maxApplyBytes / 2, maxApplyEntries / 2} }
+
+func (b *applyBudget) chargeEntry(data []byte) {
+	b.entryCount--
+	b.byteCount -= len(data)
+}
 
 func (b *applyBudget) isExhausted() bool { return b.byteCount <= 0 || b.entryCount <= 0 }
 
@@ -28,15 +33,16 @@ func (b *applyBudget) isExhausted() bool { return b.byteCount <= 0 || b.entryCou
 func (n *Node) loadInitialSnapshot() {
 	store, manifest := n.snapshots.store, n.snapshots.latest
 	load := func(directory string) {
-		n.config.Application.LoadSnapshot(directory, func(install, discard func(), err error) {
+		n.loadSnapshot(directory, func(loaded loadedSnapshot, err error) {
 			switch {
 			case err != nil:
 				n.handleStorageError(fmt.Errorf("load the snapshot at index %d: %w", manifest.GetIndex(), err))
 			case n.haltReason != "":
-				discard()
+				n.discardSnapshot(loaded)
 			default:
-				n.applied, n.isLoaded = getSnapshotPosition(manifest), true
-				install()
+				n.installSnapshot(loaded, getSnapshotPosition(manifest))
+				// Raft starts after the readiness report of the installed state, which decides on the first election.
+				n.deliverCallback(func(c *Client) { c.postToNode(func() { n.isLoaded = true }) })
 			}
 		})
 	}
@@ -44,7 +50,7 @@ func (n *Node) loadInitialSnapshot() {
 		load("")
 		return
 	}
-	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		if err := store.Verify(manifest); err != nil {
 			return func() { n.handleStorageError(err) }
 		}
@@ -52,51 +58,103 @@ func (n *Node) loadInitialSnapshot() {
 	})
 }
 
+// loadSnapshot has the application load the snapshot in directory, and calls done on the log stage.
+func (n *Node) loadSnapshot(directory string, done func(loadedSnapshot, error)) {
+	n.deliverCallback(func(c *Client) { c.loadSnapshot(directory, done) })
+}
+
+// installSnapshot requires that n.membership is that of the snapshot.
+func (n *Node) installSnapshot(loaded loadedSnapshot, position logPosition) {
+	n.applied = position
+	membership := n.membership.encodeMembership()
+	n.deliverCallback(func(c *Client) { c.installSnapshot(loaded, position, membership) })
+}
+
+func (n *Node) discardSnapshot(loaded loadedSnapshot) {
+	n.deliverCallback(func(*Client) { loaded.discard() })
+}
+
 // canReplayLog reports whether entries can be applied without Raft. That is safe even if the disk is
 // old, because what was committed stays committed.
 func (n *Node) canReplayLog() bool {
-	return n.raft == nil && n.isLoaded && n.applied.index < n.hardState.commit && n.writer.isIdle() && n.haltReason == ""
+	return n.raft == nil && n.isLoaded && n.applied.index < n.hardState.commit && n.writer.isIdle() &&
+		n.haltReason == "" && !n.deliveries.isFull()
 }
 
-func (n *Node) replayLog(budget *applyBudget) {
+func (n *Node) replayLog() {
 	firstIndex := n.applied.index + 1
 	entries, err := n.log.GetEntries(firstIndex, min(n.hardState.commit+1, firstIndex+maxApplyEntries), maxApplyBytes)
 	if err != nil {
 		n.handleStorageError(fmt.Errorf("read log entry %d: %w", firstIndex, err))
 		return
 	}
-	n.notifyRoleChange()
-	n.applyEntries(entries, budget)
+	n.applyEntries(entries)
 }
 
-func (n *Node) applyEntries(entries []*raftpb.Entry, budget *applyBudget) {
-	for _, entry := range entries {
-		if n.haltReason != "" {
+// applyCommittedEntries works off applyMessages. Raft limits their size until it gets their responses.
+func (n *Node) applyCommittedEntries() {
+	for len(n.applyMessages) > 0 {
+		message := n.applyMessages[0]
+		message.Entries = n.applyEntries(message.Entries)
+		if len(message.Entries) > 0 || n.raft == nil {
 			return
 		}
-		if entry.GetIndex() != n.applied.index+1 {
-			panic(fmt.Sprintf("consensus: entry %d follows applied index %d", entry.GetIndex(), n.applied.index))
-		}
-		isFirstOfTerm := entry.GetTerm() != n.applied.term
-		n.applied = logPosition{term: entry.GetTerm(), index: entry.GetIndex()}
-		budget.entryCount--
-		budget.byteCount -= len(entry.GetData())
-
-		var data []byte
-		if entry.GetType() != raftpb.EntryNormal {
-			n.applyMembershipChange(entry)
-		} else if len(entry.GetData()) > 0 {
-			data = entry.GetData()
-		} else if !isFirstOfTerm {
-			// Raft has replaced a membership change by this empty entry. It does so after it has refused one
-			// for MaxUnappliedBytes, because it still counts that one as pending.
-			n.changeTerm = 0
-		}
-		n.config.Application.Apply(entry.GetIndex(), entry.GetTerm(), data)
-		if isFirstOfTerm {
-			n.notifyRoleChange()
-		}
+		n.finishApplyMessage()
 	}
+}
+
+func (n *Node) finishApplyMessage() {
+	responses := n.applyMessages[0].GetResponses()
+	n.applyMessages = slices.Delete(n.applyMessages, 0, 1)
+	for _, response := range responses {
+		n.stepRaft(response)
+	}
+}
+
+// skipCommittedEntries is called when Raft has accepted a snapshot. It includes the waiting entries, whose membership
+// changes must not be applied on top of its configuration.
+func (n *Node) skipCommittedEntries() {
+	for len(n.applyMessages) > 0 {
+		n.finishApplyMessage()
+	}
+}
+
+// applyEntries returns the entries for which the deliveries have no room.
+func (n *Node) applyEntries(entries []*raftpb.Entry) (remaining []*raftpb.Entry) {
+	for len(entries) > 0 && n.haltReason == "" && !n.deliveries.isFull() {
+		n.applyEntry(entries[0])
+		entries = entries[1:]
+	}
+	return entries
+}
+
+func (n *Node) applyEntry(committed *raftpb.Entry) {
+	if committed.GetIndex() != n.applied.index+1 {
+		panic(fmt.Sprintf("consensus: entry %d follows applied index %d", committed.GetIndex(), n.applied.index))
+	}
+	data, err := decompressEntry(committed)
+	if err != nil {
+		n.handleStorageError(err)
+		return
+	}
+	isFirstOfTerm := committed.GetTerm() != n.applied.term
+	n.applied = logPosition{term: committed.GetTerm(), index: committed.GetIndex()}
+	if committed.GetType() != raftpb.EntryNormal {
+		n.applyMembershipChange(committed)
+		// One event has both, so that no snapshot can pair the entry with another configuration.
+		change, membership := entry{logPosition: n.applied}, n.membership.encodeMembership()
+		n.deliverCallback(func(c *Client) {
+			c.membership = membership
+			c.applyEntry(change)
+		})
+		return
+	}
+	if data == nil && !isFirstOfTerm {
+		// Raft has replaced a membership change by this empty entry. It does so after it has refused one
+		// for MaxUnappliedBytes, because it still counts that one as pending.
+		n.changeTerm = 0
+	}
+	n.deliverEntry(entry{n.applied, data})
 }
 
 func (n *Node) applyMembershipChange(entry *raftpb.Entry) {

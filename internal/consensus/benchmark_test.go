@@ -32,7 +32,7 @@ func BenchmarkIdleFlush(b *testing.B) {
 	c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
 		b.ReportAllocs()
 		for b.Loop() {
-			p.node.Flush()
+			p.client.Flush()
 		}
 	})
 }

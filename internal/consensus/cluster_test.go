@@ -14,7 +14,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -34,9 +33,8 @@ var allSlots = []int{0, 1, 2, 3, 4}
 // testCluster is one simulated group, and the checks that hold in every schedule: all nodes apply the
 // same entries, a term has one leader, and the proposals of a term are applied without gaps.
 type testCluster struct {
-	expectsProposal bool
-	t               testing.TB
-	world           *simulation.World
+	t     testing.TB
+	world *simulation.World
 
 	// These fields configure the processes.
 	snapshotLogBytes       int64
@@ -107,7 +105,7 @@ func (c *testCluster) getProcess(slot int) *testProcess {
 
 func (c *testCluster) getStatus(slot int) Status {
 	if process := c.getProcess(slot); process != nil {
-		return process.node.GetStatus()
+		return process.client.GetStatus()
 	}
 	return Status{Reason: "no process", LeaderSlot: platform.NoSlot}
 }
@@ -174,7 +172,6 @@ func (c *testCluster) buildConfig(slot int) Config {
 		ClusterID: testClusterID, Self: getNodeID(slot), FileSystem: machine.GetFileSystem(), Directory: testDirectory,
 		MarkerFileSystem: machine.GetMarkerFileSystem(), MarkerPath: "/run/marker", BootID: machine.GetBootID(),
 		SnapshotLogBytes: c.snapshotLogBytes, SegmentBytes: 16 << 10, Logger: c.buildLogger(slot),
-		ExpectsProposal: func() bool { return c.expectsProposal },
 	}
 }
 
@@ -192,17 +189,16 @@ func (c *testCluster) buildLogger(slot int) *slog.Logger {
 }
 
 func (c *testCluster) tryStart(slot int) error {
-	return c.getMachine(slot).Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
+	return c.getMachine(slot).Start(func(loop platform.Loop, _ platform.Network) (simulation.Process, error) {
 		config := c.buildConfig(slot)
 		process := &testProcess{cluster: c, slot: slot, loop: loop, fileSystem: config.FileSystem}
-		process.transfer = transfer.New(transfer.Config{Loop: loop, Network: network, FileSystem: config.FileSystem, Directory: testDirectory})
-		config.Loop, config.Network, config.Transfer, config.Application = loop, network, process.transfer, process
+		config.Stages, config.Application = c.getMachine(slot).GetStages(), process
 		var err error
-		process.node, err = Open(config)
+		process.client, err = Open(config)
 		if err != nil {
 			return nil, err
 		}
-		process.reportedStatus = process.node.GetStatus()
+		process.node, process.reportedStatus = process.client.node, process.client.GetStatus()
 		return process, nil
 	})
 }

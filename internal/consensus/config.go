@@ -1,6 +1,7 @@
 // Package consensus replicates a log among the five nodes of a group. It drives go.etcd.io/raft/v3 on
-// a platform.Loop, and adds what that library leaves to its caller: storage, timing, snapshots,
-// membership changes, and recovery from a disk that is empty, corrupt or old.
+// the log stage, and adds what that library leaves to its caller: storage, timing, snapshots,
+// membership changes, and recovery from a disk that is empty, corrupt or old. The application runs on the state
+// stage behind a Client, so heartbeats, votes and acknowledgments never wait for it.
 //
 // recovery.go has the safety argument for old disks, and docs/recovery.md the operator's view.
 package consensus
@@ -12,7 +13,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -43,8 +43,8 @@ var (
 	ErrReadTimeout = errors.New("the read index was not confirmed and applied in time")
 )
 
-// Application is the replicated state machine. Its methods are called on the loop, and may call any
-// method of the Node except Receive, Flush and Close.
+// Application is the replicated state machine. Its methods are called on the state stage, and may call any
+// method of the Client except Receive, Flush and Close.
 type Application interface {
 	// Apply receives every committed entry in order. Data is nil for Raft's own entries. It is never
 	// modified or reused, but it may share its allocation with other entries.
@@ -77,8 +77,7 @@ type Application interface {
 type Config struct {
 	ClusterID  string
 	Self       platform.NodeID
-	Loop       platform.Loop
-	Network    platform.Network
+	Stages     platform.Stages
 	FileSystem platform.FileSystem
 	// Directory is the node's data directory. The subdirectories "consensus" and "damaged" belong to
 	// this package, and "data", "history" and "executables" to the application.
@@ -87,9 +86,7 @@ type Config struct {
 	MarkerFileSystem platform.FileSystem
 	MarkerPath       string
 	// BootID changes whenever the machine boots.
-	BootID string
-	// Transfer serves Directory.
-	Transfer    *transfer.Service
+	BootID      string
 	Application Application
 	// SnapshotLogBytes is the least log volume between two snapshots.
 	SnapshotLogBytes int64
@@ -97,9 +94,13 @@ type Config struct {
 	// The remaining fields are optional.
 
 	Logger *slog.Logger
-	// ExpectsProposal reports that Propose will be called within milliseconds. Followers then learn a new
-	// commit index from that append, or at the latest with the next heartbeat.
-	ExpectsProposal func() bool
+	// PrepareEntry precedes the Apply of each entry with data. If it returns false, that entry and everything after it
+	// wait until a later callback of the state stage calls resume. PrepareEntry is then called again.
+	PrepareEntry func(index uint64, data []byte, resume func()) (isReady bool)
+	// Preload announces an entry that will probably be applied soon, while NeedsPreload returns true. It may omit and
+	// repeat entries. Both are called on the state stage.
+	Preload      func(index uint64, data []byte)
+	NeedsPreload func() bool
 	// SegmentBytes is wal.Config.SegmentBytes.
 	SegmentBytes int64
 	// HeartbeatInterval is two ticks. All timeouts are counted in ticks, so they stretch when the

@@ -45,7 +45,7 @@ type electionState struct {
 }
 
 func (n *Node) restartElectionTimer() {
-	e, random := &n.election, n.config.Loop.Random()
+	e, random := &n.election, n.stage.Random()
 	e.elapsedTicks = 0
 	third := n.electionTicks / 3
 	switch state := n.softState.RaftState; {
@@ -84,7 +84,7 @@ func (n *Node) expediteFirstElection() {
 
 // canCampaign reports whether the node may start an election at all.
 func (n *Node) canCampaign() bool {
-	return n.raft != nil && n.diskState == diskCurrent && n.writer.fault == "" && !n.hasBacklog()
+	return n.raft != nil && n.diskState == diskCurrent && n.writer.fault == "" && !n.hasBacklog() && !n.hasStalledStage()
 }
 
 func (n *Node) hasBacklog() bool {
@@ -95,9 +95,13 @@ func (n *Node) hasBacklog() bool {
 func (n *Node) updateReadiness() {
 	e := &n.election
 	isReady := n.canCampaign() && n.snapshots.incoming == nil && n.damageReason == ""
-	e.canLead = isReady && n.tickCount >= e.noCampaignUntilTick && n.config.Application.CanLead()
-	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] && n.config.Application.CanVote()
-	if n.tickCount%heartbeatTicks == 0 {
+	e.canLead = isReady && n.tickCount >= e.noCampaignUntilTick && n.readiness.canLead
+	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] &&
+		n.readiness.canVote
+}
+
+func (n *Node) sampleCommitIndex() {
+	if e := &n.election; n.tickCount%heartbeatTicks == 0 {
 		e.recentCommits = [2]uint64{e.recentCommits[1], n.hardState.commit}
 	}
 }
@@ -144,26 +148,36 @@ func (n *Node) tickLeader() {
 		e.isTransferring = r.BasicStatus().LeadTransferee != raft.None
 	})
 	// A backlog alone is no reason to transfer, because the followers have to apply the same entries.
-	if !e.canLead && n.tickCount >= e.nextTransferTick && !n.hasBacklog() {
-		n.transferLeadership(false, platform.NoSlot)
+	if !e.canLead && n.tickCount >= e.nextTransferTick && (!n.hasBacklog() || n.hasStalledStage()) {
+		n.transferLeadership(n.getStallReason(mandatoryStallTimeouts) != "", platform.NoSlot)
 	}
 }
 
-// StepDown transfers leadership, if this node has it, to the most suitable peer. The node then behaves
-// for a few seconds as if Application.CanLead returned false. ChangeRole reports the result.
-func (n *Node) StepDown() {
+// stepDown implements Client.StepDown.
+func (n *Node) stepDown() {
 	n.election.noCampaignUntilTick = n.tickCount + abstentionTimeouts*n.electionTicks
 	n.election.canLead = false
 	n.transferLeadership(true, platform.NoSlot)
-	n.scheduleWake()
 }
 
-// OfferLeadership transfers leadership, if this node has it, to the peer in slot, provided that the peer
-// can lead and is not behind. It returns whether a transfer is in progress. ChangeRole reports the result.
-func (n *Node) OfferLeadership(slot int) (isTransferring bool) {
-	n.transferLeadership(false, slot)
-	n.scheduleWake()
-	return n.election.isTransferring
+// visitSuccessors calls visit for each active voter to which the node could transfer its leadership. canLead is false
+// for one that is behind or has said so.
+func (n *Node) visitSuccessors(visit func(raftID, matchIndex uint64, canLead bool)) {
+	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
+		slot := getSlot(raftID)
+		if raftID == n.membership.voterIDs[slot] && n.isActive(raftID) && progress.State != tracker.StateSnapshot {
+			visit(raftID, progress.Match, n.peers[slot].canLead && progress.Match >= n.election.recentCommits[0])
+		}
+	})
+}
+
+func (n *Node) getSuccessorSlots() (slots uint8) {
+	n.visitSuccessors(func(raftID, _ uint64, canLead bool) {
+		if canLead {
+			slots |= 1 << getSlot(raftID)
+		}
+	})
+	return slots
 }
 
 // transferLeadership picks the current voter with the longest log among those that can lead. If there
@@ -177,17 +191,12 @@ func (n *Node) transferLeadership(isMandatory bool, requiredSlot int) {
 		raftID, match uint64
 		canLead       bool
 	}
-	n.visitFollowers(func(raftID uint64, progress tracker.Progress) {
-		slot := getSlot(raftID)
-		if requiredSlot != platform.NoSlot && slot != requiredSlot {
+	n.visitSuccessors(func(raftID, matchIndex uint64, canLead bool) {
+		if requiredSlot != platform.NoSlot && getSlot(raftID) != requiredSlot || !canLead && !isMandatory {
 			return
 		}
-		canLead := n.peers[slot].canLead && progress.Match >= n.election.recentCommits[0]
-		if raftID != n.membership.voterIDs[slot] || !n.isActive(raftID) || progress.State == tracker.StateSnapshot || !canLead && !isMandatory {
-			return
-		}
-		if best.raftID == raft.None || canLead && !best.canLead || canLead == best.canLead && progress.Match > best.match {
-			best.raftID, best.match, best.canLead = raftID, progress.Match, canLead
+		if best.raftID == raft.None || canLead && !best.canLead || canLead == best.canLead && matchIndex > best.match {
+			best.raftID, best.match, best.canLead = raftID, matchIndex, canLead
 		}
 	})
 	if best.raftID == raft.None {

@@ -45,9 +45,6 @@ func (c *Config) getLeaseDuration() time.Duration { return c.ElectionTimeout * 5
 // getGrantDuration allows the rates of two monotonic clocks to differ by 10%.
 func (c *Config) getGrantDuration() time.Duration { return c.getLeaseDuration() * 11 / 10 }
 
-// GetLease returns the lease of the present term, or nil if this node does not lead.
-func (n *Node) GetLease() *platform.Lease { return n.lease.own }
-
 // assumeEarlierGrants accounts for the heartbeats that this node may have answered before it restarted.
 func (n *Node) assumeEarlierGrants() {
 	for slot := range platform.GroupSize {
@@ -56,12 +53,12 @@ func (n *Node) assumeEarlierGrants() {
 }
 
 func (n *Node) grantLease(slot int) {
-	n.lease.grantEndTimes[slot] = n.config.Loop.Now() + n.config.getGrantDuration()
+	n.lease.grantEndTimes[slot] = n.stage.Now() + n.config.getGrantDuration()
 }
 
 func (n *Node) getExpiredGrantSlots() (slots uint32) {
 	for slot, endTime := range n.lease.grantEndTimes {
-		if n.config.Loop.Now() >= endTime {
+		if n.stage.Now() >= endTime {
 			slots |= 1 << slot
 		}
 	}
@@ -93,10 +90,10 @@ func (n *Node) replaceLease() {
 		l.own, l.holderSlots = nil, 0
 		return
 	}
-	l.own, l.nextRenewalTime = platform.NewLease(n.config.Loop), 0
+	l.own, l.nextRenewalTime = platform.NewLease(n.stage), 0
 	l.holderSlots |= allSlotBits &^ n.getExpiredGrantSlots()
 	l.holderSlots &^= 1 << n.config.Self.Slot
-	l.holderEndTime = n.config.Loop.Now() + n.config.getGrantDuration()
+	l.holderEndTime = n.stage.Now() + n.config.getGrantDuration()
 }
 
 func (n *Node) hasEarlierLeaseHolder() bool {
@@ -114,7 +111,7 @@ func (n *Node) maintainLease() {
 	if l.own == nil {
 		return
 	}
-	now := n.config.Loop.Now()
+	now := n.stage.Now()
 	if now >= l.holderEndTime {
 		l.holderSlots = 0
 	}

@@ -14,7 +14,7 @@ import (
 func (c *testCluster) waitForLease() (int, *platform.Lease) {
 	c.world.RunFor(2 * time.Second)
 	leader := c.waitForLeader()
-	lease := c.getProcess(leader).node.GetLease()
+	lease := c.getProcess(leader).client.GetLease()
 	c.waitUntil("the lease is valid", time.Second, lease.IsValid)
 	return leader, lease
 }
@@ -48,7 +48,7 @@ func TestHandoverDoesNotWaitForTheLease(t *testing.T) {
 		c := newCluster(t, seed, noSnapshots)
 		c.crashNodes(c.listFollowers()[0])
 		leader, lease := c.waitForLease()
-		c.callOnLoop(leader, func(process *testProcess) { process.node.StepDown() })
+		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown() })
 		c.waitForSuccessor(leader, lease, 200*time.Millisecond)
 	})
 }
@@ -62,7 +62,7 @@ func TestSuccessorWaitsForTheLeaseOfALeaderThatMissesItsHandover(t *testing.T) {
 			isTransferring = isTransferring || hasRaftType(message, raftpb.MsgTimeoutNow)
 			return isTransferring && message.To == getNodeID(leader)
 		})
-		c.callOnLoop(leader, func(process *testProcess) { process.node.StepDown() })
+		c.callOnLoop(leader, func(process *testProcess) { process.client.StepDown() })
 		c.waitForSuccessor(leader, lease, 10*time.Second)
 	})
 }

@@ -83,17 +83,9 @@ func isSameAppend(first, second *raftpb.Message) bool {
 		first.GetCommit() == second.GetCommit() && len(first.Entries) == len(second.Entries)
 }
 
-// isUrgent is false for an append without entries, which the next append can replace.
-func isUrgent(message *raftpb.Message) bool {
-	return message.GetType() != raftpb.MsgApp || len(message.Entries) > 0
-}
-
 // sendCoalescedMessages sends the collected messages. An append that goes to several followers is encoded once.
 func (n *Node) sendCoalescedMessages() {
 	messages := n.coalescer.messages
-	if n.config.ExpectsProposal != nil && !slices.ContainsFunc(messages, isUrgent) && n.config.ExpectsProposal() {
-		return
-	}
 	for i, message := range messages {
 		if message == nil {
 			continue
@@ -169,7 +161,7 @@ func (n *Node) encodeEnvelope(envelope *consensuspb.Envelope) []byte {
 // sendPayload drops a message to another Raft ID of this node's own slot, which no process runs.
 func (n *Node) sendPayload(slot int, payload []byte) {
 	if slot != n.config.Self.Slot {
-		n.config.Network.Send(n.getNodeID(slot), platform.ChannelConsensus, payload)
+		n.stage.Send(n.getNodeID(slot), platform.ChannelConsensus, payload)
 	}
 }
 

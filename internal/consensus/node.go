@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/consensus/transfer"
 	"github.com/gendry-freight/reprise/internal/consensus/wal"
 	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -26,10 +27,12 @@ const (
 	retryDelay = time.Second
 )
 
-// Node is one replica's part of the consensus protocol. Except for Close, its methods may be called
-// only on the loop.
+// Node is one replica's part of the consensus protocol. It runs on the log stage, and reaches the Application only
+// through its deliveries to the Client.
 type Node struct {
 	config        Config
+	stage         platform.Stage
+	transfer      *transfer.Service
 	logger        *slog.Logger
 	groupDigest   uint64
 	electionTicks int
@@ -52,25 +55,29 @@ type Node struct {
 
 	// isLoaded means that the application has installed its first snapshot.
 	isLoaded bool
-	applied  logPosition
+	// applied is the last entry that was passed to the Client, which applies it before any later delivery.
+	applied logPosition
+	// applyMessages holds Raft's committed entries after applied while the deliveries are full.
+	applyMessages []*raftpb.Message
 	// membership is the configuration as of applied.
 	membership membership
 
-	writer    logWriter
-	recovery  recoveryState
-	election  electionState
-	reads     readQueue
-	lease     leaseState
-	snapshots snapshotState
-	coalescer messageCoalescer
-	peers     [platform.GroupSize]peerState
+	deliveries deliveryQueue
+	proposals  proposalQueue
+	readiness  readinessState
+	writer     logWriter
+	recovery   recoveryState
+	election   electionState
+	reads      readQueue
+	lease      leaseState
+	snapshots  snapshotState
+	coalescer  messageCoalescer
+	peers      [platform.GroupSize]peerState
 	// changeTerm is the term in which this node proposed a membership change that it has not applied.
 	changeTerm uint64
 
 	notifiedState roleState
 	isFlushing    bool
-	// isWakeScheduled means that an empty callback will cause another Flush.
-	isWakeScheduled bool
 	// damageReason is not empty if stored data is corrupt that the running process does not need.
 	damageReason string
 	// haltReason is not empty once the node only waits for Loop.Restart.
@@ -79,22 +86,13 @@ type Node struct {
 	hasRemovedDamagedCopy bool
 }
 
-// Open opens the replica in config.Directory. It must be called on the loop. If the directory is
-// empty, corrupt or marked corrupt, Open first quarantines all data in it, so the application opens its own
-// stores afterwards. The first call of the Application comes from a later callback.
-//
-// If the error matches platform.ErrUnsupportedFormat, the data is unchanged and a retry is useless.
-func Open(config Config) (*Node, error) {
-	config.applyDefaults()
-	if err := config.validateFields(); err != nil {
-		return nil, fmt.Errorf("consensus configuration: %w", err)
-	}
-	state, err := openOrResetDirectory(&config)
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", config.Directory, err)
-	}
+// newNode starts a Node on the log stage, which calls receive on the state stage.
+func newNode(config Config, state *durableState, receive func(delivery)) *Node {
+	stage := config.Stages[platform.StageLog]
 	n := &Node{
 		config:        config,
+		stage:         stage,
+		deliveries:    deliveryQueue{receive: receive, budget: newApplyBudget()},
 		logger:        config.Logger,
 		groupDigest:   xxh3.Hash(fmt.Appendf(nil, "%q %d", config.ClusterID, config.Self.Group)),
 		electionTicks: config.countTicks(config.ElectionTimeout),
@@ -107,6 +105,10 @@ func Open(config Config) (*Node, error) {
 		recovery:      recoveryState{isMarkedCurrent: state.diskState == diskCurrent && state.marker.stored.Kind == markerSetByOperator},
 		snapshots:     snapshotState{store: state.store, lastName: state.latestSnapshot.GetName()},
 	}
+	n.transfer = transfer.New(transfer.Config{
+		Loop: stage, Network: stage, Channel: platform.ChannelSnapshot,
+		FileSystem: config.FileSystem, Directory: config.Directory,
+	})
 	n.notifiedState = n.getRoleState()
 	n.setLatestSnapshot(state.latestSnapshot)
 	for _, name := range state.obsoleteSnapshots {
@@ -117,89 +119,52 @@ func Open(config Config) (*Node, error) {
 	n.logger.Info("opened replica", "raft_id", formatID(n.identity.RaftId), "disk_state", n.diskState.String(), "term", n.hardState.term,
 		"snapshot_index", state.latestSnapshot.GetIndex(), "commit_index", n.hardState.commit, "last_index", n.writer.durableLast.index)
 
-	config.Loop.After(0, n.loadInitialSnapshot)
+	stage.SetFlush(n.flushBatch)
+	stage.After(0, n.loadInitialSnapshot)
 	// The random phase keeps nodes that start together from timing out together.
-	config.Loop.After(time.Duration(config.Loop.Random().Int64N(int64(config.getTickInterval()))), n.handleTick)
-	return n, nil
+	stage.After(time.Duration(stage.Random().Int64N(int64(config.getTickInterval()))), n.handleTick)
+	return n
 }
 
 func formatID(raftID uint64) string { return fmt.Sprintf("%x", raftID) }
 
-// Close releases the node's files. It is called after the loop and its jobs have stopped, and does not
-// call the Application.
-func (n *Node) Close() error { return errors.Join(n.log.Close(), n.writer.marker.closeFile()) }
+func (n *Node) closeFiles() error { return errors.Join(n.log.Close(), n.writer.marker.closeFile()) }
 
-// Propose appends data, which it copies, to the log. A nil error does not promise a commit, but the
-// proposals that are accepted in one term are applied in order and without gaps: if one is lost, all
-// later ones of that term are lost.
-func (n *Node) Propose(data []byte) error {
-	if len(data) == 0 || len(data) > MaxEntryBytes {
-		return fmt.Errorf("the proposal has %d bytes, expected 1 to %d", len(data), MaxEntryBytes)
-	}
-	err := ErrNotLeader
-	if n.isLeader() && n.writer.fault == "" {
-		n.callRaft(func(r *raft.RawNode) {
-			if r.Propose(data) == nil {
-				err = nil
-			} else if status := r.BasicStatus(); status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
-				err = ErrBusy
-			}
-		})
-	}
-	return err
-}
-
-// Flush sends messages, starts log writes and applies committed entries. The loop calls it after each
-// batch of events; calling it again after Propose or ReadIndex starts those at once. If more entries
-// are committed than one call applies, it schedules an event so that the loop calls it again.
-func (n *Node) Flush() {
-	if n.isFlushing {
-		n.scheduleWake()
-		return
-	}
+// flushBatch sends messages, starts log writes and delivers committed entries. It follows each batch of events.
+func (n *Node) flushBatch() {
 	n.isFlushing = true
 	n.startRaftIfPossible()
-	for budget := newApplyBudget(); ; {
+	for {
+		n.submitProposals()
+		n.applyCommittedEntries()
 		n.requestReadIndex()
 		n.maintainLease()
-		hasReady := n.raft != nil && n.raft.HasReady()
-		if !hasReady && !n.canReplayLog() {
-			break
-		}
-		if budget.isExhausted() {
-			n.scheduleWake()
-			break
-		}
-		if hasReady {
-			n.handleReady(&budget)
+		if n.raft != nil && n.raft.HasReady() {
+			n.handleReady()
+		} else if n.canReplayLog() {
+			n.replayLog()
 		} else {
-			n.replayLog(&budget)
+			break
 		}
 	}
 	n.notifyRoleChange()
+	n.finishReads()
+	n.sendDelivery()
 	n.isFlushing = false
 }
 
-func (n *Node) scheduleWake() {
-	if !n.isWakeScheduled {
-		n.isWakeScheduled = true
-		n.config.Loop.After(0, func() { n.isWakeScheduled = false })
-	}
-}
-
-func (n *Node) handleReady(budget *applyBudget) {
+func (n *Node) handleReady() {
 	var ready raft.Ready
 	if !n.callRaft(func(r *raft.RawNode) { ready = r.Ready() }) {
 		return
 	}
 	n.updateRaftState(&ready)
-	var applyMessage *raftpb.Message
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageAppend:
 			n.enqueueAppend(message)
 		case raftpb.MsgStorageApply:
-			applyMessage = message
+			n.applyMessages = append(n.applyMessages, message)
 		case raftpb.MsgVote:
 			// The library would send this before the term is durable. The candidate could then win,
 			// replicate an entry, crash, and win the same term again with a different entry.
@@ -213,13 +178,6 @@ func (n *Node) handleReady(budget *applyBudget) {
 	n.notifyRoleChange()
 	n.confirmReads(ready.ReadStates)
 	n.confirmLease(ready.ReadStates)
-	if applyMessage != nil && n.raft != nil {
-		n.applyEntries(applyMessage.GetEntries(), budget)
-		for _, response := range applyMessage.GetResponses() {
-			n.stepRaft(response)
-		}
-	}
-	n.finishReads()
 }
 
 func (n *Node) updateRaftState(ready *raft.Ready) {
@@ -241,6 +199,7 @@ func (n *Node) updateRaftState(ready *raft.Ready) {
 // handleLeaderChange drops the state that belongs to one leader's term.
 func (n *Node) handleLeaderChange() {
 	n.replaceLease()
+	n.replaceProposalGate()
 	n.election.isTransferring = false
 	n.snapshots.outgoing = nil
 	n.changeTerm = 0
@@ -277,7 +236,7 @@ func (n *Node) startRaftIfPossible() {
 	if err != nil {
 		panic(fmt.Sprintf("consensus: create Raft instance: %v", err))
 	}
-	n.raft, n.raftNonce = instance, n.config.Loop.Random().Uint64()
+	n.raft, n.raftNonce = instance, n.stage.Random().Uint64()
 	n.restartElectionTimer()
 	n.updateReadiness()
 }
@@ -287,7 +246,7 @@ func (n *Node) stopRaft() {
 	if n.raft == nil {
 		return
 	}
-	n.raft, n.softState, n.coalescer = nil, raft.SoftState{}, messageCoalescer{}
+	n.raft, n.softState, n.coalescer, n.applyMessages = nil, raft.SoftState{}, messageCoalescer{}, nil
 	n.writer.dropResponses()
 	n.handleLeaderChange()
 }
@@ -320,8 +279,10 @@ func (n *Node) handleTick() {
 	if n.haltReason != "" {
 		return
 	}
-	n.config.Loop.After(n.config.getTickInterval(), n.handleTick)
+	n.stage.After(n.config.getTickInterval(), n.handleTick)
 	n.tickCount++
+	n.pollStages()
+	n.sampleCommitIndex()
 	n.updateReadiness()
 	n.checkDisk()
 	n.tickElection()
@@ -330,27 +291,29 @@ func (n *Node) handleTick() {
 	n.expireReads()
 	n.tickSnapshots()
 	n.cleanUpDamage()
+	n.takeTickSample()
 }
 
-// RebuildReplica durably marks this replica's data as corrupt and restarts it. It comes back empty and rejoins. The
-// node applies no further entry and leaves Raft at once.
-func (n *Node) RebuildReplica(cause error) {
-	if n.haltActivity(fmt.Sprintf("discarding this replica: %v", cause)) {
+func describeRebuild(cause error) string { return fmt.Sprintf("discarding this replica: %v", cause) }
+
+// rebuildReplica implements Client.RebuildReplica.
+func (n *Node) rebuildReplica(cause error) {
+	if n.haltActivity(describeRebuild(cause)) {
 		n.markCorruptAndRestart(cause)
 	}
 }
 
 func (n *Node) markCorruptAndRestart(cause error) {
 	// The log's queue orders this after a pending write of the identity file.
-	n.config.Loop.Submit(platform.QueueLog, func() func() {
+	n.stage.Submit(platform.QueueLog, func() func() {
 		err := MarkCorrupt(n.config.FileSystem, n.config.Directory, cause)
 		return func() {
 			if err == nil {
-				n.config.Loop.Restart(cause)
+				n.stage.Restart(cause)
 				return
 			}
 			n.logger.Error("cannot condemn the replica; retrying", "error", err)
-			n.config.Loop.After(retryDelay, func() { n.markCorruptAndRestart(cause) })
+			n.stage.After(retryDelay, func() { n.markCorruptAndRestart(cause) })
 		}
 	})
 }
@@ -358,9 +321,9 @@ func (n *Node) markCorruptAndRestart(cause error) {
 // handleStorageError handles a failure to read data that the node cannot run without.
 func (n *Node) handleStorageError(err error) {
 	if errors.Is(err, platform.ErrCorrupt) {
-		n.RebuildReplica(err)
+		n.rebuildReplica(err)
 	} else if n.haltActivity(fmt.Sprintf("restarting: %v", err)) {
-		n.config.Loop.After(retryDelay, func() { n.config.Loop.Restart(err) })
+		n.stage.After(retryDelay, func() { n.stage.Restart(err) })
 	}
 }
 
@@ -392,7 +355,7 @@ func (n *Node) cleanUpDamage() {
 		return
 	}
 	if n.damageReason != "" && !n.isLeader() && voterSlots == 1<<platform.GroupSize-1 {
-		n.RebuildReplica(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
+		n.rebuildReplica(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
 	} else if !n.hasRemovedDamagedCopy {
 		n.hasRemovedDamagedCopy = true
 		n.submitCleanup(func() error { return removeDamagedCopy(n.config.FileSystem, n.config.Directory) })
@@ -401,14 +364,14 @@ func (n *Node) cleanUpDamage() {
 
 // submitCleanup deletes files in the background, and repeats the job until it succeeds.
 func (n *Node) submitCleanup(job func() error) {
-	n.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+	n.stage.Submit(platform.QueueMaintenance, func() func() {
 		err := job()
 		if err == nil {
 			return nil
 		}
 		return func() {
 			n.logger.Warn("cannot delete obsolete files; retrying", "error", err)
-			n.config.Loop.After(10*retryDelay, func() { n.submitCleanup(job) })
+			n.stage.After(10*retryDelay, func() { n.submitCleanup(job) })
 		}
 	})
 }

@@ -25,7 +25,7 @@ func TestProposeRefusesBadCalls(t *testing.T) {
 	})
 	c.callOnLoop(leader, func(p *testProcess) {
 		for _, size := range []int{0, MaxEntryBytes + 1} {
-			if p.node.Propose(make([]byte, size)) == nil {
+			if p.client.Propose(make([]byte, size)) == nil {
 				t.Errorf("Propose accepted %d bytes", size)
 			}
 		}
@@ -91,35 +91,6 @@ func TestBatchCostsThreeMessagesPerFollower(t *testing.T) {
 	}
 }
 
-func TestCommitIndexWaitsForExpectedProposal(t *testing.T) {
-	c := newCluster(t, 1, noSnapshots)
-	c.world.SetTiming(simulation.Timing{MaxJobDelay: time.Microsecond})
-	c.world.SetNetworkConditions(simulation.NetworkConditions{MinDelay: 100 * time.Microsecond, MaxDelay: 100 * time.Microsecond})
-	leader, appendCount := c.waitForLeader(), 0
-	c.dropMessages(func(message simulation.Message) bool {
-		if hasRaftType(message, raftpb.MsgApp) {
-			appendCount++
-		}
-		return false
-	})
-	c.world.RunFor(time.Second)
-	node := c.getProcess(leader).node
-	c.waitUntil("the tick before a heartbeat", time.Second, func() bool { return node.tickCount%heartbeatTicks == 1 })
-	c.waitUntil("a heartbeat is sent", time.Second, func() bool { return node.tickCount%heartbeatTicks == 0 })
-	c.world.RunFor(5 * time.Millisecond)
-
-	c.expectsProposal, appendCount = true, 0
-	for range 3 {
-		c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.proposeEntry(0)) })
-		c.world.RunFor(5 * time.Millisecond)
-	}
-	if appendCount != 3*4 {
-		c.failTest("3 proposals took %d appends, expected 12", appendCount)
-	}
-	// The expected proposal never comes, so a heartbeat must deliver the last commit index.
-	c.waitUntil("the followers apply every entry", time.Second, c.isConverged)
-}
-
 func TestFlushBoundsAppliedEntries(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
 	c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
@@ -143,8 +114,8 @@ func TestFlushBoundsAppliedEntries(t *testing.T) {
 
 func TestGetStatusDoesNotAllocate(t *testing.T) {
 	c := newCluster(t, 1, noSnapshots)
-	node := c.getProcess(c.waitForLeader()).node
-	if count := testing.AllocsPerRun(100, func() { node.GetStatus() }); count != 0 {
+	client := c.getProcess(c.waitForLeader()).client
+	if count := testing.AllocsPerRun(100, func() { client.GetStatus() }); count != 0 {
 		t.Errorf("GetStatus makes %v allocations", count)
 	}
 }

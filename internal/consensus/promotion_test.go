@@ -64,6 +64,10 @@ func TestNodeIsLearnerInJointConfiguration(t *testing.T) {
 		c.wipeDisks(slot)
 		c.startNodes(slot)
 		c.waitUntil("the configuration is joint", 5*time.Second, func() bool { return c.getProcess(slot).node.membership.isSwapping(slot) })
+		changeIndex := c.getProcess(slot).node.membership.index
+		c.waitUntil("the status has the change", time.Second, func() bool {
+			return c.getProcess(slot).client.view.status.AppliedIndex >= changeIndex
+		})
 		if role := c.getStatus(slot).Role; role != RoleLearner {
 			c.failTest("slot %d has role %v, expected learner", slot, role)
 		}

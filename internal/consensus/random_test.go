@@ -76,6 +76,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *randomSchedule {
 	timing := simulation.DefaultTiming
 	timing.MaxJobDelay <<= s.random.IntN(6)
 	timing.MaxFlushDelay <<= s.random.IntN(5)
+	timing.MaxPostDelay <<= s.random.IntN(6)
 	s.world.SetTiming(timing)
 	s.changeNetwork()
 	for _, slot := range allSlots {
@@ -204,7 +205,11 @@ func (s *randomSchedule) listFaults() []func(slot int) {
 			s.undoLater(s.world.Heal)
 		},
 		func(int) { s.changeNetwork() },
-		func(slot int) { s.callOnLoop(slot, func(p *testProcess) { p.node.StepDown() }) },
+		func(slot int) {
+			stage := platform.StageID(s.random.IntN(int(platform.StageCount)))
+			s.getMachine(slot).StallStage(stage, s.drawDuration(50*time.Millisecond<<s.random.IntN(7)))
+		},
+		func(slot int) { s.callOnLoop(slot, func(p *testProcess) { p.client.StepDown() }) },
 		func(slot int) {
 			s.cannotLead[slot], s.cannotVote[slot] = s.random.IntN(3) == 0, s.random.IntN(4) == 0
 			s.loadDelays[slot] = s.drawDuration(time.Millisecond << s.random.IntN(11))
@@ -292,7 +297,7 @@ func (s *randomSchedule) loseDisk(slot int) {
 		// A mistaken initialization. It may fail because of another fault.
 		_ = Initialize(machine.GetFileSystem(), testDirectory, testClusterID, getNodeID(slot))
 	case 2:
-		s.callOnLoop(slot, func(p *testProcess) { p.node.RebuildReplica(errors.New("injected divergence")) })
+		s.callOnLoop(slot, func(p *testProcess) { p.client.RebuildReplica(errors.New("injected divergence")) })
 		return // A power loss could undo the fault.
 	case 3:
 		if files := machine.GetDisk().ListFiles(); len(files) > 0 {

@@ -21,29 +21,20 @@ type readBatch struct {
 // still collects reads.
 type readQueue struct {
 	batches      []*readBatch
-	pendingCount int
 	requestCount uint64
 }
 
-// ReadIndex calls done on the loop, after it has returned. A nil error means that this node was the
-// leader at some time after the call, and has applied every entry that was committed before the call.
-// The other results are ErrNotLeader, ErrBusy and ErrReadTimeout.
-func (n *Node) ReadIndex(done func(error)) {
+// readIndex is Client.ReadIndex on the log stage, for the entries up to n.applied. The calls end in order.
+func (n *Node) readIndex(done func(error)) {
 	q := &n.reads
-	if !n.isLeader() || q.pendingCount >= MaxPendingReads {
-		err := ErrBusy
-		if !n.isLeader() {
-			err = ErrNotLeader
-		}
-		n.config.Loop.After(0, func() { done(err) })
-		return
-	}
 	if len(q.batches) == 0 || q.batches[len(q.batches)-1].context != nil {
 		q.batches = append(q.batches, &readBatch{startTick: n.tickCount})
 	}
 	batch := q.batches[len(q.batches)-1]
 	batch.callbacks = append(batch.callbacks, done)
-	q.pendingCount++
+	if !n.isLeader() {
+		n.failReads(ErrNotLeader)
+	}
 }
 
 // requestReadIndex requests the collecting batch once the previous one is confirmed.
@@ -92,12 +83,11 @@ func (n *Node) expireReads() {
 
 func (n *Node) failReads(err error) { n.endReadBatches(err, func(*readBatch) bool { return true }) }
 
-// endReadBatches passes err to the leading batches that satisfy isEnded. Their callbacks may add reads.
+// endReadBatches passes err to the leading batches that satisfy isEnded.
 func (n *Node) endReadBatches(err error, isEnded func(*readBatch) bool) {
 	q := &n.reads
 	endedCount := 0
 	for endedCount < len(q.batches) && isEnded(q.batches[endedCount]) {
-		q.pendingCount -= len(q.batches[endedCount].callbacks)
 		endedCount++
 	}
 	ended := q.batches[:endedCount]

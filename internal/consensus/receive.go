@@ -13,10 +13,10 @@ import (
 // readContextBytes is the size of the context that raft puts in a heartbeat to confirm reads.
 const readContextBytes = 8
 
-// Receive handles a message on platform.ChannelConsensus and takes ownership of payload. It treats a
+// receiveEnvelope handles a message on platform.ChannelConsensus and takes ownership of payload. It treats a
 // malformed or foreign message as lost.
-func (n *Node) Receive(from platform.NodeID, payload []byte) {
-	if n.haltReason != "" || from.Group != n.config.Self.Group || from.Slot < 0 || from.Slot >= platform.GroupSize || from == n.config.Self {
+func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
+	if n.haltReason != "" || from.Slot < 0 || from.Slot >= platform.GroupSize || from == n.config.Self {
 		return
 	}
 	var envelope consensuspb.Envelope
@@ -95,7 +95,7 @@ func (n *Node) receiveRaftMessage(slot int, message *consensuspb.RaftMessage) {
 	if messageType == raftpb.MsgVote {
 		// Raft does not link a response to its request, so collect it before the next request arrives.
 		n.election.candidateNonce = message.CandidateNonce
-		n.Flush()
+		n.flushBatch()
 	}
 }
 

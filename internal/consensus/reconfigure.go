@@ -73,7 +73,7 @@ func (n *Node) proposeMembershipChange() {
 	}
 	// During Apply, raft has not yet been told that the previous change is applied, and would drop this one.
 	if n.isFlushing {
-		n.config.Loop.After(0, n.proposeMembershipChange)
+		n.stage.After(0, n.proposeMembershipChange)
 		return
 	}
 	n.callRaft(func(r *raft.RawNode) {

@@ -99,7 +99,7 @@ func (n *Node) restartProbes() {
 }
 
 func (n *Node) startProbeRound() {
-	n.recovery.round = probeRound{nonce: n.config.Loop.Random().Uint64(), startTick: n.tickCount}
+	n.recovery.round = probeRound{nonce: n.stage.Random().Uint64(), startTick: n.tickCount}
 }
 
 // sendProbes probes all peers if no leader is known. Those that have replied are asked again, because
@@ -215,7 +215,7 @@ func (n *Node) handleLeaderReply(reply *consensuspb.ProbeReply, leaderMembership
 	}
 	n.setReason("asking the leader to add this node as a learner")
 	if n.recovery.joinID == raft.None && n.isLoaded && n.writer.isIdle() {
-		n.recovery.joinID = generateID(n.config.Loop.Random(), n.config.Self.Slot)
+		n.recovery.joinID = generateID(n.stage.Random(), n.config.Self.Slot)
 	}
 }
 

@@ -80,7 +80,7 @@ func TestRebuildQuarantinesDataUntilPromotion(t *testing.T) {
 		fileSystem := c.getMachine(leader).GetFileSystem()
 		c.requireNoError(disk.MakeDirectoriesDurably(fileSystem, testDirectory+"/history"))
 		c.cannotVote[leader] = true
-		c.callOnLoop(leader, func(p *testProcess) { p.node.RebuildReplica(cause) })
+		c.callOnLoop(leader, func(p *testProcess) { p.client.RebuildReplica(cause) })
 		c.requireReason(leader, cause.Error())
 		c.waitForRole(leader, RoleLearner)
 		if c.hasFile(leader, "history") || !c.hasFile(leader, "damaged/history") || !c.hasFile(leader, "damaged/"+causePath) {

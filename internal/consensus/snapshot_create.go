@@ -32,6 +32,8 @@ type snapshotState struct {
 	latestBytes int64
 	// triggerBytes is the log volume after latest at which the next snapshot is written.
 	triggerBytes int64
+	// requestedIndex is the index that Client.RequestSnapshot requires of latest.
+	requestedIndex uint64
 	// retired are the older snapshots, which are deleted when no follower downloads them.
 	retired []*snapshot.Manifest
 
@@ -62,7 +64,7 @@ func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
 	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
 	// The jitter keeps the replicas from writing their snapshots at the same time.
 	intervalBytes := n.getSnapshotIntervalBytes()
-	s.triggerBytes = intervalBytes + n.config.Loop.Random().Int64N(intervalBytes/2+1)
+	s.triggerBytes = intervalBytes + n.stage.Random().Int64N(intervalBytes/2+1)
 }
 
 func (n *Node) removeSnapshot(name string) {
@@ -92,38 +94,26 @@ func (n *Node) tickSnapshots() {
 		s.fault = "" // The operation would have failed again by now.
 	}
 	appliedBytes := n.log.GetBytesAfter(s.latest.GetIndex()) - n.log.GetBytesAfter(n.applied.index)
-	if !s.isWriting && n.damageReason == "" && (appliedBytes >= s.triggerBytes || s.isSuspect) {
+	isDue := appliedBytes >= s.triggerBytes || s.isSuspect || s.latest.GetIndex() < s.requestedIndex
+	if isDue && !s.isWriting && n.damageReason == "" {
 		n.startSnapshot()
 	}
 }
 
 // generateSnapshotName returns a name that takes precedence, after a crash, over all earlier ones.
 func (n *Node) generateSnapshotName() string {
-	n.snapshots.lastName = snapshot.GetNextName(n.snapshots.lastName, n.config.Loop.Random().Uint64())
+	n.snapshots.lastName = snapshot.GetNextName(n.snapshots.lastName, n.stage.Random().Uint64())
 	return n.snapshots.lastName
 }
 
 func (n *Node) startSnapshot() {
 	n.snapshots.isWriting = true
 	store, manifest := n.snapshots.store, &snapshot.Manifest{Name: n.generateSnapshotName()}
-	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		if err := store.CreateStagingDirectory(manifest.Name); err != nil {
 			return func() { n.finishSnapshot(manifest, err) }
 		}
-		return func() { n.prepareSnapshot(manifest) }
-	})
-}
-
-func (n *Node) prepareSnapshot(manifest *snapshot.Manifest) {
-	if n.haltReason != "" {
-		return
-	}
-	n.config.Application.PrepareSnapshot(func(err error) {
-		if err != nil {
-			n.finishSnapshot(manifest, err)
-		} else {
-			n.writeSnapshot(manifest)
-		}
+		return func() { n.writeSnapshot(manifest) }
 	})
 }
 
@@ -132,17 +122,18 @@ func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
 		return
 	}
 	store, previous := n.snapshots.store, n.snapshots.latest
-	manifest.Index, manifest.Term, manifest.Membership = n.applied.index, n.applied.term, n.membership.encodeMembership()
-	n.config.Application.WriteSnapshot(store.GetStagingDirectory(manifest.Name), func(err error) {
+	sealSnapshot := func(err error) {
 		if err != nil {
 			n.finishSnapshot(manifest, err)
 			return
 		}
-		n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+		n.stage.Submit(platform.QueueSnapshot, func() func() {
 			err := store.Seal(manifest, previous)
 			return func() { n.finishSnapshot(manifest, err) }
 		})
-	})
+	}
+	directory := store.GetStagingDirectory(manifest.Name)
+	n.deliverCallback(func(c *Client) { c.writeSnapshot(directory, manifest, sealSnapshot) })
 }
 
 func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
@@ -153,7 +144,7 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 		n.setLatestSnapshot(manifest)
 		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
 	case errors.Is(err, platform.ErrCorrupt):
-		n.RebuildReplica(err)
+		n.rebuildReplica(err)
 	case errors.Is(err, snapshot.ErrCanceled):
 		n.removeSnapshot(manifest.Name)
 	default:
@@ -180,7 +171,7 @@ func (n *Node) compactLog() {
 		return
 	}
 	s.isCompacting = true
-	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		err := n.log.Compact(index)
 		return func() {
 			s.isCompacting = false

@@ -19,10 +19,10 @@ type incomingSnapshot struct {
 	localName      string
 	membership     membership
 	download       *snapshot.Download
-	// manifest is set when the download has finished, and install when the application has loaded it.
-	manifest         *snapshot.Manifest
-	isLoading        bool
-	install, discard func()
+	// manifest is set when the download has finished, and loaded when the application has loaded it.
+	manifest  *snapshot.Manifest
+	isLoading bool
+	loaded    loadedSnapshot
 	// isAccepted means that raft has replaced its log. The snapshot can no longer be canceled.
 	isAccepted bool
 	isCanceled bool
@@ -37,7 +37,7 @@ func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
 	// The offer's term and sender take effect now, as with a heartbeat.
 	n.recordLeaderContact(offer.Term)
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &offer.From, To: new(n.identity.RaftId), Term: &offer.Term})
-	n.Flush()
+	n.flushBatch()
 	snapshotMembership, err := decodeMembership(offer.Snapshot.GetMembership())
 	if n.raft == nil || offer.Term != n.hardState.term || n.snapshots.incoming != nil || err != nil {
 		return
@@ -54,7 +54,7 @@ func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
 	n.logger.Info("downloading snapshot", "from_slot", getSlot(offer.From), "index", offer.Snapshot.Index, "bytes", snapshot.GetTotalBytes(offer.Snapshot))
 	n.snapshots.incoming = incoming
 	incoming.download = snapshot.StartDownload(snapshot.DownloadConfig{
-		Loop: n.config.Loop, Transfer: n.config.Transfer, Store: n.snapshots.store,
+		Loop: n.stage, Transfer: n.transfer, Store: n.snapshots.store,
 		From: n.getNodeID(getSlot(offer.From)), Remote: offer.Snapshot, Name: incoming.localName,
 		Done: func(manifest *snapshot.Manifest, err error) {
 			incoming.manifest = manifest
@@ -78,14 +78,13 @@ func (n *Node) loadIncomingSnapshot() {
 		return
 	}
 	incoming.isLoading = true
-	n.config.Application.LoadSnapshot(n.snapshots.store.GetStateDirectory(incoming.localName), func(install, discard func(), err error) {
+	n.loadSnapshot(n.snapshots.store.GetStateDirectory(incoming.localName), func(loaded loadedSnapshot, err error) {
 		if err != nil {
 			n.dropIncomingSnapshot(err)
 			return
 		}
-		incoming.install, incoming.discard = install, discard
-		// The step calls the application, which must have returned from this callback by then.
-		n.config.Loop.After(0, n.stepIncomingSnapshot)
+		incoming.loaded = loaded
+		n.stepIncomingSnapshot()
 	})
 }
 
@@ -102,10 +101,10 @@ func (n *Node) stepIncomingSnapshot() {
 			Type: raftpb.MsgSnap.Enum(), From: &incoming.leaderID, To: new(n.identity.RaftId), Term: &incoming.term,
 			Snapshot: buildRaftSnapshot(incoming.manifest, confState),
 		})
-		n.Flush()
+		n.flushBatch()
 	}
 	if !incoming.isAccepted {
-		incoming.discard()
+		n.discardSnapshot(incoming.loaded)
 		n.dropIncomingSnapshot(snapshot.ErrCanceled)
 	}
 }
@@ -115,14 +114,14 @@ func (n *Node) installIncomingSnapshot() {
 	incoming := n.snapshots.incoming
 	n.snapshots.incoming = nil
 	if n.haltReason != "" {
-		incoming.discard()
+		n.discardSnapshot(incoming.loaded)
 		return
 	}
-	n.applied, n.membership = getSnapshotPosition(incoming.manifest), incoming.membership
+	n.membership = incoming.membership
 	n.setLatestSnapshot(incoming.manifest)
-	n.logger.Info("installed snapshot", "index", n.applied.index)
+	n.logger.Info("installed snapshot", "index", incoming.manifest.Index)
 	n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_FINISHED)
-	incoming.install()
+	n.installSnapshot(incoming.loaded, getSnapshotPosition(incoming.manifest))
 }
 
 func (n *Node) dropIncomingSnapshot(cause error) {

@@ -79,7 +79,7 @@ func (n *Node) verifySuspectSnapshot(manifest *snapshot.Manifest) {
 	}
 	s.isSuspect, s.isVerifying = true, true
 	store := s.store
-	n.config.Loop.Submit(platform.QueueSnapshot, func() func() {
+	n.stage.Submit(platform.QueueSnapshot, func() func() {
 		err := store.Verify(manifest)
 		return func() {
 			s.isVerifying, s.retryTick = false, n.tickCount+n.config.countTicks(retryDelay)

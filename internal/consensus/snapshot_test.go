@@ -111,7 +111,7 @@ func TestSlowTransferIsNotRestarted(t *testing.T) {
 		c := newCluster(t, seed, 16<<10)
 		leader, slot := c.waitForLeader(), c.listFollowers()[0]
 		c.compactPastFollower(slot)
-		c.dropMessages(func(message simulation.Message) bool { return message.Channel == platform.ChannelTransfer })
+		c.dropMessages(func(message simulation.Message) bool { return message.Channel == platform.ChannelSnapshot })
 		c.startNodes(slot)
 		c.waitUntil("the download starts", time.Second, func() bool { return c.getProcess(slot).node.snapshots.incoming != nil })
 		snapshotIndex := c.getStatus(leader).SnapshotIndex

@@ -60,8 +60,16 @@ type roleState struct {
 	isServing  bool
 }
 
-// GetStatus returns the node's state as of the last Flush or later. It does not allocate.
-func (n *Node) GetStatus() Status {
+func (s Status) getRoleState() roleState {
+	return roleState{role: s.Role, term: s.Term, leaderSlot: s.LeaderSlot, isServing: s.Serving}
+}
+
+func (s roleState) endsLeadership(previous roleState) bool {
+	return previous.role == RoleLeader && (s.role != RoleLeader || s.term != previous.term)
+}
+
+// getStatus counts the entries that were passed to the Client as applied.
+func (n *Node) getStatus() Status {
 	state := n.getRoleState()
 	return Status{
 		Role:          state.role,
@@ -126,6 +134,8 @@ func (n *Node) getReason() string {
 		return "loading the snapshot"
 	case n.damageReason != "":
 		return n.damageReason
+	case n.hasStalledStage():
+		return n.getStallReason(followerStallTimeouts)
 	case n.snapshots.incoming != nil:
 		return "receiving a snapshot from the leader"
 	case n.recovery.reason != "":
@@ -152,18 +162,15 @@ func (n *Node) getVoterSlots() (voterSlots uint8) {
 	return voterSlots
 }
 
-// notifyRoleChange reports a new roleState to the application. It must not be called from a method
-// that the application calls, because the application is not reentrant.
+// notifyRoleChange logs a new role, and fails the reads of a term that has ended.
 func (n *Node) notifyRoleChange() {
-	for state := n.getRoleState(); state != n.notifiedState; state = n.getRoleState() {
-		previous := n.notifiedState
-		n.notifiedState = state
-		if state.role != previous.role || state.leaderSlot != previous.leaderSlot {
-			n.logger.Info("role changed", "role", state.role.String(), "term", state.term, "leader_slot", state.leaderSlot, "reason", n.getReason())
-		}
-		n.config.Application.ChangeRole()
-		if previous.role == RoleLeader && (state.role != RoleLeader || state.term != previous.term) {
-			n.failReads(ErrNotLeader)
-		}
+	state, previous := n.getRoleState(), n.notifiedState
+	n.notifiedState = state
+	if state.role != previous.role || state.leaderSlot != previous.leaderSlot {
+		n.logger.Info("role changed",
+			"role", state.role.String(), "term", state.term, "leader_slot", state.leaderSlot, "reason", n.getReason())
+	}
+	if state.endsLeadership(previous) {
+		n.failReads(ErrNotLeader)
 	}
 }

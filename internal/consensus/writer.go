@@ -68,6 +68,7 @@ func (n *Node) enqueueAppend(message *raftpb.Message) {
 	if metadata := message.GetSnapshot().GetMetadata(); metadata != nil {
 		next.base, next.entries = &logPosition{term: metadata.GetTerm(), index: metadata.GetIndex()}, nil
 		n.snapshots.incoming.isAccepted = true
+		n.skipCommittedEntries()
 	}
 	if entries := message.GetEntries(); len(entries) > 0 {
 		keptCount := 0
@@ -75,6 +76,7 @@ func (n *Node) enqueueAppend(message *raftpb.Message) {
 			keptCount = int(entries[0].GetIndex() - next.entries[0].GetIndex())
 		}
 		next.entries = append(next.entries[:keptCount], entries...)
+		n.announceEntries(entries)
 	}
 	for _, response := range message.GetResponses() {
 		if response.GetType() == raftpb.MsgVoteResp {
@@ -114,19 +116,18 @@ func (n *Node) submitWrite() {
 	if n.haltReason != "" {
 		return
 	}
-	write, startTime := n.writer.current, n.config.Loop.Now()
+	write, startTime := n.writer.current, n.stage.Now()
 	n.writer.startTick = n.tickCount
-	n.config.Loop.Submit(platform.QueueLog, func() func() {
+	n.stage.Submit(platform.QueueLog, func() func() {
 		last, err := write.storeDurably(&n.config, n.log, n.writer.marker)
 		// Measured here, it does not include the wait for a busy loop.
-		duration := max(1, n.config.Loop.Now()-startTime)
+		duration := max(1, n.stage.Now()-startTime)
 		return func() { n.finishWrite(last, duration, err) }
 	})
 }
 
-// GetWriteDurations returns the duration of the fastest of the last eight log writes, and of the slower of the last
-// two. Each is zero until it is measured.
-func (n *Node) GetWriteDurations() (shortest, latest time.Duration) {
+// getWriteDurations implements Client.GetWriteDurations.
+func (n *Node) getWriteDurations() (shortest, latest time.Duration) {
 	durations := n.writer.durations[:]
 	return slices.Min(durations), slices.Max(durations[:2])
 }
@@ -161,7 +162,7 @@ func (n *Node) finishWrite(last logPosition, duration time.Duration, err error) 
 	w := &n.writer
 	if err != nil {
 		n.setDiskFault(fmt.Sprintf("the log cannot be written: %v", err))
-		n.config.Loop.After(n.config.HeartbeatInterval, n.submitWrite)
+		n.stage.After(n.config.HeartbeatInterval, n.submitWrite)
 		return
 	}
 	if w.fault != "" {
@@ -200,7 +201,7 @@ func (n *Node) setDiskFault(fault string) {
 		n.logger.Error("disk fault", "reason", fault)
 		n.writer.faultTick = n.tickCount
 		if n.isLeader() {
-			n.StepDown()
+			n.stepDown()
 		}
 	}
 	n.writer.fault = fault

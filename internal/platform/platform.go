@@ -78,22 +78,29 @@ type Channel uint8
 const (
 	ChannelConsensus  Channel = iota // Raft, recovery and membership, within a group.
 	ChannelReplica                   // Attestations, outbox streams and reads.
-	ChannelTransfer                  // File transfers, within a group.
+	ChannelTransfer                  // Transfers of executables, within a group.
 	ChannelHistory                   // History backfill, within a group.
 	ChannelScheduling                // Messages for a leader's scheduling stage.
+	ChannelSnapshot                  // Transfers of snapshots, within a group.
 	ChannelCount
 )
 
 // GetStage returns the stage on which the channel's messages are received.
 func (c Channel) GetStage() StageID {
-	if c == ChannelScheduling {
+	switch c {
+	case ChannelConsensus, ChannelSnapshot:
+		return StageLog
+	case ChannelScheduling:
 		return StageScheduling
+	default:
+		return StageState
 	}
-	return StageState
 }
 
 // IsBulk reports whether the channel carries large messages that must not delay the other channels.
-func (c Channel) IsBulk() bool { return c == ChannelTransfer || c == ChannelHistory }
+func (c Channel) IsBulk() bool {
+	return c == ChannelTransfer || c == ChannelHistory || c == ChannelSnapshot
+}
 
 // MaxMessageBytes is the largest payload that a Network carries.
 const MaxMessageBytes = 64 << 20

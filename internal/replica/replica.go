@@ -52,7 +52,7 @@ type Replica struct {
 	// hasUnflushedEntries is set when entries were applied after the components were last flushed.
 	hasUnflushedEntries bool
 
-	consensus       *consensus.Node
+	consensus       *consensus.Client
 	transfer        *transfer.Service
 	history         *history.Store
 	executables     *executables.Store
@@ -87,7 +87,8 @@ func Open(config Config) (*Replica, error) {
 		alarms: newAlarmSet(env), watchers: watcherSet{}, statuses: newPeerStatuses(env),
 	}
 	r.transfer = transfer.New(transfer.Config{
-		Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem, Directory: config.Directory,
+		Loop: config.Loop, Network: config.Network, Channel: platform.ChannelTransfer,
+		FileSystem: config.FileSystem, Directory: config.Directory,
 	})
 	r.executables = executables.New(executables.Config{
 		Loop: config.Loop, FileSystem: config.FileSystem, Directory: config.Directory,
@@ -116,11 +117,10 @@ func Open(config Config) (*Replica, error) {
 func (r *Replica) openConsensus() (err error) {
 	config := &r.config
 	r.consensus, err = consensus.Open(consensus.Config{
-		ClusterID: config.ClusterID, Self: config.Self, Loop: config.Loop, Network: config.Network,
+		ClusterID: config.ClusterID, Self: config.Self, Stages: config.Stages,
 		FileSystem: config.FileSystem, Directory: config.Directory,
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
-		Transfer: r.transfer, Application: r, Logger: config.Logger,
-		ExpectsProposal:  func() bool { return r.IsLeading() && r.leadership.leader.CanDeferCommitIndex() },
+		Application: r, Logger: config.Logger,
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})
 	return err
@@ -245,9 +245,9 @@ func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payloa
 	switch {
 	case channel == platform.ChannelReplica:
 		r.receiveFrame(from, payload)
+	case channel.GetStage() == platform.StageLog:
+		r.consensus.Receive(from, channel, payload)
 	case from.Group != r.config.Self.Group:
-	case channel == platform.ChannelConsensus:
-		r.consensus.Receive(from, payload)
 	case channel == platform.ChannelTransfer:
 		r.transfer.Receive(from, payload)
 	case channel == platform.ChannelHistory:

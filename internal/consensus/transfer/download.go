@@ -126,7 +126,7 @@ func (d *download) sendRequest(chunk *pendingChunk) {
 	chunk.requestTime = d.service.config.Loop.Now()
 	request := &transferpb.ChunkRequest{Path: d.remotePath, Offset: chunk.offset, Length: chunk.length, RequestTime: int64(chunk.requestTime)}
 	message := &transferpb.Message{DownloadId: d.id, Body: &transferpb.Message_Request{Request: request}}
-	d.service.config.Network.Send(d.from, platform.ChannelTransfer, encodeMessage(message))
+	d.service.config.Network.Send(d.from, d.service.config.Channel, encodeMessage(message))
 }
 
 func (d *download) receiveChunk(reply *transferpb.Chunk) {

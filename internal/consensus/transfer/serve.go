@@ -28,7 +28,7 @@ type readKey struct {
 func (s *Service) serveRequest(from platform.NodeID, message *transferpb.Message) {
 	request, downloadID := message.GetRequest(), message.DownloadId
 	if err := validateRequest(message.Version, request); err != nil {
-		s.config.Network.Send(from, platform.ChannelTransfer, encodeFailure(downloadID, err))
+		s.config.Network.Send(from, s.config.Channel, encodeFailure(downloadID, err))
 		return
 	}
 	key := readKey{from: from, downloadID: downloadID, offset: request.Offset}
@@ -47,7 +47,7 @@ func (s *Service) serveRequest(from platform.NodeID, message *transferpb.Message
 		return func() {
 			delete(s.queuedReads, key)
 			s.queuedReadBytes -= request.Length
-			s.config.Network.Send(from, platform.ChannelTransfer, reply)
+			s.config.Network.Send(from, s.config.Channel, reply)
 		}
 	})
 }

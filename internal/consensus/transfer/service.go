@@ -18,6 +18,7 @@ const protocolVersion = 1
 type Config struct {
 	Loop       platform.Loop
 	Network    platform.Network
+	Channel    platform.Channel
 	FileSystem platform.FileSystem
 	// Directory is the root of the files that peers may download. A file must not change while it is served.
 	Directory string
@@ -39,7 +40,7 @@ func New(config Config) *Service {
 	return &Service{config: config, downloads: map[uint64]*download{}, queuedReads: map[readKey]struct{}{}}
 }
 
-// Receive handles a message on platform.ChannelTransfer. It treats a malformed one as lost.
+// Receive handles a message on Config.Channel. It treats a malformed one as lost.
 func (s *Service) Receive(from platform.NodeID, payload []byte) {
 	var message transferpb.Message
 	if message.UnmarshalVTUnsafe(payload) != nil {

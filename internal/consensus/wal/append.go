@@ -57,6 +57,9 @@ func (l *Log) appendValidated(state hardState, entries []*raftpb.Entry, mustSync
 	if err := l.repairManifest(); err != nil {
 		return err
 	}
+	if err := l.raiseVersion(entries); err != nil {
+		return err
+	}
 	if len(entries) == 0 && state == l.hardState {
 		if mustSync && l.active != nil {
 			return l.active.syncRecords()
@@ -117,6 +120,22 @@ func (l *Log) repairManifest() error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	return l.replaceManifestLocked(l.manifest)
+}
+
+// raiseVersion precedes the first entry that the previous release would take for damage.
+func (l *Log) raiseVersion(entries []*raftpb.Entry) (err error) {
+	isProposal := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 }
+	if l.hasLatestVersion || !slices.ContainsFunc(entries, isProposal) {
+		return nil
+	}
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	if next := l.manifest; next.version < formatVersion {
+		next.version = formatVersion
+		err = l.replaceManifestLocked(next)
+	}
+	l.hasLatestVersion = err == nil
+	return err
 }
 
 // replaceManifestLocked is writeManifestLocked for the holder of appendMutex.

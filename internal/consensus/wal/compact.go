@@ -73,7 +73,9 @@ func (l *Log) Reset(index, term uint64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	released, base := l.manifest.segments, entryID{index: index, term: term}
-	if err := l.replaceManifestLocked(manifest{base: base, hardState: l.hardState, nextSequence: l.manifest.nextSequence}); err != nil {
+	next := l.manifest
+	next.base, next.hardState, next.segments = base, l.hardState, nil
+	if err := l.replaceManifestLocked(next); err != nil {
 		return err
 	}
 	l.active = nil

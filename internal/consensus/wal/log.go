@@ -50,6 +50,8 @@ type Log struct {
 	// isManifestUncertain means that a manifest write of Append or Reset failed, so the disk may hold
 	// a manifest that would hide further records. It must be rewritten before the next record.
 	isManifestUncertain bool
+	// hasLatestVersion spares Append the manifestMutex, which Compact holds during a sync.
+	hasLatestVersion bool
 
 	manifestMutex sync.Mutex
 	manifest      manifest

@@ -16,7 +16,9 @@ import (
 //	base index | base term | term | vote | commit | next sequence
 //	for each segment: sequence | file number | sector count (0 for the last segment)
 const (
-	formatVersion        = 1
+	// Version 2 differs only in that the caller compresses the data of entries. A log keeps version 1, which the
+	// previous release can open, until it gets such an entry.
+	formatVersion        = 2
 	manifestName         = "manifest"
 	segmentSuffix        = ".segment"
 	manifestHeaderBytes  = 6 * 8
@@ -26,6 +28,7 @@ const (
 // manifest lists the segments of the log. Replacing it is the one atomic step of sealing a segment,
 // of Compact and of Reset. A file that it does not list is a spare.
 type manifest struct {
+	version uint32
 	// base is the entry before the first segment.
 	base entryID
 	// hardState applies if no segment has a record. It is the value at the last rotation or Reset.
@@ -62,7 +65,7 @@ func (m *manifest) decodeFields(data []byte) error {
 
 // writeManifestLocked stores next and makes it current. After an error, the disk may hold either one.
 func (l *Log) writeManifestLocked(next manifest) error {
-	if err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), formatVersion, next.encodeFields()); err != nil {
+	if err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), next.version, next.encodeFields()); err != nil {
 		return fmt.Errorf("write log manifest: %w", err)
 	}
 	l.manifest = next

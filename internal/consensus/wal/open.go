@@ -40,15 +40,16 @@ func (l *Log) loadSegments() error {
 	if err != nil {
 		return err
 	}
-	data, _, err := disk.ReadChecksummedFile(l.config.FileSystem, l.getManifestPath(), formatVersion)
+	data, version, err := disk.ReadChecksummedFile(l.config.FileSystem, l.getManifestPath(), formatVersion)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && len(fileNumbers) > 0:
 		return fmt.Errorf("%w: %d segment files have no manifest", platform.ErrCorrupt, len(fileNumbers))
 	case errors.Is(err, fs.ErrNotExist):
-		return l.writeManifestLocked(manifest{nextSequence: 1})
+		return l.writeManifestLocked(manifest{version: formatVersion, nextSequence: 1})
 	case err != nil:
 		return err
 	}
+	l.manifest.version = version
 	if err := l.manifest.decodeFields(data); err != nil {
 		return err
 	}

@@ -101,6 +101,22 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
+func TestLogKeepsVersion1UntilAnEntryHasData(t *testing.T) {
+	device, log, entries := writeSampleLog(t)
+	manifestPath := log.getManifestPath()
+	testkit.RequireNoError(t, disk.WriteChecksummedFile(device.Mount(), manifestPath, 1, log.manifest.encodeFields()))
+	log, err := tryOpen(device)
+	testkit.RequireNoError(t, err)
+	requireEntries(t, log, entries)
+	for dataBytes, expected := range []uint32{1, formatVersion} {
+		testkit.RequireNoError(t, log.Append(nil, makeEntries(log.GetLastIndex()+1, 9, 1, dataBytes), true))
+		_, version, err := disk.ReadChecksummedFile(device.Mount(), manifestPath, formatVersion)
+		if err != nil || version != expected {
+			t.Errorf("after %d bytes of data the version is %d (%v), expected %d", dataBytes, version, err, expected)
+		}
+	}
+}
+
 // The data of a torn record holds valid sectors that claim a later sync, at every alignment.
 func TestEntryDataCannotImitateSectors(t *testing.T) {
 	for padding := range sectorBytes {

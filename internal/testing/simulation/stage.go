@@ -12,14 +12,21 @@ type stage struct {
 	process *process
 	world   *World
 	flush   func()
-	// postTimes holds, by target, the time at which the last callback of PostTo is due.
-	postTimes        [platform.StageCount]time.Duration
+	// lastPosts holds the latest batch for each target.
+	lastPosts        [platform.StageCount]*postBatch
 	isFlushScheduled bool
 
 	// stallCount is the number of calls of Machine.StallStage that are in effect.
 	stallCount int
 	// stalledCallbacks holds the callbacks that became due during a stall, or while earlier ones were still waiting.
 	stalledCallbacks []func()
+}
+
+// postBatch holds the callbacks that one event has posted to one stage, where they are one event too.
+type postBatch struct {
+	eventNumber uint64
+	dueTime     time.Duration
+	callbacks   []func()
 }
 
 func (s *stage) Now() time.Duration    { return s.world.now - s.process.startTime }
@@ -36,9 +43,24 @@ func (s *stage) After(delay time.Duration, callback func()) {
 }
 
 func (s *stage) PostTo(target platform.StageID, callback func()) {
-	// Events with equal times run in the order of their creation.
-	s.postTimes[target] = max(s.postTimes[target], s.world.now+s.world.drawSkewedDelay(s.world.timing.MaxPostDelay))
-	s.process.stages[target].After(s.postTimes[target]-s.world.now, callback)
+	previous := s.lastPosts[target]
+	if previous != nil && previous.eventNumber == s.world.eventCount {
+		previous.callbacks = append(previous.callbacks, callback)
+		return
+	}
+	batch := &postBatch{s.world.eventCount, s.world.now + s.world.drawSkewedDelay(s.world.timing.MaxPostDelay), nil}
+	if previous != nil {
+		// Events with equal times run in the order of their creation.
+		batch.dueTime = max(batch.dueTime, previous.dueTime)
+	}
+	batch.callbacks, s.lastPosts[target] = []func(){callback}, batch
+	s.process.stages[target].After(batch.dueTime-s.world.now, func() {
+		for _, callback := range batch.callbacks {
+			if !s.process.isStopped {
+				callback()
+			}
+		}
+	})
 }
 
 func (s *stage) Submit(queue platform.Queue, run func() func()) {

@@ -3,8 +3,8 @@ package schedules
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +37,15 @@ func (s *scenario) startRefusedFetch(endpoint string) (id string) {
 	return id
 }
 
+// newIncompressibleText returns letters that keep their size in the log.
+func newIncompressibleText(length int) string {
+	text, random := make([]byte, length), rand.New(rand.NewPCG(0, 0))
+	for index := range text {
+		text[index] = 'a' + byte(random.IntN(26))
+	}
+	return string(text)
+}
+
 func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
 	for _, version := range []uint32{formatversion.Latest - 1, formatversion.Latest} {
 		options := frequentSnapshots
@@ -49,7 +58,7 @@ func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
 			// The size of the start triggers a snapshot. The transaction ends before the next audit.
 			s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
 			id := s.startScript(0, script.Instruction{
-				Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: strings.Repeat("x", 8<<10),
+				Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: newIncompressibleText(8<<10),
 			})
 			s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
 			damaged.DamageState(simulator.DamagedRequests)

@@ -1,0 +1,118 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// maxUnappliedBudgets limits the entries that the Client has not applied, in units of applyBudget. With more than one,
+// the state stage has work while its acknowledgment is in transit.
+const maxUnappliedBudgets = 4
+
+// entry is a log entry as the Application sees it.
+type entry struct {
+	logPosition
+	data []byte
+}
+
+// event is a committed entry, or a function that the Client runs after the earlier entries.
+type event struct {
+	entry
+	run func(*Client)
+}
+
+// nodeView is what the Client knows about the Node.
+type nodeView struct {
+	status Status
+	// lease and proposalGate are nil unless the node leads.
+	lease        *platform.Lease
+	proposalGate *proposalGate
+	tickSample
+}
+
+// tickSample is the part of a nodeView that changes too often to deliver each change.
+type tickSample struct {
+	shortestWrite, latestWrite time.Duration
+	// successorSlots has the bit 1<<slot for each peer to which the node would offer its leadership.
+	successorSlots uint8
+}
+
+// delivery is what the Node passes to the Client after one batch of the log stage. The view takes effect at once.
+type delivery struct {
+	view   nodeView
+	events []event
+	// appendedEntries are for Config.Preload.
+	appendedEntries []entry
+}
+
+// deliveryQueue collects the next delivery, and limits the entries that wait for the state stage.
+type deliveryQueue struct {
+	// receive is called on the state stage.
+	receive func(delivery)
+	// next has the view of the last delivery.
+	next   delivery
+	sample tickSample
+	// budget is charged for each entry. The Client acknowledges each exhausted one.
+	budget               applyBudget
+	unappliedBudgetCount int
+}
+
+func (q *deliveryQueue) isFull() bool { return q.unappliedBudgetCount >= maxUnappliedBudgets }
+
+func (n *Node) buildView() nodeView {
+	return nodeView{
+		status: n.getStatus(), lease: n.lease.own, proposalGate: n.proposals.gate, tickSample: n.deliveries.sample,
+	}
+}
+
+func (n *Node) takeTickSample() {
+	sample := &n.deliveries.sample
+	sample.shortestWrite, sample.latestWrite = n.getWriteDurations()
+	sample.successorSlots = n.getSuccessorSlots()
+}
+
+// deliverCallback makes the Client call run on the state stage, after it has applied the entries up to n.applied.
+func (n *Node) deliverCallback(run func(*Client)) {
+	n.deliveries.next.events = append(n.deliveries.next.events, event{run: run})
+}
+
+func (n *Node) deliverEntry(committed entry) {
+	q := &n.deliveries
+	q.next.events = append(q.next.events, event{entry: committed})
+	q.budget.chargeEntry(committed.data)
+	if q.budget.isExhausted() {
+		q.budget = newApplyBudget()
+		q.unappliedBudgetCount++
+		n.deliverCallback(func(c *Client) { c.postToNode(func() { q.unappliedBudgetCount-- }) })
+	}
+}
+
+// announceEntries passes entries that may never commit to Config.Preload. It leaves errors to applyEntry.
+func (n *Node) announceEntries(entries []*raftpb.Entry) {
+	next, budget := &n.deliveries.next, newApplyBudget()
+	for _, appended := range entries {
+		if !n.readiness.needsPreload || n.deliveries.isFull() || budget.isExhausted() {
+			return
+		}
+		if data, _ := decompressEntry(appended); data != nil {
+			budget.chargeEntry(data)
+			next.appendedEntries = append(next.appendedEntries, entry{logPosition{index: appended.GetIndex()}, data})
+		}
+	}
+}
+
+// sendDelivery does not wake the state stage for a new commit index alone.
+func (n *Node) sendDelivery() {
+	sent, receive := n.deliveries.next, n.deliveries.receive
+	previousView := sent.view
+	sent.view = n.buildView()
+	previousView.status.CommitIndex = sent.view.status.CommitIndex
+	if len(sent.events) > 0 || len(sent.appendedEntries) > 0 || sent.view != previousView {
+		n.deliveries.next = delivery{view: sent.view}
+		posted := sent // Only this copy escapes to the heap.
+		n.stage.PostTo(platform.StageState, func() { receive(posted) })
+	}
+}
