@@ -55,7 +55,9 @@ func (n *Node) restartElectionTimer() {
 	case state == raft.StateCandidate:
 		// The growing timeout resolves split votes quickly, and still outlasts the voters' slow disks.
 		ticks := third << min(e.failureCount, maxBackoffDoublings)
-		e.timeoutTicks = ticks + random.IntN(ticks)
+		// The candidates of a split vote have started together. Random timeouts could be equal again; ranks cannot.
+		rank := (n.config.Self.Slot + int(n.hardState.term%platform.GroupSize)) % platform.GroupSize
+		e.timeoutTicks = ticks + ticks*rank/platform.GroupSize
 		e.failureCount++
 	default:
 		e.timeoutTicks = n.electionTicks + 1 + random.IntN(third)
