@@ -50,7 +50,7 @@ func getProcessTime() time.Duration {
 // -benchtime 12x to include compactions. "loop-ns" is the time per change of pinning, reading and writing on the loop,
 // and "cpu-ns" that of the whole process, with loads, checkpoints and compactions.
 func BenchmarkUniformCounters(b *testing.B) {
-	for _, cacheMebibytes := range []int{2048, 384} {
+	for _, cacheMebibytes := range []int{2048, 512} {
 		b.Run(fmt.Sprint(cacheMebibytes, "MiB"), func(b *testing.B) {
 			f := newBenchmarkFixture(b, cacheMebibytes<<20)
 			addresses, buffer := make([][]byte, addressesPerEntry*entriesPerCheckpoint), []byte(nil)

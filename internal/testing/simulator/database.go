@@ -8,7 +8,7 @@ import (
 )
 
 // checkLoopReads is violated by a read of a database on a loop, where it would stall a real replica.
-const checkLoopReads checker.Check = "loop_reads"
+const checkLoopReads checker.Check = "loop-read"
 
 // getDataCacheBytes gives the replicas of a group caches for no value, a few values and all values. Their state hashes
 // show any result that depends on the cache.

@@ -34,7 +34,14 @@ func newOptions(profile kv.Profile) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	switch profile {
 	case kv.ProfileRandom:
-		options.CacheSize = 40 << 20
+		options.CacheSize = 64 << 20
+		// Each write spans all keys, so a compaction rewrites the whole next level. It therefore waits for eight
+		// writes, and up to a gigabyte has only one further level (journal/committed-data-cache.md).
+		options.L0CompactionThreshold = 16
+		options.LBaseMaxBytes = 1 << 30
+		options.Experimental.ReadSamplingMultiplier = -1
+		// The table format removes common prefixes of keys, and counters are incompressible.
+		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	case kv.ProfileSequential:
 		options.CacheSize = 24 << 20
