@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -21,14 +22,15 @@ func (i *Inspector) CopyCounters(addresses [][]byte, done func([]CounterCopy, *r
 	}
 	done = holdAnswer(i.leadership, request.NotLeader, done)
 	state := i.machine.state
-	i.machine.data.Peek(addresses, func(values [][]byte, err error) {
+	i.machine.data.RunWhenCached(addresses, limits.MaxRequestBytes, func(err error) {
 		if err != nil {
 			done(nil, i.leadership.newUnavailableError(err))
 			return
 		}
 		copies := make([]CounterCopy, len(addresses))
 		for index, address := range addresses {
-			copies[index] = CounterCopy{state.GetTentativeAmounts(address), engine.DecodeCounter(values[index])}
+			amount := engine.DecodeCounter(state.GetValue(address))
+			copies[index] = CounterCopy{state.GetTentativeAmounts(address), amount}
 		}
 		done(copies, nil)
 	})

@@ -13,7 +13,8 @@ func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
 	for name, useValue := range map[string]func(*Store){
 		"Get":        func(s *Store) { s.Get(address) },
 		"Put":        func(s *Store) { s.Put(address, []byte{7}) },
-		"Peek":       func(s *Store) { s.Peek([][]byte{address}, func([][]byte, error) {}) },
+		"Pin":        func(s *Store) { s.Pin([][]byte{address}, func() {}) },
+		"Replace":    func(s *Store) { s.Replace(address, []byte{100}, []byte{7}) },
 		"Checkpoint": func(s *Store) { s.Checkpoint("/node/checkpoint", func(error) {}) },
 	} {
 		f := newFixture(t, 1, false)

@@ -26,17 +26,6 @@ func (s *Store) ScanResident(part int, visit func(address []byte)) int {
 	})
 }
 
-// Peek passes the values of addresses to done, once they are cached.
-func (s *Store) Peek(addresses [][]byte, done func(values [][]byte, err error)) {
-	s.RunWhenCached(addresses, 1<<30, func(err error) {
-		var values [][]byte
-		for index := 0; err == nil && index < len(addresses); index++ {
-			values = append(values, s.Get(addresses[index]))
-		}
-		done(values, err)
-	})
-}
-
 // checkReadable returns nil if a job may read the database. Close waits for the job.
 func (s *Store) checkReadable() error {
 	if s.err == nil && s.writeback.isClosed {

@@ -8,34 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 )
 
-func TestPeekReturnsTheValuesAtItsCompletion(t *testing.T) {
-	f := newFixture(t, 1, false)
-	addresses := make([][]byte, addressCount)
-	for number := range addresses {
-		addresses[number] = getAddress(number)
-	}
-	const callCount = 300
-	completedCount := 0
-	for range callCount {
-		f.machine.Call(func() {
-			f.store.Peek(addresses, func(values [][]byte, err error) {
-				f.checkError(err)
-				completedCount++
-				for number, value := range values {
-					if string(value) != f.model[number] {
-						t.Fatalf("address %d has value %q, expected %q", number, value, f.model[number])
-					}
-				}
-			})
-		})
-		f.putValues(10)
-	}
-	f.world.RunFor(time.Minute)
-	if completedCount != callCount {
-		t.Fatalf("%d calls have completed, expected %d", completedCount, callCount)
-	}
-}
-
 func TestScanIncludesUnwrittenChangesAndOnlyItsPrefix(t *testing.T) {
 	f := newFixture(t, 1, true)
 	f.putValues(500)

@@ -264,9 +264,14 @@ type observedDatabase struct {
 	kv.Database
 	readError     error
 	mutationCount int
+	// beforeRead may be nil.
+	beforeRead func()
 }
 
 func (d *observedDatabase) Get(key []byte) ([]byte, error) {
+	if d.beforeRead != nil {
+		d.beforeRead()
+	}
 	if d.readError != nil {
 		return nil, d.readError
 	}

@@ -156,7 +156,7 @@ func (c *Coordinator) sendRequests(pending *pendingRead) {
 		}
 		message := &peerpb.ReadRequest{Id: pending.id, Timestamp: pending.timestamp}
 		if !pending.isCompleting {
-			message.Addresses = part.addresses
+			message.Addresses, message.IsOnlyGroup = part.addresses, len(pending.parts) == 1
 		}
 		if !c.peers.SendToLeader(part.group, &peerpb.Frame{ReadRequests: []*peerpb.ReadRequest{message}}) {
 			c.handleUnreachableLeader(pending, part.group)
@@ -214,8 +214,8 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 			pending.isCompleting = true
 			c.beginPhase(pending)
 		}
-	case pending.isCompleting && len(reply.Values) == len(part.addresses):
-		part.isAnswered, part.values = true, reply.Values
+	case (pending.isCompleting || len(pending.parts) == 1) && len(reply.Values) == len(part.addresses):
+		part.isAnswered, part.values, pending.timestamp = true, reply.Values, reply.Clock
 		if pending.isAnswered() {
 			delete(c.attempts, pending.id)
 			pending.done(pending.buildSnapshot(), nil)

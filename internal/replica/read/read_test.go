@@ -65,7 +65,7 @@ func (g *fakeGroup) commitChange(delta, timestamp int64) {
 
 // fixture runs a Coordinator and the Servers of two groups, with the clocks 10 and 20, on one simulated loop.
 type fixture struct {
-	*testing.T
+	testing.TB
 	world       *simulation.World
 	loop        platform.Loop
 	coordinator *Coordinator
@@ -97,8 +97,8 @@ func (p fakePeers) SendToLeader(group int, frame *peerpb.Frame) bool {
 
 func (p fakePeers) ProbeGroup(group int) { p.fixture.groups[group].probeCount++ }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, world: simulation.NewWorld(1)}
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t, world: simulation.NewWorld(1)}
 	machine := f.world.GetMachine(platform.NodeID{})
 	err := machine.Start(func(loop platform.Loop, _ platform.Network) (simulation.Process, error) {
 		f.loop = loop

@@ -1,11 +1,9 @@
 package read
 
 import (
+	"errors"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -26,8 +24,6 @@ const (
 	abandonedTimestamp = -1
 	// maxSessionAddresses bounds the addresses of all open sessions.
 	maxSessionAddresses = 1 << 20
-	// noGroup is the blockingGroup of a session that waits for no prepared transaction.
-	noGroup = -1
 
 	leaderChangeFailure = "the leader has changed"
 )
@@ -35,6 +31,7 @@ const (
 // State is the applied state of a group. *engine.State implements it.
 type State interface {
 	GetClock() int64
+	// GetValue returns a copy.
 	GetValue(address []byte) []byte
 	FindPrepared(address []byte, timestamp int64) (home int, exists bool)
 	FindAnyPrepared(next *memory.Item, timestamp int64) (home int, exists bool)
@@ -64,13 +61,11 @@ type Server struct {
 	config   ServerConfig
 	isClosed bool
 	sessions map[uint64]*readSession
-	// byAge may also hold closed sessions.
-	byAge fifo.Queue[*readSession]
-	// waiting lists the sessions that wait for an entry.
-	waiting []*readSession
-	// watchers lists, by address, the sampled sessions that collect its changes.
-	watchers     map[string][]readWatcher
-	addressCount int
+	// byAge has all sessions, and byClock the sampled ones except exports. Both may also hold closed sessions.
+	byAge, byClock fifo.Queue[*readSession]
+	waiting        *waitingSessions
+	changes        *changeLogs
+	addressCount   int
 	// exports outlive their sessions.
 	exports []*counterExport
 }
@@ -80,6 +75,7 @@ type readPhase uint8
 const (
 	readConfirming readPhase = iota
 	readOpening
+	readLoading
 	readSampled
 	readCompleting
 	readClosed
@@ -89,35 +85,27 @@ type readSession struct {
 	id          uint64
 	coordinator platform.NodeID
 	addresses   [][]byte
+	// isOnlyGroup is set if the read has no other session, so that its timestamp is the sampled clock.
+	isOnlyGroup bool
 	// export is set instead of coordinator and addresses if the session covers all counters.
 	export   *counterExport
 	openTime time.Duration
 	phase    readPhase
-	// timestamp bounds the prepares to wait for. In readSampled it is the sampled clock.
-	timestamp int64
-	// clearCount addresses are known to have no such prepare. blockingGroup is the home of one that does.
-	clearCount, blockingGroup int
-	// nextPrepared takes the role of clearCount in an export.
-	nextPrepared memory.Item
-	// values share memory with the cache of the data store. checksums has their hashes at the time of the sample.
-	values    [][]byte
-	checksums []uint64
-	changes   []sessionChange
-}
-
-type readWatcher struct {
-	session  *readSession
-	position int
-}
-
-type sessionChange struct {
-	position int
-	change   engine.Change
+	// timestamp bounds the prepares to wait for.
+	timestamp, sampledClock int64
+	// clearCount addresses are known to have no such prepare. queue is set while the session waits.
+	clearCount int
+	queue      *waitQueue
+	// samples is parallel to addresses.
+	samples []sample
 }
 
 // NewServer returns a Server without sessions.
 func NewServer(config ServerConfig) *Server {
-	return &Server{config: config, sessions: map[uint64]*readSession{}, watchers: map[string][]readWatcher{}}
+	return &Server{
+		config: config, sessions: map[uint64]*readSession{},
+		waiting: newWaitingSessions(config.State), changes: newChangeLogs(),
+	}
 }
 
 func (s *Server) sendReply(to platform.NodeID, reply *peerpb.ReadReply) {
@@ -145,9 +133,11 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 	case isOpening && session == nil && s.addressCount >= maxSessionAddresses:
 		s.sendReply(from, &peerpb.ReadReply{Id: request.Id, Failure: "too many reads are in progress"})
 	case isOpening && session == nil:
-		s.openSession(&readSession{id: request.Id, coordinator: from, addresses: request.Addresses})
+		s.openSession(&readSession{
+			id: request.Id, coordinator: from, addresses: request.Addresses, isOnlyGroup: request.IsOnlyGroup,
+		})
 	case isOpening && session.phase == readSampled:
-		s.sendReply(from, &peerpb.ReadReply{Id: session.id, Clock: session.timestamp})
+		s.sendReply(from, &peerpb.ReadReply{Id: session.id, Clock: session.sampledClock})
 	case isOpening:
 	case request.Timestamp == abandonedTimestamp:
 		if session != nil {
@@ -162,7 +152,7 @@ func (s *Server) ReceiveRequest(from platform.NodeID, request *peerpb.ReadReques
 
 func (s *Server) beginCompletion(session *readSession, timestamp int64) {
 	// A duplicated opening can create a second session with a later sample, which cannot serve this timestamp.
-	if timestamp < session.timestamp {
+	if timestamp < session.sampledClock {
 		s.failSession(session, "the read session is later than the read's timestamp")
 		return
 	}
@@ -176,7 +166,7 @@ func (s *Server) beginCompletion(session *readSession, timestamp int64) {
 }
 
 func (s *Server) openSession(session *readSession) {
-	session.openTime, session.blockingGroup = s.config.Loop.Now(), noGroup
+	session.openTime = s.config.Loop.Now()
 	s.sessions[session.id] = session
 	s.byAge.Push(session)
 	s.addressCount += len(session.addresses)
@@ -193,115 +183,112 @@ func (s *Server) openSession(session *readSession) {
 }
 
 func (s *Server) beginWait(session *readSession, phase readPhase, timestamp int64) {
-	session.phase, session.timestamp, session.clearCount, session.nextPrepared = phase, timestamp, 0, memory.Item{}
-	if !s.tryAdvance(session) {
-		s.waiting = append(s.waiting, session)
-	}
+	session.phase, session.timestamp, session.clearCount = phase, timestamp, 0
+	s.continueWait(session)
 }
 
-// tryAdvance reports whether the session's wait has ended.
-func (s *Server) tryAdvance(session *readSession) bool {
-	if session.phase == readClosed {
-		return true
-	}
-	if s.config.State.GetClock() < session.timestamp {
-		return false
+// continueWait ends the session's phase, unless it has to wait for a later entry.
+func (s *Server) continueWait(session *readSession) {
+	// The clock comes first: until it has reached the timestamp, a clear address can get another prepare.
+	if s.waiting.enqueueIfBlocked(session, waitForClock, nil) {
+		return
 	}
 	for ; session.clearCount < len(session.addresses); session.clearCount++ {
-		home, isBlocked := s.config.State.FindPrepared(session.addresses[session.clearCount], session.timestamp)
-		if isBlocked {
-			session.blockingGroup = home
-			return false
+		if s.waiting.enqueueIfBlocked(session, waitForAddress, session.addresses[session.clearCount]) {
+			return
 		}
 	}
-	if session.export != nil {
-		home, isBlocked := s.config.State.FindAnyPrepared(&session.nextPrepared, session.timestamp)
-		if isBlocked {
-			session.blockingGroup = home
-			return false
-		}
-	}
-	session.blockingGroup = noGroup
-	if session.phase == readOpening {
-		s.sampleValues(session)
-	} else {
+	switch {
+	case session.export != nil && s.waiting.enqueueIfBlocked(session, waitForAllAddresses, nil):
+	case session.phase == readOpening:
+		s.loadValues(session)
+	default:
 		s.completeSession(session)
 	}
-	return true
 }
 
-func (s *Server) sampleValues(session *readSession) {
-	session.phase, session.timestamp = readSampled, s.config.State.GetClock()
-	session.values, session.checksums = make([][]byte, len(session.addresses)), make([]uint64, len(session.addresses))
+// loadValues samples once the values are cached. A later sample is as valid, since it comes with a later clock.
+func (s *Server) loadValues(session *readSession) {
+	session.phase = readLoading
+	s.config.Data.RunWhenCached(session.addresses, limits.MaxRequestBytes, func(err error) {
+		if session.phase == readClosed {
+			return
+		}
+		if err == nil {
+			err = s.sampleValues(session)
+		}
+		switch {
+		case errors.Is(err, datastore.ErrTooLarge):
+			failure := fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes)
+			s.closeSession(session, &peerpb.ReadReply{Failure: failure, IsFinal: true})
+		case err != nil:
+			s.failSession(session, err.Error())
+		case session.isOnlyGroup:
+			s.beginCompletion(session, session.sampledClock)
+		default:
+			s.answerSession(session, &peerpb.ReadReply{Clock: session.sampledClock})
+		}
+	})
+}
+
+func (s *Server) sampleValues(session *readSession) error {
+	session.phase, session.sampledClock = readSampled, s.config.State.GetClock()
+	if session.export != nil {
+		return nil
+	}
+	s.byClock.Push(session)
+	session.samples = make([]sample, 0, len(session.addresses))
 	byteCount := 0
-	for i, address := range session.addresses {
-		if byteCount <= limits.MaxRequestBytes {
-			session.values[i] = s.config.State.GetValue(address)
-			session.checksums[i] = xxh3.Hash(session.values[i])
-			byteCount += len(session.values[i])
-		}
-		s.watchers[string(address)] = append(s.watchers[string(address)], readWatcher{session, i})
-	}
-	if err := s.config.Data.Err(); err != nil {
-		s.failSession(session, err.Error())
-	} else if byteCount > limits.MaxRequestBytes {
-		s.closeSession(session, &peerpb.ReadReply{
-			Failure: fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes),
-			IsFinal: true,
-		})
-	} else {
-		s.answerSession(session, &peerpb.ReadReply{Clock: session.timestamp})
-	}
-}
-
-// copyValues detaches the sample from the cache, since the reply waits for a confirmation and for the other groups.
-// It panics with platform.ErrDamagedMemory if a value has changed in place since the sample.
-func (session *readSession) copyValues() {
-	for i, value := range session.values {
-		session.values[i] = slices.Clone(value)
-		if xxh3.Hash(session.values[i]) != session.checksums[i] {
-			panic(fmt.Errorf("%w: the sampled value at address %q does not match its checksum",
-				platform.ErrDamagedMemory, session.addresses[i]))
+	for _, address := range session.addresses {
+		value := s.config.State.GetValue(address)
+		session.samples = append(session.samples, s.changes.openSample(address, value))
+		byteCount += len(value)
+		if byteCount > limits.MaxRequestBytes {
+			return datastore.ErrTooLarge
 		}
 	}
+	return nil
 }
 
 func (s *Server) completeSession(session *readSession) {
-	session.copyValues()
-	for _, c := range session.changes {
-		if c.change.Timestamp <= session.timestamp {
-			session.values[c.position] = c.change.ApplyTo(session.values[c.position])
-		}
+	values := make([][]byte, len(session.samples))
+	for i := range values {
+		values[i] = session.samples[i].getValueAt(session.timestamp)
 	}
-	s.closeSession(session, &peerpb.ReadReply{Values: session.values})
+	s.closeSession(session, &peerpb.ReadReply{Clock: session.timestamp, Values: values})
 }
 
 // HandleApplied must be called with the changes of each applied entry.
 func (s *Server) HandleApplied(changes []engine.Change) {
-	if len(s.watchers) > 0 {
-		for _, change := range changes {
-			for _, watcher := range s.watchers[string(change.Address)] {
-				session := watcher.session
-				change.Address, change.Value = session.addresses[watcher.position], slices.Clone(change.Value)
-				session.changes = append(session.changes, sessionChange{watcher.position, change})
-			}
-		}
+	if oldest := s.findOldestSampled(); oldest != nil {
+		s.changes.recordChanges(changes, oldest.sampledClock)
 	}
 	for _, export := range s.exports {
 		export.recordChanges(changes)
 	}
 	// Sessions advance last: one that completes needs these changes, and a sample already contains them.
-	s.waiting = slices.DeleteFunc(s.waiting, s.tryAdvance)
+	s.waiting.resumeSessions(s.continueWait)
+}
+
+// findOldestSampled returns the open session with the lowest sampled clock, or nil, and forgets the earlier ones.
+func (s *Server) findOldestSampled() *readSession {
+	for ; s.byClock.Len() > 0; s.byClock.Pop() {
+		if oldest := s.byClock.Peek(); oldest.phase != readClosed {
+			return oldest
+		}
+	}
+	return nil
 }
 
 // HandleTick ends the sessions and exports that have timed out.
 func (s *Server) HandleTick(now time.Duration) {
 	s.expireExports(now)
+	s.findOldestSampled()
 	for s.byAge.Len() > 0 && (s.byAge.Peek().phase == readClosed || now-s.byAge.Peek().openTime >= sessionTimeout) {
 		session := s.byAge.Pop()
-		if session.blockingGroup != noGroup {
+		if session.queue != nil && session.queue.blockingGroup != noGroup {
 			s.failSession(session, fmt.Sprintf("a key waits for the verdict of group %d on a prepared transaction",
-				session.blockingGroup))
+				session.queue.blockingGroup))
 		} else {
 			s.failSession(session, "the read session has expired")
 		}
@@ -317,19 +304,13 @@ func (s *Server) closeSession(session *readSession, reply *peerpb.ReadReply) {
 		return
 	}
 	s.answerSession(session, reply)
-	for _, address := range session.addresses[:len(session.values)] {
-		remaining := slices.DeleteFunc(s.watchers[string(address)], func(watcher readWatcher) bool {
-			return watcher.session == session
-		})
-		if len(remaining) == 0 {
-			delete(s.watchers, string(address))
-		} else {
-			s.watchers[string(address)] = remaining
-		}
+	for _, sample := range session.samples {
+		s.changes.closeSample(sample)
 	}
 	delete(s.sessions, session.id)
 	s.addressCount -= len(session.addresses)
-	*session = readSession{phase: readClosed}
+	// A waitQueue may still list the session by its timestamp.
+	*session = readSession{phase: readClosed, timestamp: session.timestamp}
 }
 
 // Close fails the open sessions at the end of the term.

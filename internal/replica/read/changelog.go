@@ -1,0 +1,134 @@
+package read
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+)
+
+// changeLogs collects the changes of the addresses that sessions have sampled. All sessions of an address share one
+// log, so the cost of a change does not depend on their number.
+type changeLogs struct {
+	byAddress map[string]*changeLog
+	// extended is the buffer of recordChanges.
+	extended []*changeLog
+}
+
+// changeLog has the changes of one address since its first session, ordered by timestamp.
+type changeLog struct {
+	address      []byte
+	sessionCount int
+	// changes[0] stands for all changes that every session includes. Those from sortedCount on have just been added.
+	changes     []loggedChange
+	sortedCount int
+}
+
+type loggedChange struct {
+	timestamp int64
+	// delta is that of a counter, or 1 for a map entry. total is the sum of the deltas up to this one, modulo 2^64.
+	delta, total int64
+	value        []byte
+}
+
+// sample is the value of an address when a session has sampled it.
+type sample struct {
+	log   *changeLog
+	value []byte
+	// total is the log's at that time.
+	total    int64
+	checksum uint64
+}
+
+func newChangeLogs() *changeLogs { return &changeLogs{byAddress: map[string]*changeLog{}} }
+
+// openSample collects the changes of address from now until closeSample. value is the present one.
+func (c *changeLogs) openSample(address, value []byte) sample {
+	log := c.byAddress[string(address)]
+	if log == nil {
+		log = &changeLog{address: bytes.Clone(address), changes: make([]loggedChange, 1), sortedCount: 1}
+		c.byAddress[string(address)] = log
+	}
+	log.sessionCount++
+	opened := sample{log: log, value: value, total: log.changes[len(log.changes)-1].total}
+	opened.checksum = opened.computeChecksum()
+	return opened
+}
+
+func (c *changeLogs) closeSample(closed sample) {
+	closed.log.sessionCount--
+	if closed.log.sessionCount == 0 {
+		delete(c.byAddress, string(closed.log.address))
+	}
+}
+
+// recordChanges adds the changes of an entry. No open sample will be asked for a timestamp below minTimestamp.
+func (c *changeLogs) recordChanges(changes []engine.Change, minTimestamp int64) {
+	for i := range changes {
+		change := &changes[i]
+		log := c.byAddress[string(change.Address)]
+		if log == nil {
+			continue
+		}
+		if log.sortedCount == len(log.changes) {
+			c.extended = append(c.extended, log)
+		}
+		logged := loggedChange{timestamp: change.Timestamp, delta: change.Delta}
+		if !log.isCounter() {
+			logged.delta, logged.value = 1, bytes.Clone(change.Value)
+		}
+		log.changes = append(log.changes, logged)
+	}
+	for _, log := range c.extended {
+		log.sortChanges()
+		firstIndex := log.findLastChange(minTimestamp)
+		clear(log.changes[:firstIndex])
+		log.changes = log.changes[firstIndex:]
+		log.sortedCount = len(log.changes)
+	}
+	clear(c.extended)
+	c.extended = c.extended[:0]
+}
+
+func (l *changeLog) isCounter() bool { return keyspace.GetKind(l.address) == keyspace.Counter }
+
+// sortChanges merges the added changes into the others. Commits of different homes arrive out of order.
+func (l *changeLog) sortChanges() {
+	compareTimestamps := func(a, b loggedChange) int { return cmp.Compare(a.timestamp, b.timestamp) }
+	firstIndex := l.findLastChange(slices.MinFunc(l.changes[l.sortedCount:], compareTimestamps).timestamp) + 1
+	slices.SortStableFunc(l.changes[firstIndex:], compareTimestamps)
+	for index := firstIndex; index < len(l.changes); index++ {
+		l.changes[index].total = l.changes[index-1].total + l.changes[index].delta
+	}
+	l.sortedCount = len(l.changes)
+}
+
+// findLastChange returns the index of the last sorted change at or below timestamp, or 0.
+func (l *changeLog) findLastChange(timestamp int64) int {
+	return sort.Search(l.sortedCount-1, func(index int) bool { return l.changes[index+1].timestamp > timestamp })
+}
+
+func (s *sample) computeChecksum() uint64 { return xxh3.HashSeed(s.value, uint64(s.total)) }
+
+// getValueAt returns the sample with the later changes at or below timestamp, which is at least the sampled clock. All
+// changes from before the sample are thus at or below it too, and the difference of the totals leaves them out.
+// It panics with platform.ErrDamagedMemory if the sample has changed in place.
+func (s *sample) getValueAt(timestamp int64) []byte {
+	if s.computeChecksum() != s.checksum {
+		panic(fmt.Errorf("%w: the sampled value at address %q does not match its checksum",
+			platform.ErrDamagedMemory, s.log.address))
+	}
+	last := s.log.changes[s.log.findLastChange(timestamp)]
+	if last.total == s.total {
+		return s.value
+	}
+	// The writers of a map entry hold an exclusive lock, so the last timestamp is that of the last write.
+	return engine.Change{Address: s.log.address, Delta: last.total - s.total, Value: last.value}.ApplyTo(s.value)
+}
