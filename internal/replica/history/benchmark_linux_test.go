@@ -2,19 +2,17 @@ package history
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
@@ -79,30 +77,22 @@ func getWrittenBytes() int64 {
 	return int64(usage.Oublock) * 512
 }
 
-func getContractID(number int) string {
-	return "contract-" + strconv.FormatUint(uint64(number)*0x9e3779b97f4a7c15, 16)
+func getDirectoryBytes(b *testing.B, directory string) (totalBytes int64) {
+	err := filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			totalBytes += info.Size()
+		}
+		return err
+	})
+	if err != nil {
+		b.Fatal(err)
+	}
+	return totalBytes
 }
 
-// fillContractBlock adds contracts whose audit has about 390 bytes, of which about 130 are random.
-func fillContractBlock(block *historypb.Block, firstNumber, count int, messageTTL time.Duration, random *rand.ChaCha8) (ids []string, digests [][16]byte) {
-	ids, digests = make([]string, count), make([][16]byte, count)
-	for index := range count {
-		ids[index] = getContractID(firstNumber + index)
-		var noise [128]byte
-		_, _ = random.Read(noise[:])
-		digests[index] = [16]byte(noise[112:])
-		audit := historypb.Audit{Program: "settle", Deployment: []byte("0123456789abcdefghijklmnopqrstuv"), Attesters: 31, StartTime: block.Time}
-		audit.Input = fmt.Appendf(make([]byte, 0, 160), "id%sshippershipper-%dcarriercarrier-%dlaneCNSHA-NLRTMbase%sfuel_litres%sescrow%svoyagev-12",
-			ids[index], binary.LittleEndian.Uint16(noise[0:]), noise[2], noise[3:6], noise[6:8], noise[8:11])
-		audit.Record = fmt.Appendf(make([]byte, 0, 200), "reserve%sselect%sproofcarrier-%dfetch%sprice%ssignature%s",
-			noise[11:19], noise[19:27], noise[2], noise[27:35], noise[35:36], noise[36:100])
-		result := append([]byte("\xa1fpayout\x1a\x00"), noise[100:103]...)
-		audit.Completion = fmt.Appendf(make([]byte, 0, 100), "%stransfercaccountsshipper-%dcaccountscarrier-%d%s",
-			result, binary.LittleEndian.Uint16(noise[0:]), noise[2], noise[100:112])
-		encodedAudit, _ := audit.MarshalVT()
-		block.Outcomes = append(block.Outcomes, &historypb.Outcome{Id: ids[index], Timestamp: block.Time + int64(index), Result: result})
-		block.Messages = append(block.Messages, &historypb.MessageReceipt{Digest: digests[index][:], ExpiryTime: block.Time + messageTTL.Microseconds()})
-		block.Audits = append(block.Audits, encodedAudit)
+func listKeys(block *historypb.Block) (ids []string, digests [][16]byte) {
+	for index, outcome := range block.Outcomes {
+		ids, digests = append(ids, outcome.Id), append(digests, [16]byte(block.Messages[index].Digest))
 	}
 	return ids, digests
 }
@@ -147,14 +137,14 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	startCPUTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD)
 	startWrittenBytes := getWrittenBytes()
 
-	random := rand.NewChaCha8([32]byte{})
-	var previousHash, peakHeapBytes uint64
+	source := newContractSource(test.retention)
+	var peakHeapBytes uint64
 	var latencies []time.Duration
 	var pendingLookupCount int
-	for number, sequence := 0, uint64(1); number < b.N && !b.Failed(); number, sequence = number+test.contractsPerBlock, sequence+1 {
-		block := &historypb.Block{Sequence: sequence, Time: 1.8e15 + 20*int64(number), PreviousHash: previousHash}
-		ids, digests := fillContractBlock(block, number, test.contractsPerBlock, test.retention, random)
-		previousHash = historyhash.HashBlock(block)
+	for number := 0; number < b.N && !b.Failed(); number += test.contractsPerBlock {
+		block := source.createBlock(test.contractsPerBlock)
+		sequence := block.Sequence
+		ids, digests := listKeys(block)
 		encoded, _ := block.MarshalVT()
 		isOverloaded := false
 		loop.runCallback(func() {
@@ -180,26 +170,32 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 			peakHeapBytes = max(peakHeapBytes, getLiveHeapBytes()-uint64(len(ballast)+8*cap(latencies)))
 		}
 	}
-	synced := make(chan error, 1)
-	loop.runCallback(func() { store.Sync(func(err error) { synced <- err }) })
-	if err := <-synced; err != nil {
-		b.Fatal(err)
-	}
+	syncBenchmarkStore(b, loop, store)
 	for isBusy := true; isBusy; time.Sleep(time.Millisecond) {
 		loop.runCallback(func() {
 			isBusy = pendingLookupCount > 0 || store.maintenance.isMerging || store.maintenance.isRetaining
 		})
 	}
+	syncBenchmarkStore(b, loop, store) // This deletes the merged runs.
 	cpuTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD) - startCPUTime
 	b.StopTimer()
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-us/contract")
 	b.ReportMetric(float64(peakHeapBytes>>20), "live-heap-MiB")
 	b.ReportMetric(float64(getWrittenBytes()-startWrittenBytes)/float64(b.N), "written-B/contract")
+	b.ReportMetric(float64(getDirectoryBytes(b, store.config.Directory))/float64(b.N), "stored-B/contract")
 	slices.Sort(latencies)
 	if test.isLeader {
 		b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "lookup-p99-us")
 	}
 	b.ReportMetric(measureFindOutcomes(b, loop, store), "find-us/id")
+}
+
+func syncBenchmarkStore(b *testing.B, loop *threadLoop, store *Store) {
+	synced := make(chan error, 1)
+	loop.runCallback(func() { store.Sync(func(err error) { synced <- err }) })
+	if err := <-synced; err != nil {
+		b.Fatal(err)
+	}
 }
 
 func getLiveHeapBytes() uint64 {
