@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -60,7 +62,8 @@ func (s *Store) Receive(from platform.NodeID, payload []byte) {
 	err := message.UnmarshalVTUnsafe(payload)
 	switch {
 	case err != nil || message.Version != protocolVersion:
-		s.logWarning("ignored history message", "peer", from, "version", message.Version, "expected_version", protocolVersion, "error", err)
+		s.logWarning("ignored history message", "peer", from, "version", message.Version,
+			"expected_version", protocolVersion, "error", err)
 	case message.Request != nil:
 		s.serveRequest(from, message.Request)
 	case message.Response != nil:
@@ -84,7 +87,7 @@ func (s *Store) requestBlocks() {
 	if next := s.known.searchRange(request.firstSequence); next < len(s.known) {
 		request.lastSequence = s.known[next].First - 1
 	}
-	if successor, isWritten := s.written.findRange(request.lastSequence + 1); isWritten {
+	if successor, isWritten := s.stored.ranges.findRange(request.lastSequence + 1); isWritten {
 		request.lastHash = successor.PreviousHash
 	} else if request.lastSequence == b.anchorSequence {
 		request.lastHash = b.anchorHash
@@ -155,7 +158,7 @@ func getTransferDelay(sizeBytes int) time.Duration {
 	return time.Duration(sizeBytes) * time.Second / backfillBytesPerSecond
 }
 
-// verifyBlocks returns the received blocks if they are a prefix of the requested chain.
+// verifyBlocks returns the received blocks in ascending order, if they are a prefix of the requested chain.
 func (r *blockRequest) verifyBlocks() ([]encodedBlock, error) {
 	if xxh3.Hash(r.received) != r.listChecksum {
 		return nil, errors.New("checksum mismatch in the block list")
@@ -170,15 +173,13 @@ func (r *blockRequest) verifyBlocks() ([]encodedBlock, error) {
 	blocks := make([]encodedBlock, len(list.Blocks))
 	expectedHash := r.lastHash
 	for index, encoded := range list.Blocks {
-		block, err := parseBlock(r.lastSequence-uint64(index), encoded, nil)
-		if err != nil {
+		block, err := parseBlock(r.lastSequence-uint64(index), encoded, blockVisitor{})
+		if err := cmp.Or(err, block.checkHash(expectedHash)); err != nil {
 			return nil, err
-		}
-		if block.hash != expectedHash {
-			return nil, newHashError(block.sequence, block.hash, expectedHash)
 		}
 		blocks[index], expectedHash = newEncodedBlock(block.sequence, encoded), block.previousHash
 	}
+	slices.Reverse(blocks)
 	return blocks, nil
 }
 
@@ -228,9 +229,8 @@ func (s *Store) serveRequest(from platform.NodeID, request *backfillpb.Request) 
 		return
 	}
 	s.backfill.isServing[from.Slot] = true
-	blocks := s.newView()
 	available, isFound := s.known.findRange(request.LastSequence)
-	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+	s.submitRead(platform.QueueMaintenance, func(blocks blockView) func() {
 		var list []byte
 		var err error
 		if isFound {
@@ -255,7 +255,7 @@ func (s *Store) serveRequest(from platform.NodeID, request *backfillpb.Request) 
 func encodeBlockList(blocks blockView, firstSequence, lastSequence uint64) ([]byte, error) {
 	var list backfillpb.BlockList
 	for sequence, sizeBytes := lastSequence, 0; sequence >= firstSequence; sequence-- {
-		encoded, err := blocks.readBlock(sequence, true)
+		encoded, err := blocks.encodeBlock(sequence)
 		if err != nil {
 			return nil, err
 		}

@@ -10,16 +10,18 @@ const (
 
 // ReadBlocksBackward returns the block lastSequence and some that precede it, in descending order, or none if
 // lastSequence is 0. A block has its audits only if needsAudits, which runs off the loop, returns true for it.
-func (s *Store) ReadBlocksBackward(lastSequence uint64, needsAudits func(*historypb.Block) bool, done func([]*historypb.Block, error)) {
+func (s *Store) ReadBlocksBackward(
+	lastSequence uint64, needsAudits func(*historypb.Block) bool, done func([]*historypb.Block, error),
+) {
 	lastSequence = min(lastSequence, s.position)
 	var result []*historypb.Block
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks blockView) (bool, error) {
 			byteCount := 0
 			for sequence := lastSequence; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
-				block, _, err := blocks.copyBlock(sequence, false)
+				block, err := blocks.copyBlock(sequence, false)
 				if err == nil && needsAudits(block) {
-					block, _, err = blocks.copyBlock(sequence, true)
+					block, err = blocks.copyBlock(sequence, true)
 				}
 				if err != nil {
 					return true, err

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -31,57 +33,74 @@ const (
 	messageDigestSeed = 0x6d7367
 )
 
-func hashTransactionID(id string) uint64     { return xxh3.HashStringSeed(id, transactionIDSeed) }
+func hashTransactionID(id []byte) uint64     { return xxh3.HashSeed(id, transactionIDSeed) }
 func hashMessageDigest(digest []byte) uint64 { return xxh3.HashSeed(digest, messageDigestSeed) }
 
-// parsedBlock is an encoded block, split in two. A block is encoded in field order, so its audits are a suffix.
-type parsedBlock struct {
+func newOutcomeEntry(sequence uint64, outcome *historypb.Outcome) hashindex.Entry {
+	return hashindex.NewEntry(hashTransactionID(aliasBytes(outcome.Id)), sequence, math.MaxInt64)
+}
+
+func newReceiptEntry(sequence uint64, receipt *historypb.MessageReceipt) hashindex.Entry {
+	return hashindex.NewEntry(hashMessageDigest(receipt.Digest), sequence, receipt.ExpiryTime)
+}
+
+// aliasBytes returns the memory of text, which must not be modified.
+func aliasBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
+
+// blockHeader has the fields of a block other than its items, and its hash.
+type blockHeader struct {
 	sequence     uint64
 	time         int64
 	previousHash uint64
 	detailsHash  uint64
 	hash         uint64
-	summary      []byte
-	audits       []byte
+}
+
+func (h *blockHeader) setHash(outcomesHash uint64) {
+	h.hash = historyhash.HashHeader(outcomesHash, h.sequence, h.time, h.previousHash, h.detailsHash)
+}
+
+func (h *blockHeader) checkHash(expectedHash uint64) error {
+	if h.hash != expectedHash {
+		return newHashError(h.sequence, h.hash, expectedHash)
+	}
+	return nil
 }
 
 // blockVisitor receives the items of a block. Their memory is reused and aliases the encoded block.
 type blockVisitor struct {
-	// If visitOutcome returns false, the visit ends, and the block's summary and audits are not set.
-	visitOutcome func(outcome *historypb.Outcome, encoded []byte) bool
+	// If visitOutcome returns false, the visit ends.
+	visitOutcome func(index int, outcome *historypb.Outcome) bool
 	visitReceipt func(receipt *historypb.MessageReceipt)
+	visitAudit   func(index int, audit []byte)
 }
 
-// parseBlock checks that encoded is the block with the given sequence, and appends its index entries to
-// entries unless that is nil.
-func parseBlock(sequence uint64, encoded []byte, entries *[]hashindex.Entry) (parsedBlock, error) {
+// parseBlock is visitBlock with the block's hash. visitor must not end the visit.
+func parseBlock(sequence uint64, encoded []byte, visitor blockVisitor) (blockHeader, error) {
 	var outcomesHash uint64
-	visitor := blockVisitor{visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
+	hashingVisitor := visitor
+	hashingVisitor.visitOutcome = func(index int, outcome *historypb.Outcome) bool {
 		outcomesHash = historyhash.HashOutcome(outcomesHash, outcome)
-		if entries != nil {
-			*entries = append(*entries, hashindex.NewEntry(hashTransactionID(outcome.Id), sequence, math.MaxInt64))
-		}
-		return true
-	}}
-	if entries != nil {
-		visitor.visitReceipt = func(receipt *historypb.MessageReceipt) {
-			*entries = append(*entries, hashindex.NewEntry(hashMessageDigest(receipt.Digest), sequence, receipt.ExpiryTime))
-		}
+		return visitor.visitOutcome == nil || visitor.visitOutcome(index, outcome)
 	}
-	block, err := visitBlock(sequence, encoded, visitor)
-	block.hash = historyhash.HashHeader(outcomesHash, block.sequence, block.time, block.previousHash, block.detailsHash)
-	return block, err
+	header, _, err := visitBlock(sequence, encoded, hashingVisitor)
+	header.setHash(outcomesHash)
+	return header, err
 }
 
-// visitBlock decodes a block without an allocation per item, and skips the items for which visitor has no
-// function. The result has no hash.
-func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block parsedBlock, err error) {
+// visitBlock checks that encoded is the block with the given sequence. It decodes without an allocation per item, and
+// skips the items for which visitor has no function. The header has no hash. A block is encoded in field order, so its
+// audits are a suffix, which follows the first summaryBytes.
+func visitBlock(
+	sequence uint64, encoded []byte, visitor blockVisitor,
+) (header blockHeader, summaryBytes int, err error) {
+	var outcomeCount, auditCount int
 	var outcome historypb.Outcome
 	var receipt historypb.MessageReceipt
 	remaining := encoded
 	for len(remaining) > 0 && err == nil {
 		number, wireType, tagSize := protowire.ConsumeTag(remaining)
-		if number == auditField {
+		if number == auditField && visitor.visitAudit == nil {
 			break
 		}
 		err = protowire.ParseError(tagSize)
@@ -97,9 +116,10 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 			if size >= 0 && visitor.visitOutcome != nil {
 				outcome = historypb.Outcome{}
 				err = outcome.UnmarshalVTUnsafe(content)
-				if err == nil && !visitor.visitOutcome(&outcome, content) {
-					return block, checkSequence(block.sequence, sequence)
+				if err == nil && !visitor.visitOutcome(outcomeCount, &outcome) {
+					return header, 0, checkSequence(header.sequence, sequence)
 				}
+				outcomeCount++
 			}
 		case number == receiptField && wireType == protowire.BytesType:
 			content, size = protowire.ConsumeBytes(value)
@@ -108,16 +128,20 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 				err = receipt.UnmarshalVTUnsafe(content)
 				visitor.visitReceipt(&receipt)
 			}
+		case number == auditField && wireType == protowire.BytesType:
+			content, size = protowire.ConsumeBytes(value)
+			visitor.visitAudit(auditCount, content)
+			auditCount++
 		case number == sequenceField && wireType == protowire.VarintType:
-			block.sequence, size = protowire.ConsumeVarint(value)
+			header.sequence, size = protowire.ConsumeVarint(value)
 		case number == timeField && wireType == protowire.VarintType:
 			var time uint64
 			time, size = protowire.ConsumeVarint(value)
-			block.time = int64(time)
+			header.time = int64(time)
 		case number == previousHashField && wireType == protowire.Fixed64Type:
-			block.previousHash, size = protowire.ConsumeFixed64(value)
+			header.previousHash, size = protowire.ConsumeFixed64(value)
 		case number == detailsHashField && wireType == protowire.Fixed64Type:
-			block.detailsHash, size = protowire.ConsumeFixed64(value)
+			header.detailsHash, size = protowire.ConsumeFixed64(value)
 		default:
 			size = protowire.ConsumeFieldValue(number, wireType, value)
 		}
@@ -126,28 +150,22 @@ func visitBlock(sequence uint64, encoded []byte, visitor blockVisitor) (block pa
 			break
 		}
 		remaining = value[size:]
+		if auditCount == 0 {
+			summaryBytes = len(encoded) - len(remaining)
+		}
 	}
 	if err != nil {
-		return block, newDecodeError(sequence, err)
+		return header, 0, newDecodeError(sequence, err)
 	}
-	block.summary, block.audits = encoded[:len(encoded)-len(remaining)], remaining
-	return block, checkSequence(block.sequence, sequence)
+	return header, summaryBytes, checkSequence(header.sequence, sequence)
 }
 
 func checkSequence(actual, expected uint64) error {
 	if actual != expected || actual == 0 || actual > hashindex.MaxSequence {
-		return fmt.Errorf("%w: history block has sequence %d, expected %d in [1, %d]", platform.ErrCorrupt, actual, expected, uint64(hashindex.MaxSequence))
+		return fmt.Errorf("%w: history block has sequence %d, expected %d in [1, %d]",
+			platform.ErrCorrupt, actual, expected, uint64(hashindex.MaxSequence))
 	}
 	return nil
-}
-
-// decodeBlock returns a block that aliases encoded.
-func decodeBlock(sequence uint64, encoded []byte) (*historypb.Block, error) {
-	block := &historypb.Block{}
-	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
-		return nil, newDecodeError(sequence, err)
-	}
-	return block, nil
 }
 
 func newDecodeError(sequence uint64, err error) error {
@@ -155,13 +173,11 @@ func newDecodeError(sequence uint64, err error) error {
 }
 
 func verifyBlockHash(sequence uint64, encoded []byte, expectedHash uint64) error {
-	block, err := parseBlock(sequence, encoded, nil)
-	if err == nil && block.hash != expectedHash {
-		return newHashError(sequence, block.hash, expectedHash)
-	}
-	return err
+	header, err := parseBlock(sequence, encoded, blockVisitor{})
+	return cmp.Or(err, header.checkHash(expectedHash))
 }
 
 func newHashError(sequence, actual, expected uint64) error {
-	return fmt.Errorf("%w: history block %d has hash %016x, expected %016x", platform.ErrCorrupt, sequence, actual, expected)
+	return fmt.Errorf("%w: history block %d has hash %016x, expected %016x",
+		platform.ErrCorrupt, sequence, actual, expected)
 }

@@ -5,12 +5,9 @@ import (
 	"errors"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/history/hashindex"
 )
 
 func newSampleBlock() *historypb.Block {
@@ -51,14 +48,14 @@ func TestHashCoversExactlyWhatRetentionKeeps(t *testing.T) {
 func TestParseBlockAgreesWithDecodedBlock(t *testing.T) {
 	block := newSampleBlock()
 	encoded, _ := block.MarshalVT()
-	var entries []hashindex.Entry
-	parsed, err := parseBlock(block.Sequence, encoded, &entries)
-	if err != nil || parsed.hash != historyhash.HashBlock(block) || parsed.time != block.Time || len(entries) != 3 {
-		t.Fatalf("parseBlock returned %+v with %d entries and error %v", parsed, len(entries), err)
+	var builder pageBuilder
+	header, err := builder.addBlock(block.Sequence, encoded)
+	if err != nil || header.hash != historyhash.HashBlock(block) || header.time != block.Time || len(builder.entries) != 3 {
+		t.Fatalf("addBlock returned %+v with %d entries and error %v", header, len(builder.entries), err)
 	}
-	audits, err := decodeBlock(block.Sequence, parsed.audits)
-	if err != nil || !proto.Equal(audits, &historypb.Block{Audits: block.Audits}) {
-		t.Fatalf("the audit part is %v with error %v", audits, err)
+	_, summaryBytes, err := visitBlock(block.Sequence, encoded, blockVisitor{})
+	if err != nil || !bytes.Equal(encoded[summaryBytes:], encodeProto(&historypb.Block{Audits: block.Audits})) {
+		t.Fatalf("the audit part is %q with error %v", encoded[summaryBytes:], err)
 	}
 }
 
@@ -68,12 +65,14 @@ func FuzzParseBlock(f *testing.F) {
 		f.Add(sample[:length])
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		parsed, err := parseBlock(7, encoded, new([]hashindex.Entry))
-		if err != nil && !errors.Is(err, platform.ErrCorrupt) {
-			t.Fatalf("%v does not match ErrCorrupt", err)
-		}
-		if err == nil && !bytes.Equal(append(bytes.Clone(parsed.summary), parsed.audits...), encoded) {
-			t.Fatal("summary and audits do not add up to the block")
+		var builder pageBuilder
+		_, buildError := builder.addBlock(7, encoded)
+		builder.finishPage()
+		_, copyError := marshaledBlock{7, encoded}.copyBlock(false)
+		for _, err := range []error{buildError, copyError} {
+			if err != nil && !errors.Is(err, platform.ErrCorrupt) {
+				t.Fatalf("%v does not match ErrCorrupt", err)
+			}
 		}
 	})
 }

@@ -13,16 +13,18 @@ const Subdirectory = "history"
 
 // ExportBlocks encodes the blocks from firstSequence on, each as its length in a varint and its content. It stops
 // at lastSequence, or once it has maxListBytes. The job does not delay look-ups.
-func (s *Store) ExportBlocks(firstSequence, lastSequence uint64, done func(data []byte, nextSequence uint64, err error)) {
-	blocks, err := s.newView(), s.checkComplete()
-	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
+func (s *Store) ExportBlocks(
+	firstSequence, lastSequence uint64, done func(data []byte, nextSequence uint64, err error),
+) {
+	err := s.checkComplete()
+	s.submitRead(platform.QueueMaintenance, func(blocks blockView) func() {
 		if err != nil {
 			return func() { done(nil, firstSequence, err) }
 		}
 		data, sequence := make([]byte, 0, maxListBytes+maxListBytes/4), firstSequence
 		for ; err == nil && sequence <= lastSequence && len(data) < maxListBytes; sequence++ {
 			var encoded []byte
-			encoded, err = blocks.readBlock(sequence, true)
+			encoded, err = blocks.encodeBlock(sequence)
 			data = append(binary.AppendUvarint(data, uint64(len(encoded))), encoded...)
 		}
 		return func() {
@@ -50,7 +52,7 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 		if batchBytes < maxWriteBytes {
 			return nil
 		}
-		err := target.writeBlocks(batch)
+		err := target.writeBlocks(batch, UnlimitedRetention)
 		batch, batchBytes = nil, 0
 		if err == nil && target.isIndexFull() {
 			err = target.commitAndMerge()
@@ -58,7 +60,7 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 		return err
 	})
 	if err == nil {
-		err = target.writeBlocks(batch)
+		err = target.writeBlocks(batch, UnlimitedRetention)
 	}
 	if err != nil {
 		return err

@@ -12,12 +12,12 @@ const (
 	maintenanceCommitDelay = time.Minute
 	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
 	maxMergeEntriesPerStep = 128 << 10
-	// retentionStepDelay allows retention several times the rate at which a group produces blocks.
-	retentionStepDelay = 5 * time.Millisecond
+	// conversionStepDelay limits the conversion of legacy blocks to about 20 MB/s and a fifth of a core.
+	conversionStepDelay = 20 * time.Millisecond
 )
 
 // maintenance is the loop's state for background work. Each activity has at most one job, on
-// platform.QueueMaintenance. After a transient error the next tick retries it.
+// platform.QueueMaintenance unless it writes pages. After a transient error the next tick retries it.
 type maintenance struct {
 	isStarted bool
 	cursors   cursors
@@ -30,7 +30,10 @@ type maintenance struct {
 	isMerging  bool
 
 	isRetaining bool
-	retention   retentionState
+	// retentionDueTime is the block time before which no further block expires.
+	retentionDueTime int64
+
+	isConverting bool
 
 	isScrubbing    bool
 	blockScrubTime time.Duration
@@ -51,6 +54,7 @@ func (s *Store) handleTick() {
 	s.config.Loop.After(tickInterval, s.handleTick)
 	s.requestBlocks()
 	s.startMerge()
+	s.startConversion()
 	s.startRetention()
 	s.startScrub()
 	if m := &s.maintenance; m.isCommitScheduled && s.config.Loop.Now() >= m.commitTime {
@@ -77,14 +81,9 @@ func (s *Store) handleCommit() {
 	s.startMerge()
 }
 
-// LimitExpiryTime keeps every receipt and result that had not expired at logTime, until a call with a later one.
-func (s *Store) LimitExpiryTime(logTime int64) { s.maxExpiryTime = logTime }
-
-func (s *Store) getExpiryTime() int64 { return min(s.latestTime, s.maxExpiryTime) }
-
 func (s *Store) startMerge() {
 	m := &s.maintenance
-	if s.err != nil || m.isMerging || !m.isMergeDue {
+	if s.err != nil || m.isMerging || !m.isMergeDue || !s.stored.isUpgraded {
 		return
 	}
 	m.isMerging, m.isMergeDue = true, false
@@ -104,35 +103,30 @@ func (s *Store) startMerge() {
 	})
 }
 
-// startRetention stays below the first gap, so backfilled blocks are always ahead of its cursor.
-func (s *Store) startRetention() {
-	m := &s.maintenance
-	if s.err != nil || m.isRetaining || s.getExpiryTime() < m.retention.dueTime || s.written.getPrefixLength() == 0 {
+func (s *Store) startConversion() {
+	m, retention := &s.maintenance, s.config.Retention
+	if s.err != nil || m.isConverting || s.stored.firstLegacySequence == 0 || !s.stored.isUpgraded {
 		return
 	}
-	m.isRetaining = true
-	step := retentionStep{
-		storage:        s.storage,
-		now:            s.getExpiryTime(),
-		retention:      s.config.Retention.Microseconds(),
-		sequence:       m.cursors.RetentionSequence,
-		lastSequence:   s.written.getPrefixLength(),
-		retentionState: m.retention,
-	}
-	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
-		hasWorked, err := step.expireData()
+	m.isConverting = true
+	s.config.Loop.Submit(platform.QueueHistory, func() func() {
+		err := s.storage.convertLegacyBlocks(retention)
+		status := s.storage.getStatus()
 		return func() {
-			m.isRetaining = false
-			s.handleError("expire data", err)
+			s.stored = status
+			s.handleError("convert blocks", err)
 			if err != nil {
+				m.isConverting = false
 				return
 			}
-			m.cursors.RetentionSequence, m.retention = step.sequence, step.retentionState
-			s.tail.dropWritten(step.sequence)
-			if hasWorked {
-				s.scheduleCommit(min(maintenanceCommitDelay, s.config.Retention))
-				s.config.Loop.After(retentionStepDelay, s.startRetention)
+			if status.firstLegacySequence == 0 {
+				s.config.Logger.Info("history conversion finished")
 			}
+			s.scheduleCommit(maintenanceCommitDelay)
+			s.config.Loop.After(conversionStepDelay, func() {
+				m.isConverting = false
+				s.startConversion()
+			})
 		}
 	})
 }
@@ -144,12 +138,12 @@ func (s *Store) startScrub() {
 		return
 	}
 	m.isScrubbing = true
-	ranges, sequence := s.written, m.cursors.ScrubSequence
+	ranges, sequence, expired := s.stored.ranges, m.cursors.ScrubSequence, m.cursors.expiry
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
 		var err error
 		var isIndexFinished bool
 		if areBlocksDue {
-			sequence, err = s.storage.scrubBlocks(ranges, sequence)
+			sequence, err = scrubBlocks(s.storage.newDiskView(expired), ranges, sequence)
 		}
 		if isIndexDue && err == nil {
 			isIndexFinished, err = s.storage.index.Scrub(indexScrubBytesPerTick)

@@ -55,15 +55,15 @@ type reader struct {
 // and does not wait for writes. The arguments must not be modified until done is called. Calls complete in order.
 func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now int64,
 	done func(transactionExists []bool, receipts []Receipt, err error)) {
-	blocks, err := s.newView(), s.checkComplete()
-	s.config.Loop.Submit(platform.QueueLookup, func() func() {
+	err := s.checkComplete()
+	s.submitRead(platform.QueueLookup, func(blocks blockView) func() {
 		if err != nil {
 			return func() { done(nil, nil, err) }
 		}
-		transactionExists, receipts, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
+		exists, receipts, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
 		return func() {
 			s.handleError("look up", err)
-			done(transactionExists, receipts, err)
+			done(exists, receipts, err)
 		}
 	})
 }
@@ -101,13 +101,16 @@ func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool
 	var result []*historypb.Block
 	s.startQuery(refusal, query{
 		runStep: func(blocks blockView) (bool, error) {
-			for sequence := afterSequence + 1; isFound && sequence <= available.Last && (maxBytes > 0 || result == nil); sequence++ {
-				block, byteCount, err := blocks.copyBlock(sequence, includeAudit)
+			for sequence := afterSequence + 1; isFound && sequence <= available.Last; sequence++ {
+				block, err := blocks.copyBlock(sequence, includeAudit)
 				if err != nil {
 					return true, err
 				}
 				result = append(result, block)
-				maxBytes -= byteCount
+				maxBytes -= block.SizeVT()
+				if maxBytes <= 0 {
+					break
+				}
 			}
 			return true, nil
 		},
@@ -134,8 +137,7 @@ func (s *Store) startQuery(refusal error, added query) {
 }
 
 func (s *Store) submitQueryStep(active query) {
-	blocks := s.newView()
-	s.config.Loop.Submit(platform.QueueQuery, func() func() {
+	s.submitRead(platform.QueueQuery, func(blocks blockView) func() {
 		isFinished, err := active.runStep(blocks)
 		return func() {
 			if err == nil && !isFinished {

@@ -75,6 +75,13 @@ func (r *rangeSet) addBlock(sequence, previousHash, hash uint64) error {
 	return nil
 }
 
+func (r rangeSet) copyWithoutHashes() (copied rangeSet) {
+	for _, original := range r {
+		copied = append(copied, blockRange{First: original.First, Last: original.Last})
+	}
+	return copied
+}
+
 // addSequence adds a block to a set that tracks no hashes.
 func (r *rangeSet) addSequence(sequence uint64) {
 	if !r.containsBlock(sequence) {

@@ -1,142 +1,118 @@
 package history
 
 import (
-	"cmp"
-	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
-	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
 )
 
-// retentionBytesPerStep bounds the summaries that one job rewrites.
-const retentionBytesPerStep = 256 << 10
+const (
+	// retentionBytesPerStep bounds the pages that one job reads to find the times of blocks.
+	retentionBytesPerStep = 4 << 20
+	// retentionStepDelay allows retention many times the rate at which a group produces blocks.
+	retentionStepDelay = 5 * time.Millisecond
+	// segmentsPerRetention is the inverse of the share of the retention period by which a deletion may be late.
+	segmentsPerRetention = 8
+	minSegmentSpan       = 10 * time.Second
+)
 
 // UnlimitedRetention keeps every result.
 const UnlimitedRetention = time.Duration(math.MaxInt64)
 
-// SetRetention replaces Config.Retention by the value that is in effect at logTime. A replica that replays its log
-// has later blocks than that, and the retention may have grown since. Only what had expired at logTime is deleted.
-// The caller repeats the call as logTime advances.
-func (s *Store) SetRetention(retention time.Duration, logTime int64) {
-	lead := max(0, s.latestTime-logTime)
-	retention = time.Duration(min(retention.Microseconds()+lead, UnlimitedRetention.Microseconds())) * time.Microsecond
-	if retention < s.config.Retention {
-		if s.maintenance.isRetaining {
-			return // The running step would overwrite dueTime.
-		}
-		s.maintenance.retention.dueTime = 0
+// expiry states what has expired. Queries omit that at once, and a commit deletes the segments that have nothing else.
+// A receipt exists only in its block, so a later one with the same digest is unaffected. The index drops its entries
+// for expired receipts when it merges them.
+type expiry struct {
+	// RetentionSequence is the last block whose results and audits have expired.
+	RetentionSequence uint64 `json:"retention_sequence"`
+	// ReceiptCutoff is the expiry time up to which the receipts in those blocks have expired.
+	ReceiptCutoff int64 `json:"receipt_cutoff"`
+}
+
+func (e expiry) coversSegment(p part, info pagelog.SegmentInfo) bool {
+	return p != partTombstones && info.Last <= e.RetentionSequence &&
+		(p != partReceipts || info.ExpiryTime <= e.ReceiptCutoff)
+}
+
+// getMaxSegmentSpan returns the microseconds by which the times of a segment's pages may differ. It grows with the age
+// of a backfilled or converted page, so that their segments are few.
+func getMaxSegmentSpan(p part, retention time.Duration, age int64) int64 {
+	if p == partTombstones {
+		return math.MaxInt64
 	}
-	s.config.Retention = retention
-}
-
-// retentionState saves work between steps. Its zero value is always valid.
-type retentionState struct {
-	// dueTime is the block time before which nothing expires.
-	dueTime int64
-	// expiryStartKey is at or below every expiry key that exists or will be written. Scanning from it
-	// skips the database's deletion markers.
-	expiryStartKey []byte
-}
-
-// retentionStep copies each block to the tombstones database when it reaches the retention period, without
-// results, audits and expired receipts. The next commit drops the original. If receipts remain, an expiry key
-// causes a second rewrite after the last of them has expired. A receipt exists only in its block, so a later one
-// with the same digest is unaffected. The index drops its entries for expired receipts when it merges them.
-type retentionStep struct {
-	storage   *storage
-	now       int64
-	retention int64
-	// sequence is the last block that was rewritten. The step advances it up to lastSequence.
-	sequence     uint64
-	lastSequence uint64
-	retentionState
-
-	mutations []kv.Mutation
-	readBytes int
+	return max(max(retention.Microseconds(), age)/segmentsPerRetention, minSegmentSpan.Microseconds())
 }
 
 // getReceiptCutoff returns the expiry time up to which receipts no longer count at the log time now.
 func getReceiptCutoff(now int64) int64 { return now - limits.DeduplicationMargin.Microseconds() }
 
-func newExpiryKey(time int64, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{expiryPrefix}, uint64(time)), sequence)
+// SetRetention replaces Config.Retention by the value that is in effect at logTime. A replica that replays its log
+// has later blocks than that, and the retention may have grown since. Only what had expired at logTime is deleted.
+// The caller repeats the call as logTime advances.
+func (s *Store) SetRetention(retention time.Duration, logTime int64) {
+	lead := max(0, s.stored.latestTime-logTime)
+	retention = time.Duration(min(retention.Microseconds()+lead, UnlimitedRetention.Microseconds())) * time.Microsecond
+	if retention < s.config.Retention {
+		if s.maintenance.isRetaining {
+			return // The running step would overwrite retentionDueTime.
+		}
+		s.maintenance.retentionDueTime = 0
+	}
+	s.config.Retention = retention
 }
 
-// expireData reports whether it changed anything. After an error, the step's progress must be discarded.
-func (r *retentionStep) expireData() (hasWorked bool, err error) {
-	r.dueTime = math.MaxInt64
-	if err := r.expireReceipts(); err != nil {
-		return false, err
-	}
-	if err := r.expireBlocks(); err != nil || len(r.mutations) == 0 {
-		return false, err
-	}
-	r.dueTime = r.now
-	return true, r.storage.tombstones.Write(r.mutations)
-}
+// LimitExpiryTime keeps every receipt and result that had not expired at logTime, until a call with a later one.
+func (s *Store) LimitExpiryTime(logTime int64) { s.maxExpiryTime = logTime }
 
-func (r *retentionStep) expireReceipts() error {
-	var blockError error
-	err := r.storage.tombstones.Scan(r.expiryStartKey, []byte{expiryPrefix + 1}, func(key, _ []byte) bool {
-		expiryTime, sequence := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
-		if expiryTime > getReceiptCutoff(r.now) || r.readBytes >= retentionBytesPerStep {
-			r.dueTime = expiryTime + limits.DeduplicationMargin.Microseconds()
-			return false
+func (s *Store) getExpiryTime() int64 { return min(s.stored.latestTime, s.maxExpiryTime) }
+
+// startRetention stays below the first gap and the legacy blocks, so the pages for those are ahead of its cursor.
+func (s *Store) startRetention() {
+	m, now, retention := &s.maintenance, s.getExpiryTime(), s.config.Retention.Microseconds()
+	if s.err != nil || m.isRetaining {
+		return
+	}
+	m.cursors.ReceiptCutoff = getReceiptCutoff(now)
+	afterSequence, lastSequence := m.cursors.RetentionSequence, s.stored.ranges.getPrefixLength()
+	if s.stored.firstLegacySequence != 0 {
+		lastSequence = min(lastSequence, s.stored.firstLegacySequence-1)
+	}
+	if now < m.retentionDueTime || afterSequence >= lastSequence {
+		return
+	}
+	m.isRetaining = true
+	s.submitRead(platform.QueueMaintenance, func(blocks blockView) func() {
+		sequence, nextTime, err := skipExpiredBlocks(blocks.pages, afterSequence, lastSequence, now-retention)
+		return func() {
+			m.isRetaining = false
+			s.handleError("expire data", err)
+			if err != nil {
+				return
+			}
+			m.cursors.RetentionSequence, m.retentionDueTime = sequence, nextTime+retention
+			s.tail.dropWritten(sequence)
+			if sequence > afterSequence {
+				s.scheduleCommit(min(maintenanceCommitDelay, s.config.Retention))
+				s.config.Loop.After(retentionStepDelay, s.startRetention)
+			}
 		}
-		r.expiryStartKey = slices.Clone(key)
-		r.mutations = append(r.mutations, kv.Mutation{Key: r.expiryStartKey})
-		var block *historypb.Block
-		block, blockError = r.readSummary(sequence)
-		if blockError == nil {
-			blockError = r.rewriteBlock(block)
-		}
-		return blockError == nil
 	})
-	return cmp.Or(err, blockError)
 }
 
-func (r *retentionStep) expireBlocks() error {
-	for ; r.sequence < r.lastSequence && r.readBytes < retentionBytesPerStep; r.sequence++ {
-		block, err := r.readSummary(r.sequence + 1)
-		if err != nil {
-			return err
+// skipExpiredBlocks advances sequence over blocks with a time up to maxTime, but not beyond lastSequence. nextTime is
+// a lower bound for the time of the following block.
+func skipExpiredBlocks(
+	pages *pageReader, sequence, lastSequence uint64, maxTime int64,
+) (_ uint64, nextTime int64, err error) {
+	for endBytes := pages.readBytes + retentionBytesPerStep; sequence < lastSequence && pages.readBytes < endBytes; {
+		header, _, err := pagedBlock{pages: pages, sequence: sequence + 1}.readHeader()
+		if err != nil || header.time > maxTime {
+			return sequence, header.time, err
 		}
-		if r.now-block.Time < r.retention {
-			r.dueTime = min(r.dueTime, block.Time+r.retention)
-			return nil
-		}
-		if err := r.rewriteBlock(block); err != nil {
-			return err
-		}
+		sequence, nextTime = sequence+1, header.time
 	}
-	r.dueTime = r.now // The time of the next block is unknown.
-	return nil
-}
-
-func (r *retentionStep) readSummary(sequence uint64) (*historypb.Block, error) {
-	summary, err := r.storage.readBlock(sequence, false)
-	if err != nil {
-		return nil, err
-	}
-	r.readBytes += blockReadCostBytes + len(summary)
-	return decodeBlock(sequence, summary)
-}
-
-func (r *retentionStep) rewriteBlock(block *historypb.Block) error {
-	for _, outcome := range block.Outcomes {
-		*outcome = historypb.Outcome{Id: outcome.Id, ErrorCode: outcome.ErrorCode, Timestamp: outcome.Timestamp}
-	}
-	block.Messages = slices.DeleteFunc(block.Messages, func(receipt *historypb.MessageReceipt) bool { return receipt.ExpiryTime <= getReceiptCutoff(r.now) })
-	if len(block.Messages) > 0 {
-		last := slices.MaxFunc(block.Messages, func(a, b *historypb.MessageReceipt) int { return cmp.Compare(a.ExpiryTime, b.ExpiryTime) })
-		// The value is arbitrary, but an empty one would delete the key.
-		r.mutations = append(r.mutations, kv.Mutation{Key: newExpiryKey(last.ExpiryTime, block.Sequence), Value: []byte{0}})
-	}
-	summary, err := block.MarshalVT()
-	r.mutations = append(r.mutations, kv.Mutation{Key: newBlockKey(block.Sequence), Value: summary})
-	return err
+	return sequence, nextTime, nil
 }

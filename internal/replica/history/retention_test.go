@@ -53,10 +53,11 @@ func TestRetentionFollowsBlockTime(t *testing.T) {
 		r.restartAt(g.getLastSequence())
 		r.advanceBlockTime(60)
 		r.checkContents(g.getExpiredBlocks())
-		g.checkError(r.store.storage.tombstones.Scan(nil, newBlockKey(1), func(key, _ []byte) bool {
-			g.Errorf("expiry key %x remains", key)
-			return true
-		}))
+		for p := partReceipts; p < partCount; p++ {
+			if items, err := r.store.storage.newPageReader().locateItems(p, 601); err != nil || items.page != nil {
+				g.Errorf("the expired %s remain, or reading them fails with %v", partNames[p], err)
+			}
+		}
 
 		// The chain of tombstones passes the verification of a backfill and of a scrub.
 		empty := g.startReplica(1, g.getLastSequence())

@@ -1,6 +1,6 @@
 package history
 
-// The rate of the scrub, per tickInterval. It verifies 50 million outcomes in about four hours.
+// The rate of the scrub, per tickInterval. It verifies 50 million outcomes in about 90 minutes.
 const (
 	blockScrubBytesPerTick = 2 << 20
 	indexScrubBytesPerTick = 256 << 10
@@ -8,21 +8,21 @@ const (
 	blockReadCostBytes = 1 << 10
 )
 
-// scrubBlocks reads the blocks of ranges that follow afterSequence, which verifies the database's checksums,
+// scrubBlocks reads the blocks of ranges that follow afterSequence, which verifies their checksums,
 // and checks their hash chain. It returns the last sequence that it verified, or 0 at the end of ranges.
-func (s *storage) scrubBlocks(ranges rangeSet, afterSequence uint64) (uint64, error) {
+func scrubBlocks(blocks blockView, ranges rangeSet, afterSequence uint64) (uint64, error) {
 	remainingBytes := blockScrubBytesPerTick
 	for _, r := range ranges[ranges.searchRange(afterSequence+1):] {
 		previousHash := r.PreviousHash
 		if afterSequence >= r.First {
-			previous, err := s.readParsedBlock(afterSequence)
+			previous, _, err := blocks.verifyBlock(afterSequence)
 			if err != nil {
 				return 0, err
 			}
 			previousHash = previous.hash
 		}
 		for sequence := max(r.First, afterSequence+1); sequence <= r.Last; sequence++ {
-			block, err := s.readParsedBlock(sequence)
+			block, readBytes, err := blocks.verifyBlock(sequence)
 			if err != nil {
 				return 0, err
 			}
@@ -33,7 +33,7 @@ func (s *storage) scrubBlocks(ranges rangeSet, afterSequence uint64) (uint64, er
 				return 0, newHashError(sequence, block.hash, r.LastHash)
 			}
 			previousHash = block.hash
-			remainingBytes -= blockReadCostBytes + len(block.summary) + len(block.audits)
+			remainingBytes -= blockReadCostBytes + readBytes
 			if remainingBytes <= 0 {
 				return sequence, nil
 			}

@@ -43,29 +43,54 @@ func (c candidateKeys) findHash(hash uint64) []hashindex.Match {
 	return c.matches[start:end]
 }
 
-func (r *searcher) checkExistence(blocks blockView, ids []string, digests [][16]byte, now int64) ([]bool, []Receipt, error) {
+// countBelow returns the number of candidates whose QueryIndex is below endIndex.
+func (c candidateKeys) countBelow(endIndex int) (count int) {
+	for _, match := range c.matches {
+		if match.QueryIndex < endIndex {
+			count++
+		}
+	}
+	return count
+}
+
+// visitMatchingIDs calls visit, in the order of the block's outcomes, for the candidates among ids that the block has.
+// candidateCount is the number of those candidates.
+func (c candidateKeys) visitMatchingIDs(
+	block blockReader, ids []string, candidateCount int, visit func(queryIndex, outcomeIndex int),
+) error {
+	if candidateCount == 0 {
+		return nil
+	}
+	return block.visitIDs(func(outcomeIndex int, id []byte) bool {
+		for _, match := range c.findHash(hashTransactionID(id)) {
+			if match.QueryIndex < len(ids) && ids[match.QueryIndex] == string(id) {
+				visit(match.QueryIndex, outcomeIndex)
+				candidateCount--
+			}
+		}
+		return candidateCount > 0
+	})
+}
+
+func (r *searcher) checkExistence(
+	blocks blockView, ids []string, digests [][16]byte, now int64,
+) ([]bool, []Receipt, error) {
 	r.setQuery(ids, digests)
 	exists, receipts := make([]bool, len(ids)), make([]Receipt, len(digests))
-	err := r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidateKeys) error {
-		_, err := visitBlock(sequence, summary, blockVisitor{
-			visitOutcome: func(outcome *historypb.Outcome, _ []byte) bool {
-				for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
-					if match.QueryIndex < len(ids) && ids[match.QueryIndex] == outcome.Id {
-						exists[match.QueryIndex] = true
-					}
+	err := r.visitCandidateBlocks(blocks, false, func(block blockReader, keys candidateKeys) error {
+		idCount := keys.countBelow(len(ids))
+		err := keys.visitMatchingIDs(block, ids, idCount, func(queryIndex, _ int) { exists[queryIndex] = true })
+		if err != nil || idCount == len(keys.matches) {
+			return err
+		}
+		return block.visitReceipts(func(receipt *historypb.MessageReceipt) {
+			for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
+				index, isLive := match.QueryIndex-len(ids), receipt.ExpiryTime > getReceiptCutoff(now)
+				if index >= 0 && isLive && bytes.Equal(digests[index][:], receipt.Digest) {
+					receipts[index] = Receipt{Exists: true, ContentDigest: receipt.ContentDigest}
 				}
-				return true
-			},
-			visitReceipt: func(receipt *historypb.MessageReceipt) {
-				for _, match := range keys.findHash(hashMessageDigest(receipt.Digest)) {
-					index := match.QueryIndex - len(ids)
-					if index >= 0 && receipt.ExpiryTime > getReceiptCutoff(now) && bytes.Equal(digests[index][:], receipt.Digest) {
-						receipts[index] = Receipt{Exists: true, ContentDigest: receipt.ContentDigest}
-					}
-				}
-			},
+			}
 		})
-		return err
 	})
 	if err != nil {
 		return nil, nil, err
@@ -75,64 +100,32 @@ func (r *searcher) checkExistence(blocks blockView, ids []string, digests [][16]
 
 // findOutcomes fills results with copies, so that they do not keep whole blocks in memory.
 func (r *searcher) findOutcomes(blocks blockView, ids []string, includeAudit bool, results []Entry) error {
-	type location struct {
-		queryIndex, outcomeIndex int
-		encodedOutcome           []byte
-	}
+	type location struct{ queryIndex, outcomeIndex int }
 	var locations []location
+	var outcomeIndexes []int
 	r.setQuery(ids, nil)
-	return r.visitCandidateBlocks(blocks, func(sequence uint64, summary []byte, keys candidateKeys) error {
-		locations = locations[:0]
-		outcomeIndex := 0
-		block, err := visitBlock(sequence, summary, blockVisitor{visitOutcome: func(outcome *historypb.Outcome, encoded []byte) bool {
-			for _, match := range keys.findHash(hashTransactionID(outcome.Id)) {
-				if ids[match.QueryIndex] == outcome.Id {
-					locations = append(locations, location{match.QueryIndex, outcomeIndex, encoded})
-				}
-			}
-			outcomeIndex++
-			return len(locations) < len(keys.matches)
-		}})
-		var audits [][]byte
-		if err == nil && includeAudit {
-			audits, err = readAudits(blocks, sequence)
-		}
-		if err != nil {
+	return r.visitCandidateBlocks(blocks, includeAudit, func(block blockReader, keys candidateKeys) error {
+		locations, outcomeIndexes = locations[:0], outcomeIndexes[:0]
+		err := keys.visitMatchingIDs(block, ids, len(keys.matches), func(queryIndex, outcomeIndex int) {
+			locations = append(locations, location{queryIndex, outcomeIndex})
+			outcomeIndexes = append(outcomeIndexes, outcomeIndex)
+		})
+		if err != nil || len(locations) == 0 {
 			return err
 		}
-		for _, found := range locations {
-			entry := Entry{Outcome: &historypb.Outcome{}, Time: block.time}
-			err := entry.Outcome.UnmarshalVT(found.encodedOutcome)
-			if err == nil && found.outcomeIndex < len(audits) {
-				entry.Audit = &historypb.Audit{}
-				err = entry.Audit.UnmarshalVT(audits[found.outcomeIndex])
+		remaining := locations
+		return block.readEntries(slices.Compact(outcomeIndexes), includeAudit, func(outcomeIndex int, entry Entry) {
+			for ; len(remaining) > 0 && remaining[0].outcomeIndex == outcomeIndex; remaining = remaining[1:] {
+				results[remaining[0].queryIndex] = entry
 			}
-			if err != nil {
-				return newDecodeError(sequence, err)
-			}
-			results[found.queryIndex] = entry
-		}
-		return nil
+		})
 	})
-}
-
-func readAudits(blocks blockView, sequence uint64) ([][]byte, error) {
-	encoded, err := blocks.readBlock(sequence, true)
-	if err != nil {
-		return nil, err
-	}
-	parsed, err := visitBlock(sequence, encoded, blockVisitor{})
-	if err != nil {
-		return nil, err
-	}
-	block, err := decodeBlock(sequence, parsed.audits)
-	return block.GetAudits(), err
 }
 
 func (r *searcher) setQuery(ids []string, digests [][16]byte) {
 	r.hashes = r.hashes[:0]
 	for _, id := range ids {
-		r.hashes = append(r.hashes, hashTransactionID(id))
+		r.hashes = append(r.hashes, hashTransactionID(aliasBytes(id)))
 	}
 	for index := range digests {
 		r.hashes = append(r.hashes, hashMessageDigest(digests[index][:]))
@@ -140,7 +133,9 @@ func (r *searcher) setQuery(ids []string, digests [][16]byte) {
 }
 
 // visitCandidateBlocks calls visit once for each block that may contain a key of the query.
-func (r *searcher) visitCandidateBlocks(blocks blockView, visit func(sequence uint64, summary []byte, keys candidateKeys) error) (err error) {
+func (r *searcher) visitCandidateBlocks(
+	blocks blockView, includeAudit bool, visit func(block blockReader, keys candidateKeys) error,
+) (err error) {
 	if err := r.updateOverlay(blocks.tailBlocks[blocks.writtenCount:]); err != nil {
 		return err
 	}
@@ -160,11 +155,11 @@ func (r *searcher) visitCandidateBlocks(blocks blockView, visit func(sequence ui
 	for remaining := slices.Compact(r.matches); len(remaining) > 0 && remaining[0].Sequence <= blocks.lastSequence; {
 		sequence := remaining[0].Sequence
 		count := sort.Search(len(remaining), func(index int) bool { return remaining[index].Sequence > sequence })
-		summary, err := blocks.readBlock(sequence, false)
+		block, err := blocks.openBlock(sequence, includeAudit)
 		if err != nil {
 			return err
 		}
-		if err := visit(sequence, summary, candidateKeys{hashes: r.hashes, matches: remaining[:count]}); err != nil {
+		if err := visit(block, candidateKeys{hashes: r.hashes, matches: remaining[:count]}); err != nil {
 			return err
 		}
 		remaining = remaining[count:]
@@ -184,7 +179,16 @@ func (r *searcher) updateOverlay(unwritten []encodedBlock) error {
 			return err
 		}
 		r.entries = r.entries[:0]
-		if _, err := parseBlock(block.sequence, block.encoded, &r.entries); err != nil {
+		_, _, err := visitBlock(block.sequence, block.encoded, blockVisitor{
+			visitOutcome: func(_ int, outcome *historypb.Outcome) bool {
+				r.entries = append(r.entries, newOutcomeEntry(block.sequence, outcome))
+				return true
+			},
+			visitReceipt: func(receipt *historypb.MessageReceipt) {
+				r.entries = append(r.entries, newReceiptEntry(block.sequence, receipt))
+			},
+		})
+		if err != nil {
 			return err
 		}
 		r.overlay.Add(r.entries)

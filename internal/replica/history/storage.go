@@ -1,79 +1,43 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
-	"github.com/gendry-freight/reprise/internal/platform/kv"
 	"github.com/gendry-freight/reprise/internal/replica/history/hashindex"
+	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
 )
 
-// formatVersion covers the manifest, the databases' keys and the index's files.
-const formatVersion = 1
-
-// The keys of the three databases. Integers are big-endian.
-//
-//	summaries:  blockPrefix | sequence (8)              a block without its audits
-//	audits:     blockPrefix | sequence (8)              its audits
-//	tombstones: blockPrefix | sequence (8)              what remains of a block after the retention period
-//	tombstones: expiryPrefix | time (8) | sequence (8)  the receipts that remain in that block expire by time
-//
-// Blocks enter each database in key order and leave the first two as a prefix, so that flushed tables do not
-// overlap and need no compaction.
-const (
-	expiryPrefix = 1
-	blockPrefix  = 2
-)
-
-// noAudits is stored for a block without audits, so that lost audits are detected. It is no valid encoding.
-var noAudits = []byte{0}
-
-// manifest is the only record of what the store has after a restart. It is written after the databases and
-// the index have been made durable, so every block in Ranges is stored and indexed. Blocks that the databases
-// have beyond it are unreachable until they are written again.
-type manifest struct {
-	Ranges rangeSet            `json:"ranges"`
-	Runs   []hashindex.RunInfo `json:"runs"`
-	// LatestTime is the highest time of a block.
-	LatestTime int64 `json:"latest_time"`
-	cursors
-}
-
-// cursors is the progress of maintenance. Repeating a step is harmless.
-type cursors struct {
-	// RetentionSequence is the last block that was copied to the tombstones.
-	RetentionSequence uint64 `json:"retention_sequence"`
-	// ScrubSequence is the last block that the current scrub has verified.
-	ScrubSequence uint64 `json:"scrub_sequence"`
-}
+// maxRetainedBuilderBytes is the size of a write after which the pageBuilder's buffers are not kept.
+const maxRetainedBuilderBytes = 8 * maxWriteBytes
 
 // storage is the blocking layer under a Store. Jobs of any queue read blocks and use the index; the
 // methods that write and the fields below are confined to platform.QueueHistory.
 type storage struct {
 	fileSystem   platform.FileSystem
 	manifestPath string
-	summaries    kv.Database
-	audits       kv.Database
-	tombstones   kv.Database
+	logs         partLogs
+	legacy       *legacyDatabases
 	index        *hashindex.Index
+	// droppedSequence is the last block of which retention may have deleted a part.
+	droppedSequence atomic.Uint64
 
 	maxUnflushedEntryCount int
 	ranges                 rangeSet
 	latestTime             int64
-	// droppedSequence is the last block that is known to be absent from summaries and audits.
-	droppedSequence uint64
-	entryBuffer     []hashindex.Entry
+	// isUpgraded is set once the store has a block or a manifest of formatVersion. Until then nothing is committed, so
+	// that the release that wrote legacyFormatVersion can still open the directory.
+	isUpgraded bool
+	// builder is nil if it has to be created.
+	builder *pageBuilder
 }
 
 // encodedBlock is an encoded historypb.Block. It is immutable.
@@ -95,179 +59,196 @@ func (b encodedBlock) verifyChecksum() error {
 	return nil
 }
 
-func newBlockKey(sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), blockPrefix), sequence)
-}
-
 func openStorage(config Config) (*storage, cursors, error) {
 	s := &storage{
 		fileSystem:             config.FileSystem,
 		manifestPath:           filepath.Join(config.Directory, "manifest"),
 		maxUnflushedEntryCount: config.MaxUnflushedEntryCount,
 	}
-	stored, err := s.readManifest()
+	progress, err := s.openFiles(config)
 	if err != nil {
-		return nil, cursors{}, err
+		return nil, progress, errors.Join(err, s.closeFiles())
 	}
-	s.ranges, s.latestTime = stored.Ranges, stored.LatestTime
-	if err := s.openFiles(config, stored.Runs); err != nil {
-		return nil, cursors{}, errors.Join(err, s.closeFiles())
-	}
-	return s, stored.cursors, nil
+	return s, progress, nil
 }
 
-func (s *storage) openFiles(config Config, runs []hashindex.RunInfo) (err error) {
-	s.summaries, err = config.Engine.Open(filepath.Join(config.Directory, "summaries"), kv.ProfileSequential)
-	if err != nil {
-		return err
+func (s *storage) openFiles(config Config) (cursors, error) {
+	pageDirectory := filepath.Join(config.Directory, "pages")
+	if err := disk.MakeDirectoriesDurably(s.fileSystem, pageDirectory); err != nil {
+		return cursors{}, err
 	}
-	s.audits, err = config.Engine.Open(filepath.Join(config.Directory, "audits"), kv.ProfileSequential)
+	stored, version, err := readManifest(s.fileSystem, s.manifestPath)
 	if err != nil {
-		return err
+		return cursors{}, err
 	}
-	s.tombstones, err = config.Engine.Open(filepath.Join(config.Directory, "tombstones"), kv.ProfileSequential)
-	if err != nil {
-		return err
-	}
-	s.index, err = hashindex.Open(config.FileSystem, filepath.Join(config.Directory, "index"), runs)
-	if err != nil {
-		return err
-	}
-	// This detects a database that is missing or older than the manifest.
-	for _, r := range s.ranges {
-		if err := s.verifyHash(r.Last, r.LastHash); err != nil {
-			return err
+	s.ranges, s.latestTime, s.isUpgraded = stored.Ranges, stored.LatestTime, version == formatVersion
+	s.droppedSequence.Store(stored.RetentionSequence)
+	for p := range partCount {
+		s.logs[p], err = pagelog.Open(s.fileSystem, pageDirectory, partNames[p], stored.Segments[p])
+		if err != nil {
+			return cursors{}, err
 		}
 	}
-	return nil
+	s.legacy, err = openLegacyDatabases(config, stored.LegacyRanges)
+	if err != nil {
+		return cursors{}, err
+	}
+	s.index, err = hashindex.Open(s.fileSystem, filepath.Join(config.Directory, "index"), stored.Runs)
+	if err != nil {
+		return cursors{}, err
+	}
+	// This detects files that are older than the manifest.
+	blocks := s.newDiskView(stored.expiry)
+	for _, r := range s.ranges {
+		if err := blocks.verifyHash(r.Last, r.LastHash); err != nil {
+			return cursors{}, err
+		}
+	}
+	for _, r := range stored.LegacyRanges {
+		if _, _, err := blocks.verifyBlock(r.Last); err != nil {
+			return cursors{}, err
+		}
+	}
+	return stored.cursors, nil
 }
 
-func (s *storage) readManifest() (stored manifest, err error) {
-	directory := filepath.Dir(s.manifestPath)
-	if err := disk.MakeDirectoriesDurably(s.fileSystem, directory); err != nil {
-		return stored, err
-	}
-	// A process may have crashed after renaming the manifest. A power loss must not restore the previous one
-	// once the runs that only it references have been removed.
-	if err := s.fileSystem.SyncDirectory(directory); err != nil {
-		return stored, err
-	}
-	payload, _, err := disk.ReadChecksummedFile(s.fileSystem, s.manifestPath, formatVersion)
-	if errors.Is(err, fs.ErrNotExist) {
-		return stored, nil
-	}
-	if err != nil {
-		return stored, err
-	}
-	if err := json.Unmarshal(payload, &stored); err != nil {
-		return stored, fmt.Errorf("%w: decode %s: %w", platform.ErrCorrupt, s.manifestPath, err)
-	}
-	return stored, nil
+func (s *storage) newPageReader() *pageReader { return newPageReader(&s.logs, &s.droppedSequence) }
+
+// newDiskView returns a view of the written blocks that bypasses the tail and every cache.
+func (s *storage) newDiskView(expired expiry) blockView {
+	return blockView{storage: s, pages: s.newPageReader(), expiry: expired}
 }
 
 // writeBlocks stores and indexes the blocks that are not in s.ranges: all of them or, after an error, none.
-func (s *storage) writeBlocks(blocks []encodedBlock) error {
-	ranges, latestTime := slices.Clone(s.ranges), s.latestTime
-	s.entryBuffer = s.entryBuffer[:0]
-	summaries, audits := make([]kv.Mutation, 0, len(blocks)), make([]kv.Mutation, 0, len(blocks))
-	for _, unparsed := range blocks {
-		if ranges.containsBlock(unparsed.sequence) {
-			continue
-		}
-		if err := unparsed.verifyChecksum(); err != nil {
-			return err
-		}
-		block, err := parseBlock(unparsed.sequence, unparsed.encoded, &s.entryBuffer)
-		if err != nil {
-			return err
-		}
-		if err := ranges.addBlock(block.sequence, block.previousHash, block.hash); err != nil {
-			return err
-		}
-		latestTime = max(latestTime, block.time)
-		key := newBlockKey(block.sequence)
-		summaries = append(summaries, kv.Mutation{Key: key, Value: block.summary})
-		if len(block.audits) == 0 {
-			block.audits = noAudits
-		}
-		audits = append(audits, kv.Mutation{Key: key, Value: block.audits})
-	}
-	if len(summaries) == 0 {
+// blocks is in ascending order.
+func (s *storage) writeBlocks(blocks []encodedBlock, retention time.Duration) error {
+	isStored := func(block encodedBlock) bool { return s.ranges.containsBlock(block.sequence) }
+	blocks = slices.DeleteFunc(slices.Clone(blocks), isStored)
+	if len(blocks) == 0 {
 		return nil
 	}
-	// A query reads the block of every match, so the databases come first.
-	if err := cmp.Or(s.audits.Write(audits), s.summaries.Write(summaries)); err != nil {
+	built, headers, err := s.buildPages(blocks)
+	if err != nil {
 		return err
 	}
-	s.index.Add(s.entryBuffer)
-	s.ranges, s.latestTime = ranges, latestTime
+	ranges, latestTime := slices.Clone(s.ranges), s.latestTime
+	for _, header := range headers {
+		if err := ranges.addBlock(header.sequence, header.previousHash, header.hash); err != nil {
+			return err
+		}
+		latestTime = max(latestTime, header.time)
+	}
+	// A backfill proceeds downwards, and its pages share a segment only if all are appended in that order.
+	if s.ranges.containsBlock(blocks[len(blocks)-1].sequence + 1) {
+		slices.Reverse(built.pages)
+	}
+	s.ranges, s.latestTime, s.isUpgraded = ranges, latestTime, true
+	// A query reads the block of every match, so the pages come first.
+	s.appendPages(built, retention)
+	s.index.Add(built.entries)
 	return nil
+}
+
+// convertLegacyBlocks moves some blocks from the legacy databases to the logs. The index already has their keys.
+func (s *storage) convertLegacyBlocks(retention time.Duration) error {
+	blocks, err := s.legacy.readFirstBlocks(maxWriteBytes)
+	if err != nil {
+		return err
+	}
+	built, _, err := s.buildPages(blocks)
+	if err != nil {
+		return err
+	}
+	s.appendPages(built, retention)
+	s.legacy.markConverted(len(blocks))
+	return nil
+}
+
+// buildPages does everything that can fail before appendPages. The logs are flushed first, so that a failing disk
+// bounds their memory. The result is valid until the next call.
+func (s *storage) buildPages(blocks []encodedBlock) (*pageBuilder, []blockHeader, error) {
+	for _, log := range s.logs {
+		if err := log.FlushIfFull(); err != nil {
+			return nil, nil, err
+		}
+	}
+	builder, headers, totalBytes := s.builder, make([]blockHeader, len(blocks)), 0
+	if builder == nil {
+		builder = &pageBuilder{}
+	}
+	s.builder = nil
+	builder.clearOutput()
+	for index, block := range blocks {
+		err := block.verifyChecksum()
+		if err == nil {
+			headers[index], err = builder.addBlock(block.sequence, block.encoded)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		totalBytes += len(block.encoded)
+	}
+	builder.finishPage()
+	if totalBytes <= maxRetainedBuilderBytes {
+		s.builder = builder
+	}
+	return builder, headers, nil
+}
+
+func (s *storage) appendPages(built *pageBuilder, retention time.Duration) {
+	for _, pages := range built.pages {
+		for p, page := range pages {
+			s.logs[p].AppendPage(page, getMaxSegmentSpan(part(p), retention, s.latestTime-page.Time))
+		}
+	}
 }
 
 func (s *storage) isIndexFull() bool { return s.index.GetUnflushedCount() >= s.maxUnflushedEntryCount }
 
-// commitManifest makes every written block durable, and then drops the blocks whose tombstones are durable.
-// The writes behind progress must have completed.
-func (s *storage) commitManifest(progress cursors) error {
-	if err := cmp.Or(s.summaries.Flush(), s.audits.Flush(), s.tombstones.Flush()); err != nil {
-		return err
+// commitManifest makes every written block durable, and then deletes what has expired or has been converted.
+func (s *storage) commitManifest(progress cursors) (err error) {
+	if !s.isUpgraded {
+		return nil
 	}
-	err := s.index.Commit(func(runs []hashindex.RunInfo) error {
-		payload, err := json.Marshal(manifest{Ranges: s.ranges, Runs: runs, LatestTime: s.latestTime, cursors: progress})
+	// A reader that misses a segment must already find its block in droppedSequence.
+	s.droppedSequence.Store(progress.RetentionSequence)
+	stored := manifest{Ranges: s.ranges, LegacyRanges: s.legacy.ranges, LatestTime: s.latestTime, cursors: progress}
+	for p, log := range s.logs {
+		log.RetireSegments(func(info pagelog.SegmentInfo) bool { return progress.coversSegment(part(p), info) })
+		stored.Segments[p], err = log.Sync()
 		if err != nil {
 			return err
 		}
-		return disk.WriteChecksummedFile(s.fileSystem, s.manifestPath, formatVersion, payload)
+	}
+	err = s.index.Commit(func(runs []hashindex.RunInfo) error {
+		stored.Runs = runs
+		return writeManifest(s.fileSystem, s.manifestPath, stored)
 	})
-	if err != nil || progress.RetentionSequence <= s.droppedSequence {
-		return err
-	}
-	start, end := newBlockKey(0), newBlockKey(progress.RetentionSequence+1)
-	if err := cmp.Or(s.audits.DropRange(start, end), s.summaries.DropRange(start, end)); err != nil {
-		return err
-	}
-	s.droppedSequence = progress.RetentionSequence
-	return nil
-}
-
-// readBlock returns the encoding of a block that has been written.
-func (s *storage) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
-	key := newBlockKey(sequence)
-	summary, err := s.summaries.Get(key)
-	audits := noAudits
-	if err == nil && includeAudit {
-		audits, err = s.audits.Get(key)
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case summary != nil && bytes.Equal(audits, noAudits):
-		return summary, nil
-	case summary != nil && audits != nil:
-		return append(summary, audits...), nil
-	}
-	// The tombstones are written before either part is dropped.
-	summary, err = s.tombstones.Get(key)
-	if err == nil && summary == nil {
-		err = fmt.Errorf("%w: history block %d is missing", platform.ErrCorrupt, sequence)
-	}
-	return summary, err
-}
-
-func (s *storage) readParsedBlock(sequence uint64) (parsedBlock, error) {
-	encoded, err := s.readBlock(sequence, true)
-	if err != nil {
-		return parsedBlock{}, err
-	}
-	return parseBlock(sequence, encoded, nil)
-}
-
-func (s *storage) verifyHash(sequence, expectedHash uint64) error {
-	encoded, err := s.readBlock(sequence, true)
 	if err != nil {
 		return err
 	}
-	return verifyBlockHash(sequence, encoded, expectedHash)
+	for _, log := range s.logs {
+		log.RemoveRetired()
+	}
+	return s.legacy.dropConverted()
+}
+
+// storageStatus is a copy of the fields of storage that the loop needs.
+type storageStatus struct {
+	// ranges is never modified in place.
+	ranges     rangeSet
+	latestTime int64
+	isUpgraded bool
+	// firstLegacySequence is 0 if no block remains to be converted.
+	firstLegacySequence uint64
+}
+
+func (s *storage) getStatus() storageStatus {
+	status := storageStatus{ranges: slices.Clone(s.ranges), latestTime: s.latestTime, isUpgraded: s.isUpgraded}
+	if len(s.legacy.ranges) > 0 {
+		status.firstLegacySequence = s.legacy.ranges[0].First
+	}
+	return status
 }
 
 // closeFiles closes whatever openFiles has opened.
@@ -275,9 +256,12 @@ func (s *storage) closeFiles() (err error) {
 	if s.index != nil {
 		err = s.index.Close()
 	}
-	for _, database := range []kv.Database{s.summaries, s.audits, s.tombstones} {
-		if database != nil {
-			err = errors.Join(err, database.Close())
+	if s.legacy != nil {
+		err = errors.Join(err, s.legacy.closeDatabases())
+	}
+	for _, log := range s.logs {
+		if log != nil {
+			err = errors.Join(err, log.Close())
 		}
 	}
 	return err

@@ -5,7 +5,8 @@
 // store may be ahead of the state machine. After a snapshot is installed it has a gap, which it backfills
 // from its peers; until then it refuses look-ups. Restart and catch-up thus do not depend on its size.
 //
-// Blocks are in databases under their sequence, and package hashindex maps IDs and digests to sequences.
+// Blocks are split into parts, compressed by package columnar and stored by package pagelog. Package hashindex maps
+// IDs and digests to sequences.
 package history
 
 import (
@@ -14,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -38,10 +38,12 @@ type Config struct {
 	Loop       platform.Loop
 	Network    platform.Network
 	FileSystem platform.FileSystem
-	Engine     kv.Engine
-	Directory  string
+	// Engine opens the databases of the previous format, until their blocks have been converted.
+	Engine    kv.Engine
+	Directory string
 	// Retention is how long results and audits are kept, measured by the time of the latest block.
-	// They disappear up to about a minute later. Open requires a positive value.
+	// Queries omit them a few seconds later, and their space is freed within a further eighth of the period plus a
+	// minute. Open requires a positive value.
 	Retention time.Duration
 	// ScrubInterval is the delay between the end of a scrub and the start of the next.
 	ScrubInterval time.Duration
@@ -56,7 +58,7 @@ type Config struct {
 }
 
 // Store is one replica's history. All methods except Close are called on the loop and do not block. Every
-// done callback runs on the loop, once, after the method has returned. If the database must be reopened,
+// done callback runs on the loop, once, after the method has returned. If a database must be reopened,
 // or a block in memory is damaged, the store calls Loop.Restart.
 type Store struct {
 	config  Config
@@ -67,14 +69,14 @@ type Store struct {
 
 	// position is the latest block of the state machine.
 	position uint64
-	// written is a copy of storage.ranges and is never modified in place. known also includes the unwritten
-	// blocks of the tail, and tracks no hashes.
-	written    rangeSet
-	known      rangeSet
-	latestTime int64
+	// stored is the status after the latest write. known also includes the unwritten blocks of the tail, and tracks no
+	// hashes.
+	stored storageStatus
+	known  rangeSet
 	// maxExpiryTime is set by LimitExpiryTime.
 	maxExpiryTime int64
 
+	pageReaders [platform.QueueCount]*pageReader
 	tail        tail
 	writer      writer
 	reader      reader
@@ -95,12 +97,9 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open history in %s: %w", config.Directory, err)
 	}
-	s := &Store{config: config, storage: opened, written: slices.Clone(opened.ranges), latestTime: opened.latestTime}
+	s := &Store{config: config, storage: opened, stored: opened.getStatus(), known: opened.ranges.copyWithoutHashes()}
 	s.maintenance.cursors, s.maxExpiryTime = progress, math.MaxInt64
 	s.backfill = backfill{peerSlot: s.getNextPeerSlot(config.Self.Slot), timeout: minResponseTimeout}
-	for _, r := range s.written {
-		s.known = append(s.known, blockRange{First: r.First, Last: r.Last})
-	}
 	s.position = s.known.getLastSequence()
 	return s, nil
 }
@@ -112,12 +111,8 @@ func (s *Store) SetPosition(sequence, hash uint64) {
 	s.position = sequence
 	s.backfill.anchorSequence, s.backfill.anchorHash = sequence, hash
 	if s.known.containsBlock(sequence) {
-		blocks := s.newView()
-		s.config.Loop.Submit(platform.QueueHistory, func() func() {
-			encoded, err := blocks.readBlock(sequence, false)
-			if err == nil {
-				err = verifyBlockHash(sequence, encoded, hash)
-			}
+		s.submitRead(platform.QueueHistory, func(blocks blockView) func() {
+			err := blocks.verifyHash(sequence, hash)
 			return func() { s.handleError("verify position", err) }
 		})
 	}
@@ -131,7 +126,7 @@ func (s *Store) SetPosition(sequence, hash uint64) {
 func (s *Store) Append(sequence uint64, encoded []byte) {
 	s.position = sequence
 	s.startMaintenance()
-	if stored, isFound := s.written.findRange(sequence); isFound && stored.Last == sequence {
+	if stored, isFound := s.stored.ranges.findRange(sequence); isFound && stored.Last == sequence {
 		s.handleError("compare with the state machine", verifyBlockHash(sequence, encoded, stored.LastHash))
 	}
 	// A block below the tail can follow a SetPosition that went back. It is left to the backfill.
@@ -146,9 +141,10 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 // VerifyNotAhead states that the state machine has produced every block with a time before entryTime. A further
 // block of that time in the store comes from a damaged state, and Append might never reach it.
 func (s *Store) VerifyNotAhead(entryTime int64) {
-	if lastSequence := s.written.getLastSequence(); lastSequence > s.position && s.latestTime < entryTime {
+	if lastSequence := s.stored.ranges.getLastSequence(); lastSequence > s.position && s.stored.latestTime < entryTime {
 		s.handleError("compare with the state machine",
-			fmt.Errorf("%w: the history has %d blocks, but the log has produced %d", platform.ErrCorrupt, lastSequence, s.position))
+			fmt.Errorf("%w: the history has %d blocks, but the log has produced %d",
+				platform.ErrCorrupt, lastSequence, s.position))
 	}
 }
 
@@ -167,7 +163,8 @@ func (s *Store) checkComplete() error {
 	if s.err != nil || s.IsComplete() {
 		return s.err
 	}
-	return fmt.Errorf("%w: block %d of %d has not been backfilled", ErrIncomplete, s.known.getPrefixLength()+1, s.position)
+	return fmt.Errorf("%w: block %d of %d has not been backfilled",
+		ErrIncomplete, s.known.getPrefixLength()+1, s.position)
 }
 
 // handleError fails the store if err is permanent, and otherwise logs it unless it is nil.

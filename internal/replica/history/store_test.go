@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,8 +10,8 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/kv"
 	"github.com/gendry-freight/reprise/internal/replica/history/hashindex"
+	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
 )
 
 func TestQueriesSeeBlocksAtEveryStage(t *testing.T) {
@@ -128,7 +127,7 @@ func TestLookupComparesKeysAndExpiryTime(t *testing.T) {
 	// These entries imitate hash collisions with the keys of block 1.
 	collision := newDigest("collision")
 	r.store.storage.index.Add([]hashindex.Entry{
-		hashindex.NewEntry(hashTransactionID("collision"), 1, expiryTime),
+		hashindex.NewEntry(hashTransactionID([]byte("collision")), 1, expiryTime),
 		hashindex.NewEntry(hashMessageDigest(collision[:]), 1, expiryTime),
 	})
 	for now, isLive := range map[int64]bool{expiryTime: true, expiryTime + hour - 1: true, expiryTime + hour: false} {
@@ -286,9 +285,17 @@ func (r *replica) checkCorruptionIsReported() {
 	}
 }
 
+func isAnySegment(pagelog.SegmentInfo) bool { return true }
+
 func TestCorruptionIsReported(t *testing.T) {
-	overwriteSummary := func(r *replica, sequence uint64, summary []byte) {
-		r.checkError(r.store.storage.summaries.Write([]kv.Mutation{{Key: newBlockKey(sequence), Value: summary}}))
+	damageFiles := func(prefix, suffix string) func(*replica) {
+		return func(r *replica) {
+			for _, file := range r.machine.GetDisk().ListFiles() {
+				if strings.HasPrefix(file.Path, "/node/history/"+prefix) && strings.HasSuffix(file.Path, suffix) {
+					r.checkError(r.machine.GetDisk().FlipByte(file.Path, file.Size*5/6))
+				}
+			}
+		}
 	}
 	for name, damageReplica := range map[string]func(*replica){
 		"appended block does not link": func(r *replica) {
@@ -310,18 +317,29 @@ func TestCorruptionIsReported(t *testing.T) {
 			})
 		},
 		"position has another hash": func(r *replica) { r.machine.Call(func() { r.store.SetPosition(10, 1) }) },
-		"block is missing":          func(r *replica) { overwriteSummary(r, 2500, nil) },
-		"block is altered": func(r *replica) {
+		"block is missing":          func(r *replica) { r.store.storage.logs[partTombstones].RetireSegments(isAnySegment) },
+		"receipts are missing":      func(r *replica) { r.store.storage.logs[partReceipts].RetireSegments(isAnySegment) },
+		"audits are missing":        func(r *replica) { r.store.storage.logs[partAudits].RetireSegments(isAnySegment) },
+		"block is altered": func(r *replica) { // The checksums of its page are valid.
 			r.blocks[2499].Time++
-			overwriteSummary(r, 2500, encodeProto(r.blocks[2499]))
-		},
-		"index is damaged": func(r *replica) {
-			for _, file := range r.machine.GetDisk().ListFiles() {
-				if strings.HasSuffix(file.Path, ".entries") {
-					r.checkError(r.machine.GetDisk().FlipByte(file.Path, 0))
-				}
+			var builder pageBuilder
+			for _, block := range r.blocks {
+				_, err := builder.addBlock(block.Sequence, encodeProto(block))
+				r.checkError(err)
+			}
+			builder.finishPage()
+			tombstones := r.store.storage.logs[partTombstones]
+			tombstones.RetireSegments(isAnySegment)
+			for _, pages := range builder.pages {
+				tombstones.AppendPage(pages[partTombstones], hour)
 			}
 		},
+		"tombstones are damaged": damageFiles("pages/tombstones", ".pages"),
+		"receipts are damaged":   damageFiles("pages/receipts", ".pages"),
+		"results are damaged":    damageFiles("pages/results", ".pages"),
+		"audits are damaged":     damageFiles("pages/audits", ".pages"),
+		"locators are damaged":   damageFiles("pages/audits", ".locators"),
+		"index is damaged":       damageFiles("index/", ".entries"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 1)
@@ -335,7 +353,9 @@ func TestCorruptionIsReported(t *testing.T) {
 }
 
 func TestOpenRefusesDamagedDirectory(t *testing.T) {
-	for _, path := range []string{"summaries", "audits", "index", "manifest"} {
+	for _, path := range []string{
+		"pages/tombstones-0000000001.pages", "pages/audits-0000000001.locators", "pages", "index", "manifest",
+	} {
 		g := newGroup(t, 1)
 		g.addBlocks(10)
 		r := g.startSyncedReplica(0)
@@ -350,23 +370,6 @@ func TestOpenRefusesDamagedDirectory(t *testing.T) {
 	}
 }
 
-type failedDatabase struct{ kv.Database }
-
-func (failedDatabase) Write([]kv.Mutation) error { return fmt.Errorf("%w: injected", kv.ErrFailed) }
-
-func TestFailedDatabaseRestartsReplica(t *testing.T) {
-	g := newGroup(t, 1)
-	r := g.startReplica(0, 0)
-	r.store.storage.summaries = failedDatabase{r.store.storage.summaries}
-	g.addBlocks(1)
-	r.applyBlocks()
-	g.waitUntil("the replica restarts", func() bool { return r.machine.GetStartCount() == 2 })
-	if err := r.machine.GetLastError(); !errors.Is(err, kv.ErrFailed) || len(r.corruptions) > 0 {
-		t.Fatalf("the restart's cause is %v, and corruptions are %v", err, r.corruptions)
-	}
-}
-
-// BenchmarkAppend measures the work on the loop. No job runs.
 func TestDamagedIndexRestartsReplica(t *testing.T) {
 	lookUpID := func(r *replica) error {
 		_, err := r.lookUpKeys([]string{"c-1-0"}, nil, 0)
@@ -402,6 +405,7 @@ func TestDamagedIndexRestartsReplica(t *testing.T) {
 	}
 }
 
+// BenchmarkAppend measures the work on the loop. No job runs.
 func BenchmarkAppend(b *testing.B) {
 	store := newGroup(b, 1).startReplica(0, 0).store
 	encoded := make([]byte, 5000)

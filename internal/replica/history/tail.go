@@ -1,12 +1,5 @@
 package history
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-)
-
 // maxWrittenTailBytes is how much of the written blocks stays in memory for the outcome stream.
 const maxWrittenTailBytes = 4 << 20
 
@@ -52,46 +45,4 @@ func (t *tail) dropWritten(lastSequence uint64) {
 	if t.droppedBytes > (t.writtenBytes+t.unwrittenBytes)/2 {
 		t.blocks, t.droppedBytes = append([]encodedBlock(nil), t.blocks...), 0
 	}
-}
-
-// blockView lets a job read every block that was known when the view was created.
-type blockView struct {
-	storage      *storage
-	tailBlocks   []encodedBlock
-	writtenCount int
-	// lastSequence is the highest known sequence. The index may already contain later blocks.
-	lastSequence uint64
-}
-
-func (s *Store) newView() blockView {
-	return blockView{storage: s.storage, tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence()}
-}
-
-// readBlock returns an encoded block, which must not be modified.
-func (v blockView) readBlock(sequence uint64, includeAudit bool) ([]byte, error) {
-	index, isFound := slices.BinarySearchFunc(v.tailBlocks, sequence, func(block encodedBlock, sequence uint64) int {
-		return cmp.Compare(block.sequence, sequence)
-	})
-	if !isFound {
-		return v.storage.readBlock(sequence, includeAudit)
-	}
-	found := v.tailBlocks[index]
-	if err := found.verifyChecksum(); err != nil {
-		return nil, err
-	}
-	if includeAudit {
-		return found.encoded, nil
-	}
-	block, err := visitBlock(sequence, found.encoded, blockVisitor{})
-	return block.summary, err
-}
-
-// copyBlock returns a decoded block and its encoded size. The block shares no memory with the tail, so it may be kept
-// beyond the verification of the checksum.
-func (v blockView) copyBlock(sequence uint64, includeAudit bool) (block *historypb.Block, byteCount int, err error) {
-	encoded, err := v.readBlock(sequence, includeAudit)
-	if err == nil {
-		block, err = decodeBlock(sequence, slices.Clone(encoded))
-	}
-	return block, len(encoded), err
 }

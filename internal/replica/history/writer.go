@@ -9,11 +9,10 @@ import (
 )
 
 const (
-	// Blocks are written once they reach minWriteBytes or after writeDelay, to save a wake-up per block.
-	minWriteBytes = 256 << 10
-	writeDelay    = 100 * time.Millisecond
-	// maxWriteBytes bounds one job, unless a single block is larger.
+	// Blocks are written once they reach maxWriteBytes or after writeDelay. Each write ends a page, and a small page
+	// compresses badly. A job has at most one block beyond maxWriteBytes.
 	maxWriteBytes   = 512 << 10
+	writeDelay      = time.Second
 	writeRetryDelay = 500 * time.Millisecond
 )
 
@@ -45,7 +44,7 @@ func (s *Store) scheduleWrite() {
 	w := &s.writer
 	switch {
 	case w.isBusy:
-	case len(w.syncs) > 0 || s.tail.unwrittenBytes >= minWriteBytes:
+	case len(w.syncs) > 0 || s.tail.unwrittenBytes >= maxWriteBytes:
 		s.startWrite()
 	case len(s.tail.getUnwritten()) > 0 && !w.isTimerSet:
 		w.isTimerSet = true
@@ -69,7 +68,8 @@ func (s *Store) startWrite() {
 		sizeBytes += len(unwritten[blockCount].encoded)
 	}
 	syncCount := 0
-	for syncCount < len(w.syncs) && (blockCount == len(unwritten) || w.syncs[syncCount].sequence < unwritten[blockCount].sequence) {
+	for syncCount < len(w.syncs) &&
+		(blockCount == len(unwritten) || w.syncs[syncCount].sequence < unwritten[blockCount].sequence) {
 		syncCount++
 	}
 	w.isBusy = true
@@ -96,7 +96,7 @@ func (s *Store) startWrite() {
 // submitWrite writes blocks and, if needsCommit is set, makes everything written durable. It may be repeated
 // with the same blocks after an error. A full index is committed first, so that a failing disk bounds it.
 func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(error)) {
-	progress := s.maintenance.cursors
+	progress, retention := s.maintenance.cursors, s.config.Retention
 	s.config.Loop.Submit(platform.QueueHistory, func() func() {
 		var err error
 		isIndexFull := s.storage.isIndexFull()
@@ -104,14 +104,14 @@ func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(e
 			err = s.storage.commitManifest(progress)
 		}
 		if err == nil {
-			err = s.storage.writeBlocks(blocks)
+			err = s.storage.writeBlocks(blocks, retention)
 		}
 		if err == nil && needsCommit {
 			err = s.storage.commitManifest(progress)
 		}
-		ranges, latestTime := slices.Clone(s.storage.ranges), s.storage.latestTime
+		status := s.storage.getStatus()
 		return func() {
-			s.written, s.latestTime = ranges, latestTime
+			s.stored = status
 			s.handleError("write", err)
 			if err == nil && (isIndexFull || needsCommit) {
 				s.handleCommit()

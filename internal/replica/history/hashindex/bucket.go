@@ -6,22 +6,20 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// The layout of a bucket and of an entry. Integers are little-endian.
+// The layout of a bucket. Integers are little-endian. Start and length are in the unit of RunInfo.getUnitBytes.
 //
-//	bucket: Bloom filter (108) | first entry's index (8) | entry count (4) | entries' checksum (4) | checksum (4)
-//	entry:  hash (8) | value (8)
+//	bucket: Bloom filter (108) | start of its entries (8) | their length (4) | their checksum (4) | checksum (4)
 const (
-	firstEntryOffset    = 108
-	entryCountOffset    = 116
+	entryStartOffset    = 108
+	entryLengthOffset   = 116
 	entryChecksumOffset = 120
 	checksumOffset      = 124
 	bucketBytes         = 128
-	entryBytes          = 16
 
 	// entriesPerBucket is the mean. With probeCount it gives a false-positive rate of about 0.7%.
 	entriesPerBucket = 80
 	probeCount       = 6
-	filterBits       = 8 * firstEntryOffset
+	filterBits       = 8 * entryStartOffset
 	probeMultiplier  = 0x9e3779b97f4a7c15
 )
 
@@ -47,9 +45,9 @@ func (b *bucket) mayContain(hash uint64) bool {
 }
 
 // sealEntries completes the bucket. The seed binds it to its run and position, which exposes misdirected writes.
-func (b *bucket) sealEntries(firstEntry uint64, encodedEntries []byte, seed uint64) {
-	binary.LittleEndian.PutUint64(b[firstEntryOffset:], firstEntry)
-	binary.LittleEndian.PutUint32(b[entryCountOffset:], uint32(len(encodedEntries)/entryBytes))
+func (b *bucket) sealEntries(start uint64, encodedEntries []byte, seed uint64) {
+	binary.LittleEndian.PutUint64(b[entryStartOffset:], start)
+	binary.LittleEndian.PutUint32(b[entryLengthOffset:], uint32(len(encodedEntries)))
 	binary.LittleEndian.PutUint32(b[entryChecksumOffset:], uint32(xxh3.Hash(encodedEntries)))
 	binary.LittleEndian.PutUint32(b[checksumOffset:], uint32(xxh3.HashSeed(b[:checksumOffset], seed)))
 }
@@ -63,22 +61,14 @@ func (b *bucket) areEntriesIntact(encodedEntries []byte) bool {
 }
 
 // getEntryOffsets returns the byte range of the bucket's entries in the entry file.
-func (b *bucket) getEntryOffsets() (start, end int64) {
-	start = int64(binary.LittleEndian.Uint64(b[firstEntryOffset:])) * entryBytes
-	return start, start + int64(binary.LittleEndian.Uint32(b[entryCountOffset:]))*entryBytes
+func (b *bucket) getEntryOffsets(unitBytes int64) (start, end int64) {
+	start = int64(binary.LittleEndian.Uint64(b[entryStartOffset:])) * unitBytes
+	return start, start + int64(binary.LittleEndian.Uint32(b[entryLengthOffset:]))*unitBytes
 }
 
-func appendEntry(encoded []byte, entry Entry) []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(encoded, entry.hash), entry.value)
-}
-
-func decodeEntry(encoded []byte) Entry {
-	return Entry{hash: binary.LittleEndian.Uint64(encoded), value: binary.LittleEndian.Uint64(encoded[8:])}
-}
-
-func sumEntryChecksums(encoded []byte) (sum uint32) {
-	for ; len(encoded) > 0; encoded = encoded[entryBytes:] {
-		sum += decodeEntry(encoded).getChecksum()
+func sumEntryChecksums(entries []Entry) (sum uint32) {
+	for _, entry := range entries {
+		sum += entry.getChecksum()
 	}
 	return sum
 }

@@ -55,10 +55,12 @@ func TestBitFlipInMemoryHidesNoEntry(t *testing.T) {
 		"table entries": func(x *Index) []byte { return getSliceMemory(x.table.entries) },
 		"table heads":   func(x *Index) []byte { return getSliceMemory(x.table.heads) },
 		"table links":   func(x *Index) []byte { return getSliceMemory(x.table.links) },
-		"bucket cache":  func(x *Index) []byte { return x.runs[0].pages[0] },
+		"bucket cache":  func(x *Index) []byte { return x.runs[0].cache[0].Load()[:x.runs[0].BucketCount*bucketBytes] },
 		"bucket count":  func(x *Index) []byte { return getMemory(&x.runs[0].BucketCount, 1)[:1] },
-		"merge input":   func(x *Index) []byte { return x.merges[0].cursors[0].remaining },
-		"merge output":  func(x *Index) []byte { return x.merges[0].output.bucketEntries },
+		"packing":       func(x *Index) []byte { return getMemory(&x.runs[0].Packing, 1) },
+		"merge packing": func(x *Index) []byte { return getMemory(&x.merges[0].output.run.Packing, 1) },
+		"merge input":   func(x *Index) []byte { return getSliceMemory(x.merges[0].cursors[0].remaining) },
+		"merge output":  func(x *Index) []byte { return getSliceMemory(x.merges[0].output.bucketEntries) },
 		"merge filter":  func(x *Index) []byte { return x.merges[0].output.bucket[:] },
 		"merge bucket count": func(x *Index) []byte {
 			return getMemory(&x.merges[0].output.run.BucketCount, 1)[:1]

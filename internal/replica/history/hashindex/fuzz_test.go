@@ -17,29 +17,37 @@ import (
 
 // FuzzRun finds, scrubs and merges arbitrary runs whose buckets have valid checksums.
 func FuzzRun(f *testing.F) {
-	entries := appendEntry(appendEntry(nil, NewEntry(1, 1, math.MaxInt64)), NewEntry(math.MaxUint64, 2, 0))
-	encodeBuckets := func(firstEntries ...uint64) (encoded []byte) {
-		for index, firstEntry := range firstEntries {
-			var b bucket
-			b.addHash(decodeEntry(entries[index*entryBytes:]).hash)
-			b.sealEntries(firstEntry, entries[index*entryBytes:][:entryBytes], 0)
-			encoded = append(encoded, b[:]...)
+	// The entries are valid in an unpacked run, and arbitrary in a packed one.
+	var entries []byte
+	for _, entry := range []Entry{NewEntry(1, 1, math.MaxInt64), NewEntry(math.MaxUint64, 2, 0)} {
+		entries = appendUnpackedEntry(entries, entry)
+	}
+	encodeBuckets := func(starts ...uint64) (encoded []byte) {
+		for index, start := range starts {
+			encoded = append(encoded, newUnpackedBucket(start, entries[index*unpackedEntryBytes:][:unpackedEntryBytes], 0)...)
 		}
 		return encoded
 	}
-	for _, firstEntries := range [][]uint64{{0, 1}, {1, 0}, {0, 1 << 26}, {1 << 59, 1}} {
-		f.Add(uint64(2), uint64(2), encodeBuckets(firstEntries...), entries)
+	for _, starts := range [][]uint64{{0, 1}, {1, 0}, {0, 1 << 26}, {1 << 59, 1}} {
+		f.Add(uint64(2), uint64(2), encodeBuckets(starts...), entries, uint64(0))
 	}
 	for _, count := range []uint64{0, 3, 1 << 32, 1 << 57, math.MaxUint64} {
-		f.Add(count, uint64(2), encodeBuckets(0, 1), entries)
-		f.Add(uint64(2), count, encodeBuckets(0, 1), entries)
+		f.Add(count, uint64(2), encodeBuckets(0, 1), entries, uint64(0))
+		f.Add(uint64(2), count, encodeBuckets(0, 1), entries, uint64(0))
+		var packed bucket
+		packed.sealEntries(0, entries, 0)
+		f.Add(uint64(2), uint64(1), packed[:], entries, count)
 	}
-	f.Fuzz(func(t *testing.T, entryCount, bucketCount uint64, buckets, entries []byte) {
+	f.Fuzz(func(t *testing.T, entryCount, bucketCount uint64, buckets, entries []byte, packingBound uint64) {
 		fileSystem := simulation.NewDisk(1).Mount()
 		testkit.RequireNoError(t, fileSystem.MakeDirectories(testDirectory))
 		var infos []RunInfo
 		for number := range uint64(smallRunMergeRatio + 1) {
-			r := sortedRun{RunInfo: RunInfo{Number: number, EntryCount: entryCount, BucketCount: bucketCount}, pathPrefix: getPathPrefix(testDirectory, number)}
+			info := RunInfo{
+				Number: number, EntryCount: entryCount, BucketCount: bucketCount, IsPacked: packingBound > 0,
+				EntryBytes: int64(len(entries)), Packing: Bounds{MaxSequence: packingBound, MaxDay: packingBound},
+			}
+			r := sortedRun{RunInfo: info, pathPrefix: getPathPrefix(testDirectory, number)}
 			sealed := slices.Clone(buckets)
 			for index := range len(sealed) / bucketBytes {
 				b := sealed[index*bucketBytes:]

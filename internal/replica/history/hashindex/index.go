@@ -1,4 +1,4 @@
-// Package hashindex maps 64-bit hashes of keys to the sequences of the history blocks that contain them.
+// Package hashindex maps hashes of keys to the sequences of the history blocks that contain them.
 //
 // It is a log-structured merge tree for fixed-size entries: a Table in memory, and sorted runs on disk
 // that are merged by size. It stores no keys, so a match may be a collision, which the caller resolves by
@@ -19,19 +19,19 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 )
 
-// maxCachedBucketBytes covers the newest 25 million entries. Each older run costs one read per hash.
+// maxCachedBucketBytes covers the newest 160 million entries. Each older run costs one read per hash.
 // The cache fills on demand, so it is empty on a replica that answers no queries.
-const maxCachedBucketBytes = 40 << 20
+const maxCachedBucketBytes = 256 << 20
 
 var errDamagedIndex = fmt.Errorf("%w: the history's index does not match its checksum", platform.ErrDamagedMemory)
 
 // Index has two roles, which may run concurrently with each other but not with themselves: writing (Add,
-// GetUnflushedCount, Commit) and maintenance (Merge, Scrub). Any goroutine may call Find, which holds mutex throughout.
+// GetUnflushedCount, Commit) and maintenance (Merge, Scrub). Any goroutine may call Find.
 type Index struct {
 	fileSystem platform.FileSystem
 	directory  string
 
-	// mutex is never held during a write to a file. The writer reads table without it.
+	// mutex is never held during I/O. The writer reads table without it.
 	mutex sync.Mutex
 	table Table
 	// runs is ordered from oldest to newest. Only maintenance removes from it.
@@ -40,7 +40,8 @@ type Index struct {
 	obsoleteRuns   []*sortedRun
 	lastRunNumber  uint64
 	maxCachedBytes uint64
-	findBuffers    readBuffers
+	// searchedRuns has runs and their caches. It is never modified in place, so Find uses it without mutex.
+	searchedRuns []searchedRun
 
 	// Owned by maintenance.
 	merges       []*merge
@@ -97,23 +98,6 @@ func (x *Index) Add(entries []Entry) {
 // GetUnflushedCount returns the number of entries in memory.
 func (x *Index) GetUnflushedCount() int { return x.table.GetEntryCount() }
 
-// Find appends to matches at least one Match per entry whose hash is in hashes, in no particular order.
-func (x *Index) Find(hashes []uint64, matches []Match) (_ []Match, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	matches, err = x.table.Find(hashes, matches)
-	if err != nil {
-		return nil, err
-	}
-	for _, r := range x.runs {
-		matches, err = r.findMatches(hashes, matches, &x.findBuffers)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return matches, nil
-}
-
 // Commit writes all entries to runs and calls storeRuns, which must durably store its argument for Open.
 // If that fails, both the previous list and the new one remain valid.
 func (x *Index) Commit(storeRuns func([]RunInfo) error) error {
@@ -149,14 +133,12 @@ func (x *Index) flushTable() error {
 	if x.table.GetEntryCount() == 0 {
 		return nil
 	}
-	writer, err := x.createRun(uint64(x.table.GetEntryCount()))
+	writer, err := x.createRun(uint64(x.table.GetEntryCount()), emptyBounds.includeEntries(x.table.entries))
 	if err != nil {
 		return err
 	}
 	writer.expectedChecksum = x.table.addedChecksum
-	for _, entry := range x.table.getSortedEntries() {
-		writer.addEntry(entry)
-	}
+	writer.addEntries(x.table.getSortedEntries())
 	if err := writer.finishRun(); err != nil {
 		writer.run.discardFiles(x.fileSystem)
 		return err
@@ -169,24 +151,22 @@ func (x *Index) flushTable() error {
 	return nil
 }
 
-func (x *Index) createRun(maxEntryCount uint64) (*runWriter, error) {
+func (x *Index) createRun(maxEntryCount uint64, packing Bounds) (*runWriter, error) {
 	x.mutex.Lock()
 	x.lastRunNumber++
 	number := x.lastRunNumber
 	x.mutex.Unlock()
-	return newRunWriter(x.fileSystem, x.directory, number, maxEntryCount)
+	return newRunWriter(x.fileSystem, x.directory, number, maxEntryCount, packing)
 }
 
 // assignCacheLocked gives the budget to the newest runs, which are the smallest.
 func (x *Index) assignCacheLocked() {
-	var totalBytes uint64
+	x.searchedRuns = make([]searchedRun, 0, len(x.runs))
+	remainingPageCount := x.maxCachedBytes / pageBytes
 	for _, r := range slices.Backward(x.runs) {
-		totalBytes += r.BucketCount * bucketBytes
-		if totalBytes > x.maxCachedBytes {
-			r.pages = nil
-		} else if r.pages == nil {
-			r.pages = make([][]byte, r.getPageCount())
-		}
+		r.cache = r.cache.resizeCache(min(r.getPageCount(), remainingPageCount))
+		remainingPageCount -= uint64(len(r.cache))
+		x.searchedRuns = append(x.searchedRuns, searchedRun{run: r, cache: r.cache})
 	}
 }
 
@@ -212,7 +192,7 @@ func (x *Index) Scrub(maxBytes int) (isFinished bool, err error) {
 			if err := r.readPage(x.scrubPage, &x.scrubBuffers); err != nil {
 				return false, err
 			}
-			maxBytes -= len(x.scrubBuffers.buckets) + len(x.scrubBuffers.entries)
+			maxBytes -= len(x.scrubBuffers.buckets) + len(x.scrubBuffers.encodedEntries)
 		}
 	}
 	x.scrubNumber, x.scrubPage, x.scrubBuffers = 0, 0, readBuffers{}

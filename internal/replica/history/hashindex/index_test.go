@@ -96,11 +96,11 @@ func TestFindReturnsEveryEntryDuringMerges(t *testing.T) {
 	for name, transformHash := range map[string]func(uint64) uint64{
 		"uniform":    func(hash uint64) uint64 { return hash },
 		"duplicated": func(hash uint64) uint64 { return hash % 300 * (math.MaxUint64 / 299) },
-		"one bucket": func(hash uint64) uint64 { return math.MaxUint64 - hash%50 },
+		"one bucket": func(hash uint64) uint64 { return math.MaxUint64 - hash%50<<(64-hashBits) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
-			f.index.maxCachedBytes = 4 << 10 // Only some runs are cached.
+			f.index.maxCachedBytes = 2 * pageBytes // Only some runs are cached.
 			maxMergeCount := 0
 			for round := range 100 {
 				f.addHashes(f.random.IntN(300), func() uint64 { return transformHash(f.random.Uint64()) })

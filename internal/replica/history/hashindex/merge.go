@@ -1,12 +1,17 @@
 package hashindex
 
-import "slices"
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+)
 
 const (
 	// A run is merged with all newer runs once they have smallRunMergeRatio times as many entries. A run
-	// of largeRunEntryCount or more costs a read per query, so it is merged once they have as many.
+	// of largeRunEntryCount or more soon costs a read per query, so it is merged once they have as many.
 	smallRunMergeRatio = 3
-	largeRunEntryCount = 16 << 20
+	largeRunEntryCount = 64 << 20
 )
 
 // merge combines consecutive runs. Index.merges is a stack in which each merge has newer inputs than
@@ -16,6 +21,9 @@ type merge struct {
 	// cursors has one element per input that is not exhausted.
 	cursors []*cursor
 	output  *runWriter
+	// lists and buffers are temporary memory of takeLowestEntries.
+	lists   [][]Entry
+	buffers [2][]Entry
 }
 
 // cursor reads a run in order. Between calls of Merge, remaining is not empty.
@@ -23,12 +31,12 @@ type cursor struct {
 	run       *sortedRun
 	nextPage  uint64
 	buffers   readBuffers
-	remaining []byte
+	remaining []Entry
 	// checksum is the sum of the entries' checksums when their pages were read.
 	checksum uint32
 }
 
-// Merge processes up to maxEntryCount entries of a merge, and drops those that have expired at now. It
+// Merge processes about maxEntryCount entries of a merge, and drops those that have expired at now. It
 // reports whether there was work. The disk space of a finished merge's inputs is freed by the next Commit.
 // After an error, the merge starts again at a later call.
 func (x *Index) Merge(now int64, maxEntryCount int) (hasWorked bool, err error) {
@@ -54,7 +62,7 @@ func (x *Index) Merge(now int64, maxEntryCount int) (hasWorked bool, err error) 
 	first := slices.Index(x.runs, active.inputs[0])
 	x.runs = slices.Replace(x.runs, first, first+len(active.inputs), active.output.run)
 	for _, input := range active.inputs {
-		input.pages = nil
+		input.cache = nil
 	}
 	x.obsoleteRuns = append(x.obsoleteRuns, active.inputs...)
 	x.assignCacheLocked()
@@ -72,7 +80,9 @@ func (x *Index) startMerge() error {
 		return nil
 	}
 	started := &merge{inputs: inputs}
+	packing, wasSearched := emptyBounds, false
 	for _, input := range inputs {
+		packing, wasSearched = packing.includeBounds(input.getContents()), wasSearched || input.wasSearched.Load()
 		c := &cursor{run: input}
 		if err := c.readNextPage(); err != nil {
 			return err
@@ -82,9 +92,13 @@ func (x *Index) startMerge() error {
 		}
 	}
 	var err error
-	started.output, err = x.createRun(entryCount)
+	started.output, err = x.createRun(entryCount, packing)
 	if err != nil {
 		return err
+	}
+	if wasSearched { // Otherwise every hash would cost a read after the merge.
+		output := started.output.run
+		output.cache = make(bucketCache, min(output.getPageCount(), x.maxCachedBytes/pageBytes))
 	}
 	x.merges = append(x.merges, started)
 	return nil
@@ -107,32 +121,79 @@ func selectMergeInputs(runs []*sortedRun) (inputs []*sortedRun, entryCount uint6
 }
 
 func (m *merge) copyEntries(now int64, maxEntryCount int) (isFinished bool, err error) {
-	for ; maxEntryCount > 0 && len(m.cursors) > 0; maxEntryCount-- {
-		lowestIndex, lowest := 0, decodeEntry(m.cursors[0].remaining)
-		for index := 1; index < len(m.cursors); index++ {
-			if entry := decodeEntry(m.cursors[index].remaining); entry.hash < lowest.hash {
-				lowestIndex, lowest = index, entry
+	for maxEntryCount > 0 && len(m.cursors) > 0 {
+		entries := m.takeLowestEntries(maxEntryCount)
+		if len(entries) == 0 {
+			return false, errDamagedIndex // A cursor's entries are out of order.
+		}
+		maxEntryCount -= len(entries)
+		m.output.addEntries(m.dropExpired(entries, now))
+		for _, c := range m.cursors {
+			if err := c.readNextPage(); err != nil {
+				return false, err
+			}
+			if len(c.remaining) == 0 {
+				m.output.expectedChecksum += c.checksum
 			}
 		}
-		if lowest.isExpired(now) {
-			m.output.expectedChecksum -= lowest.getChecksum()
-		} else {
-			m.output.addEntry(lowest)
-		}
-		c := m.cursors[lowestIndex]
-		c.remaining = c.remaining[entryBytes:]
-		if len(c.remaining) > 0 {
-			continue
-		}
-		if err := c.readNextPage(); err != nil {
-			return false, err
-		}
-		if len(c.remaining) == 0 {
-			m.output.expectedChecksum += c.checksum
-			m.cursors = slices.Delete(m.cursors, lowestIndex, lowestIndex+1)
-		}
+		m.cursors = slices.DeleteFunc(m.cursors, func(c *cursor) bool { return len(c.remaining) == 0 })
 	}
 	return len(m.cursors) == 0, m.output.err
+}
+
+// takeLowestEntries removes at least one entry and at most about maxCount from the cursors, and returns them in order.
+func (m *merge) takeLowestEntries(maxCount int) []Entry {
+	// No entry that has not been read is below maxHash.
+	maxHash := uint64(math.MaxUint64)
+	for _, c := range m.cursors {
+		maxHash = min(maxHash, c.remaining[min(maxCount/len(m.cursors), len(c.remaining)-1)].hash)
+	}
+	m.lists = m.lists[:0]
+	totalCount := 0
+	for _, c := range m.cursors {
+		count := sort.Search(len(c.remaining), func(index int) bool { return c.remaining[index].hash > maxHash })
+		m.lists, c.remaining, totalCount = append(m.lists, c.remaining[:count]), c.remaining[count:], totalCount+count
+	}
+	for lists := m.lists; len(lists) > 1; lists = lists[:len(lists)/2] {
+		m.buffers[0], m.buffers[1] = slices.Grow(m.buffers[1][:0], totalCount), m.buffers[0]
+		if len(lists)%2 == 1 {
+			lists = append(lists, nil)
+		}
+		target := m.buffers[0][:totalCount]
+		for index := range len(lists) / 2 {
+			lists[index] = mergeLists(target, lists[2*index], lists[2*index+1])
+			target = target[len(lists[index]):]
+		}
+		m.lists = lists
+	}
+	return m.lists[0]
+}
+
+// mergeLists fills a prefix of target and returns it. The comparison is arithmetic, because a branch on it would be
+// unpredictable.
+func mergeLists(target, left, right []Entry) []Entry {
+	var leftIndex, rightIndex uint64
+	for leftIndex < uint64(len(left)) && rightIndex < uint64(len(right)) {
+		a, b := left[leftIndex], right[rightIndex]
+		_, isRightLower := bits.Sub64(b.hash, a.hash, 0)
+		mask := -isRightLower
+		target[leftIndex+rightIndex] = Entry{a.hash ^ (a.hash^b.hash)&mask, a.value ^ (a.value^b.value)&mask}
+		leftIndex, rightIndex = leftIndex+1-isRightLower, rightIndex+isRightLower
+	}
+	return append(append(target[:leftIndex+rightIndex], left[leftIndex:]...), right[rightIndex:]...)
+}
+
+func (m *merge) dropExpired(entries []Entry, now int64) []Entry {
+	today, keptCount := uint64(min(max(now, 0)/microsecondsPerDay, maxExpiryDay-1)), 0
+	for _, entry := range entries {
+		if entry.value&maxExpiryDay <= today {
+			m.output.expectedChecksum -= entry.getChecksum()
+		} else {
+			entries[keptCount] = entry
+			keptCount++
+		}
+	}
+	return entries[:keptCount]
 }
 
 // readNextPage skips pages without entries. It leaves remaining empty at the end of the run.

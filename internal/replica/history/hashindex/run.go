@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -23,6 +24,41 @@ type RunInfo struct {
 	Number      uint64 `json:"number"`
 	EntryCount  uint64 `json:"entry_count"`
 	BucketCount uint64 `json:"bucket_count"`
+	// The following fields are zero in a run of an earlier release.
+	IsPacked   bool  `json:"packed,omitempty"`
+	EntryBytes int64 `json:"entry_bytes,omitempty"`
+	// Packing was chosen before the entries were known. Contents is exact, and determines the Packing of a merged run.
+	Packing  Bounds `json:"packing,omitzero"`
+	Contents Bounds `json:"contents,omitzero"`
+}
+
+func (i *RunInfo) getUnitBytes() int64 {
+	if i.IsPacked {
+		return 1
+	}
+	return unpackedEntryBytes
+}
+
+func (i *RunInfo) getEntryFileBytes() int64 {
+	if i.IsPacked {
+		return i.EntryBytes
+	}
+	return int64(i.EntryCount) * unpackedEntryBytes
+}
+
+func (i *RunInfo) getContents() Bounds {
+	if i.IsPacked {
+		return i.Contents
+	}
+	return fullBounds
+}
+
+// getFilterHash returns the bits of hash that the run's filters were built from.
+func (i *RunInfo) getFilterHash(hash uint64) uint64 {
+	if i.IsPacked {
+		return hash & hashMask
+	}
+	return hash
 }
 
 // sortedRun is a pair of immutable files: entries in hash order, and buckets that divide the hash space evenly.
@@ -34,9 +70,9 @@ type sortedRun struct {
 	pathPrefix string
 	bucketFile platform.File
 	entryFile  platform.File
-	// pages caches verified buckets. It is nil unless the run is within the cache budget, and is guarded
-	// by Index.mutex.
-	pages [][]byte
+	// cache is guarded by Index.mutex.
+	cache       bucketCache
+	wasSearched atomic.Bool
 }
 
 func getPathPrefix(directory string, number uint64) string {
@@ -78,7 +114,8 @@ func (r *sortedRun) validateSizes() error {
 	if err := errors.Join(bucketError, entryError); err != nil {
 		return err
 	}
-	if r.BucketCount == 0 || uint64(bucketFileBytes/bucketBytes) != r.BucketCount || uint64(entryFileBytes/entryBytes) != r.EntryCount {
+	if r.BucketCount == 0 || uint64(bucketFileBytes/bucketBytes) != r.BucketCount ||
+		entryFileBytes != r.getEntryFileBytes() || r.EntryCount > uint64(entryFileBytes) {
 		return fmt.Errorf("%w: run %s has files of %d and %d bytes, expected %d buckets and %d entries",
 			platform.ErrCorrupt, r.pathPrefix, bucketFileBytes, entryFileBytes, r.BucketCount, r.EntryCount)
 	}
@@ -102,73 +139,9 @@ func (r *sortedRun) getChecksumSeed(bucketIndex uint64) uint64 { return r.Number
 
 // readBuffers is reusable memory for the reads of one goroutine.
 type readBuffers struct {
-	buckets []byte
-	entries []byte
-	// prefetchSum keeps the compiler from removing the loads of prefetchBuckets.
-	prefetchSum byte
-}
-
-// findMatches appends the run's matches for hashes.
-func (r *sortedRun) findMatches(hashes []uint64, matches []Match, buffers *readBuffers) ([]Match, error) {
-	if r.RunInfo != r.infoCopy {
-		return nil, errDamagedIndex
-	}
-	r.prefetchBuckets(hashes, buffers)
-	for queryIndex, hash := range hashes {
-		encodedBucket, err := r.getBucket(scaleHash(hash, r.BucketCount), buffers)
-		if err != nil {
-			return nil, err
-		}
-		if !(*bucket)(encodedBucket).mayContain(hash) {
-			continue
-		}
-		buffers.entries, err = r.readEntries(encodedBucket, buffers.entries)
-		if err != nil {
-			return nil, err
-		}
-		for encoded := buffers.entries; len(encoded) > 0; encoded = encoded[entryBytes:] {
-			if entry := decodeEntry(encoded); entry.hash == hash {
-				matches = append(matches, Match{QueryIndex: queryIndex, Sequence: entry.getSequence()})
-			}
-		}
-	}
-	return matches, nil
-}
-
-// prefetchBuckets loads both cache lines of each cached bucket. No load depends on another, so the processor
-// overlaps their cache misses.
-func (r *sortedRun) prefetchBuckets(hashes []uint64, buffers *readBuffers) {
-	if r.pages == nil {
-		return
-	}
-	var sum byte
-	for _, hash := range hashes {
-		bucketIndex := scaleHash(hash, r.BucketCount)
-		if page := r.pages[bucketIndex/bucketsPerPage]; page != nil {
-			offset := bucketIndex % bucketsPerPage * bucketBytes
-			sum += page[offset] + page[offset+bucketBytes/2]
-		}
-	}
-	buffers.prefetchSum = sum
-}
-
-func (r *sortedRun) getBucket(bucketIndex uint64, buffers *readBuffers) (encoded []byte, err error) {
-	if r.pages == nil {
-		buffers.buckets, err = r.readBuckets(bucketIndex, 1, buffers.buckets)
-		return buffers.buckets, err
-	}
-	pageIndex := bucketIndex / bucketsPerPage
-	if r.pages[pageIndex] == nil {
-		r.pages[pageIndex], err = r.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, nil)
-		if err != nil {
-			return nil, err
-		}
-	}
-	encoded = r.pages[pageIndex][bucketIndex%bucketsPerPage*bucketBytes:][:bucketBytes]
-	if !(*bucket)(encoded).isIntact(r.getChecksumSeed(bucketIndex)) {
-		return nil, errDamagedIndex
-	}
-	return encoded, nil
+	buckets        []byte
+	encodedEntries []byte
+	entries        []Entry
 }
 
 // readPage reads and verifies the buckets of a page and their entries.
@@ -177,48 +150,55 @@ func (r *sortedRun) readPage(pageIndex uint64, buffers *readBuffers) (err error)
 	if err != nil {
 		return err
 	}
-	buffers.entries, err = r.readEntries(buffers.buckets, buffers.entries)
-	return err
+	return r.readEntries(pageIndex*bucketsPerPage, buffers.buckets, buffers)
 }
 
 // readBuckets returns up to maxCount verified buckets, or nil after an error.
 func (r *sortedRun) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]byte, error) {
 	count := min(maxCount, r.BucketCount-firstIndex)
-	buffer, err := r.readRange(r.bucketFile, int64(firstIndex*bucketBytes), int64((firstIndex+count)*bucketBytes), buffer)
+	start := int64(firstIndex * bucketBytes)
+	buffer, err := r.readRange(r.bucketFile, start, start+int64(count*bucketBytes), buffer)
 	if err != nil {
 		return nil, err
 	}
 	for index := range count {
 		if !(*bucket)(buffer[index*bucketBytes:]).isIntact(r.getChecksumSeed(firstIndex + index)) {
-			return nil, fmt.Errorf("%w: checksum mismatch in bucket %d of %s", platform.ErrCorrupt, firstIndex+index, r.pathPrefix+bucketSuffix)
+			return nil, fmt.Errorf("%w: checksum mismatch in bucket %d of %s",
+				platform.ErrCorrupt, firstIndex+index, r.pathPrefix+bucketSuffix)
 		}
 	}
 	return buffer, nil
 }
 
-// readEntries returns the verified entries of consecutive buckets.
-func (r *sortedRun) readEntries(buckets, buffer []byte) ([]byte, error) {
-	firstOffset, _ := (*bucket)(buckets).getEntryOffsets()
+// readEntries sets buffers.entries to the verified entries of consecutive buckets, which start at bucketIndex.
+func (r *sortedRun) readEntries(bucketIndex uint64, buckets []byte, buffers *readBuffers) (err error) {
+	unitBytes, fileBytes := r.getUnitBytes(), r.getEntryFileBytes()
+	firstOffset, _ := (*bucket)(buckets).getEntryOffsets(unitBytes)
 	endOffset := firstOffset
 	for remaining := buckets; len(remaining) > 0; remaining = remaining[bucketBytes:] {
-		start, end := (*bucket)(remaining).getEntryOffsets()
-		if fileBytes := int64(r.EntryCount) * entryBytes; start != endOffset || start < 0 || end < start || end > fileBytes {
-			return nil, fmt.Errorf("%w: a bucket of run %s has entries at offsets %d to %d, expected them from %d within %d bytes",
+		start, end := (*bucket)(remaining).getEntryOffsets(unitBytes)
+		if start != endOffset || start < 0 || end < start || end > fileBytes {
+			return fmt.Errorf(
+				"%w: a bucket of run %s has entries at offsets %d to %d, expected them from %d within %d bytes",
 				platform.ErrCorrupt, r.pathPrefix, start, end, endOffset, fileBytes)
 		}
 		endOffset = end
 	}
-	buffer, err := r.readRange(r.entryFile, firstOffset, endOffset, buffer)
+	buffers.encodedEntries, err = r.readRange(r.entryFile, firstOffset, endOffset, buffers.encodedEntries)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for ; len(buckets) > 0; buckets = buckets[bucketBytes:] {
-		start, end := (*bucket)(buckets).getEntryOffsets()
-		if !(*bucket)(buckets).areEntriesIntact(buffer[start-firstOffset : end-firstOffset]) {
-			return nil, fmt.Errorf("%w: checksum mismatch at offset %d of %s", platform.ErrCorrupt, start, r.pathPrefix+entrySuffix)
+	buffers.entries = buffers.entries[:0]
+	for ; len(buckets) > 0; buckets, bucketIndex = buckets[bucketBytes:], bucketIndex+1 {
+		start, end := (*bucket)(buckets).getEntryOffsets(unitBytes)
+		encoded := buffers.encodedEntries[start-firstOffset : end-firstOffset]
+		if !(*bucket)(buckets).areEntriesIntact(encoded) {
+			return fmt.Errorf("%w: checksum mismatch at offset %d of %s",
+				platform.ErrCorrupt, start, r.pathPrefix+entrySuffix)
 		}
+		buffers.entries = r.decodeEntries(buffers.entries, bucketIndex, encoded)
 	}
-	return buffer, nil
+	return nil
 }
 
 func (r *sortedRun) readRange(file platform.File, start, end int64, buffer []byte) ([]byte, error) {

@@ -16,18 +16,24 @@ type runWriter struct {
 	entryWriter  *disk.Writer
 	err          error
 
-	bucketIndex   uint64
-	bucket        bucket
-	bucketEntries []byte
+	bucketIndex    uint64
+	bucket         bucket
+	bucketEntries  []Entry
+	encodedEntries []byte
 
 	// expectedChecksum is the sum of the entries' checksums at their source, which the caller provides.
 	// finishRun compares it with writtenChecksum, so that an entry that was damaged in memory enters no run.
 	expectedChecksum, writtenChecksum uint32
 }
 
-func newRunWriter(fileSystem platform.FileSystem, directory string, number, maxEntryCount uint64) (*runWriter, error) {
+func newRunWriter(
+	fileSystem platform.FileSystem, directory string, number, maxEntryCount uint64, packing Bounds,
+) (*runWriter, error) {
 	created := &sortedRun{
-		RunInfo:    RunInfo{Number: number, BucketCount: maxEntryCount/entriesPerBucket + 1},
+		RunInfo: RunInfo{
+			Number: number, BucketCount: maxEntryCount/entriesPerBucket + 1,
+			IsPacked: true, Packing: packing, Contents: emptyBounds,
+		},
 		pathPrefix: getPathPrefix(directory, number),
 	}
 	created.infoCopy = created.RunInfo
@@ -43,26 +49,42 @@ func newRunWriter(fileSystem platform.FileSystem, directory string, number, maxE
 	}, nil
 }
 
-func (w *runWriter) addEntry(entry Entry) {
-	for bucketIndex := scaleHash(entry.hash, w.run.BucketCount); w.bucketIndex < bucketIndex; {
-		w.finishBucket()
+func (w *runWriter) addEntries(entries []Entry) {
+	if w.run.RunInfo != w.run.infoCopy {
+		w.err = errDamagedIndex
+		return
 	}
-	w.bucketEntries = appendEntry(w.bucketEntries, entry)
+	for len(entries) > 0 {
+		count := 0
+		for count < len(entries) && scaleHash(entries[count].hash, w.run.BucketCount) <= w.bucketIndex {
+			count++
+		}
+		w.bucketEntries, entries = append(w.bucketEntries, entries[:count]...), entries[count:]
+		if len(entries) > 0 {
+			w.finishBucket()
+		}
+	}
 }
 
 // finishBucket builds the whole filter, because a partial one would have no checksum between the steps of a merge.
 func (w *runWriter) finishBucket() {
 	w.bucket = bucket{}
-	for encoded := w.bucketEntries; len(encoded) > 0; encoded = encoded[entryBytes:] {
-		w.bucket.addHash(decodeEntry(encoded).hash)
+	for _, entry := range w.bucketEntries {
+		w.bucket.addHash(entry.hash)
 	}
-	w.bucket.sealEntries(w.run.EntryCount, w.bucketEntries, w.run.getChecksumSeed(w.bucketIndex))
+	w.encodedEntries = w.run.encodeEntries(w.encodedEntries[:0], w.bucketIndex, w.bucketEntries)
+	w.bucket.sealEntries(uint64(w.run.EntryBytes), w.encodedEntries, w.run.getChecksumSeed(w.bucketIndex))
 	w.writtenChecksum += sumEntryChecksums(w.bucketEntries)
+	w.run.cache.storeBucket(w.bucketIndex, &w.bucket)
 	_, bucketError := w.bucketWriter.Write(w.bucket[:])
-	_, entryError := w.entryWriter.Write(w.bucketEntries)
+	_, entryError := w.entryWriter.Write(w.encodedEntries)
 	w.err = cmp.Or(w.err, bucketError, entryError)
-	w.run.EntryCount += uint64(len(w.bucketEntries) / entryBytes)
-	w.run.infoCopy.EntryCount += uint64(len(w.bucketEntries) / entryBytes)
+	contents := emptyBounds.includeEntries(w.bucketEntries)
+	for _, info := range [...]*RunInfo{&w.run.RunInfo, &w.run.infoCopy} {
+		info.EntryCount += uint64(len(w.bucketEntries))
+		info.EntryBytes += int64(len(w.encodedEntries))
+		info.Contents = info.Contents.includeBounds(contents)
+	}
 	w.bucketIndex++
 	w.bucketEntries = w.bucketEntries[:0]
 }
@@ -78,7 +100,7 @@ func (w *runWriter) finishRun() error {
 	if w.writtenChecksum != w.expectedChecksum {
 		return errDamagedIndex
 	}
-	if err := cmp.Or(w.bucketWriter.Sync(), w.entryWriter.Sync()); err != nil {
+	if err := cmp.Or(w.err, w.bucketWriter.Sync(), w.entryWriter.Sync()); err != nil {
 		return err
 	}
 	return w.fileSystem.SyncDirectory(filepath.Dir(w.run.pathPrefix))

@@ -14,6 +14,11 @@ const (
 	minChainCount      = 256
 	radixBits          = 10
 
+	// hashBits is the number of a hash's high bits that are stored. With 10 billion entries, 1% of the absent keys
+	// collide. That costs fewer reads than the filters' false positives or, in a larger index, the filters themselves.
+	hashBits = 40
+	hashMask = (1<<hashBits - 1) << (64 - hashBits)
+
 	// MaxSequence is the largest sequence that an Entry can hold.
 	MaxSequence = 1<<(64-expiryDayBits) - 1
 )
@@ -30,18 +35,13 @@ type Entry struct {
 // An expiryTime of math.MaxInt64 means forever.
 func NewEntry(hash, sequence uint64, expiryTime int64) Entry {
 	day := min(max(expiryTime, 0)/microsecondsPerDay+1, maxExpiryDay)
-	return Entry{hash: hash, value: sequence<<expiryDayBits | uint64(day)}
+	return Entry{hash: hash & hashMask, value: sequence<<expiryDayBits | uint64(day)}
 }
 
 func (e Entry) getSequence() uint64 { return e.value >> expiryDayBits }
 
 // getChecksum changes with every single bit of the entry. Sums of checksums do not depend on the entries' order.
 func (e Entry) getChecksum() uint32 { return uint32((e.hash + e.value) * probeMultiplier >> 32) }
-
-func (e Entry) isExpired(now int64) bool {
-	day := int64(e.value & maxExpiryDay)
-	return day != maxExpiryDay && day*microsecondsPerDay <= now
-}
 
 // Match states that the block with Sequence may contain the key whose hash is at QueryIndex in a query.
 type Match struct {
@@ -93,6 +93,7 @@ func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
 		return matches, nil
 	}
 	for queryIndex, hash := range hashes {
+		hash &= hashMask
 		head := t.heads[scaleHash(hash, uint64(len(t.heads)))]
 		var checksum uint32
 		// maxLink ends the traversal at a damaged link that is out of range or forms a cycle.

@@ -1,0 +1,95 @@
+package columnar
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+const minSlotCount = 256
+
+// stringList stores byte strings contiguously.
+type stringList struct {
+	contents []byte
+	// offsets has the start of each string and the end of the last one. It is empty in an unused list.
+	offsets []int
+}
+
+func (l *stringList) getCount() int { return max(len(l.offsets)-1, 0) }
+
+func (l *stringList) getString(index int) []byte {
+	return l.contents[l.offsets[index]:l.offsets[index+1]]
+}
+
+func (l *stringList) appendEncoding(target []byte) []byte {
+	target = binary.AppendUvarint(target, uint64(l.getCount()))
+	for index := range l.getCount() {
+		target = binary.AppendUvarint(target, uint64(len(l.getString(index))))
+	}
+	return append(target, l.contents...)
+}
+
+// parseEncoding makes the list alias source.
+func (l *stringList) parseEncoding(source *byteReader) {
+	l.offsets = append(l.offsets[:0], 0)
+	end := 0
+	for range source.readCount(len(source.remaining)) {
+		end += source.readCount(len(source.remaining))
+		l.offsets = append(l.offsets, end)
+	}
+	l.contents = source.readBytes(end)
+}
+
+// dictionary numbers distinct byte strings. Unlike a map, it allocates nothing per string.
+type dictionary struct {
+	stringList
+	// slots is a hash table with linear probing. Its length is a power of two.
+	slots []dictionarySlot
+}
+
+// dictionarySlot is empty if number, which is the string's index plus 1, is 0.
+type dictionarySlot struct{ hash, number uint32 }
+
+// internString returns the index of text, and copies it if it is new.
+func (d *dictionary) internString(text []byte) int {
+	if 2*len(d.offsets) >= len(d.slots) {
+		d.growSlots()
+	}
+	hash := uint32(xxh3.Hash(text))
+	for probe := hash; ; probe++ {
+		slot := &d.slots[int(probe)&(len(d.slots)-1)]
+		if slot.number == 0 {
+			*slot = dictionarySlot{hash: hash, number: uint32(len(d.offsets))}
+			d.contents = append(d.contents, text...)
+			d.offsets = append(d.offsets, len(d.contents))
+			return int(slot.number - 1)
+		}
+		if slot.hash == hash && bytes.Equal(d.getString(int(slot.number-1)), text) {
+			return int(slot.number - 1)
+		}
+	}
+}
+
+func (d *dictionary) growSlots() {
+	if len(d.offsets) == 0 {
+		d.offsets = append(d.offsets, 0)
+	}
+	grown := make([]dictionarySlot, max(2*len(d.slots), minSlotCount))
+	for _, slot := range d.slots {
+		if slot.number == 0 {
+			continue
+		}
+		probe := int(slot.hash)
+		for grown[probe&(len(grown)-1)].number != 0 {
+			probe++
+		}
+		grown[probe&(len(grown)-1)] = slot
+	}
+	d.slots = grown
+}
+
+func (d *dictionary) clearStrings() {
+	d.contents, d.offsets = d.contents[:0], append(d.offsets[:0], 0)
+	clear(d.slots)
+}
