@@ -6,15 +6,24 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 )
 
 // backend implements routing.Node by posting calls to the loop of the present replica instance.
 type backend struct{ *node }
 
-// callReplica runs start on the loop and waits for its answer. If the replica stops first, the error has stopCode.
+// callReplica is callStage for the state stage.
 func callReplica[T any](
 	ctx context.Context, n *node, stopCode reprisev1.ErrorCode, start func(*replica.Replica, func(T, *reprisev1.Error)),
+) (T, error) {
+	return callStage(ctx, n, platform.StageState, stopCode, start)
+}
+
+// callStage runs start on stage and waits for its answer. If the replica stops first, the error has stopCode.
+func callStage[T any](
+	ctx context.Context, n *node, stage platform.StageID, stopCode reprisev1.ErrorCode,
+	start func(*replica.Replica, func(T, *reprisev1.Error)),
 ) (T, error) {
 	type answer struct {
 		value T
@@ -26,7 +35,7 @@ func callReplica[T any](
 		return zero, reprisev1.NewError(notLeader, "node %v is restarting its replica", n.config.Self)
 	}
 	answers := make(chan answer, 1)
-	current.loop.Post(func() {
+	current.loop.GetStage(stage).Post(func() {
 		start(current.replica, func(value T, err *reprisev1.Error) { answers <- answer{value, err} })
 	})
 	select {
@@ -68,7 +77,7 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 	submitWrites := replicaapi.PrepareWrites(writes)
 	b.writes.beginWrite()
 	defer b.writes.endWrite()
-	return callReplica(ctx, b.node, outcomeUnknown, submitWrites)
+	return callStage(ctx, b.node, platform.StageScheduling, outcomeUnknown, submitWrites)
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/node/fetch"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -103,9 +104,12 @@ func (n *node) followConfiguration(
 			continue
 		}
 		// The node votes for a declaration only once it has the secrets for it.
-		target.loop.Post(func() {
+		scheduling := target.loop.GetStage(platform.StageScheduling)
+		scheduling.Post(func() {
 			activate()
-			target.replica.SetFileConfiguration(next.endpoints, next.settings)
+			scheduling.PostTo(platform.StageState, func() {
+				target.replica.SetFileConfiguration(next.endpoints, next.settings)
+			})
 		})
 	}
 }

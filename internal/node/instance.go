@@ -49,7 +49,10 @@ func (n *node) runInstances(ctx context.Context) error {
 func (n *node) runInstance(ctx context.Context) error {
 	config, loop := n.config, eventloop.New()
 	configured := n.configuration.Load()
-	fetcher, err := fetch.New(fetch.Config{Endpoints: configured.endpoints, Post: loop.Post, Logger: config.Logger})
+	scheduling := loop.GetStage(platform.StageScheduling)
+	fetcher, err := fetch.New(fetch.Config{
+		Endpoints: configured.endpoints, Post: scheduling.Post, Logger: config.Logger,
+	})
 	if err != nil {
 		return err
 	}
@@ -63,7 +66,7 @@ func (n *node) runInstance(ctx context.Context) error {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
 		}
 	})
-	workers, schedulingWorkers := n.newWorkerPool(loop), n.newWorkerPool(loop.GetStage(platform.StageScheduling))
+	workers, schedulingWorkers := n.newWorkerPool(loop), n.newWorkerPool(scheduling)
 	defer workers.Close()
 	defer schedulingWorkers.Close()
 
@@ -73,7 +76,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		Settings: configured.settings, Endpoints: topology.DeclareEndpoints(configured.endpoints),
 		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
 		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
-		Stages: stages, Loop: loop, Network: loop, FlushNetwork: loop.FlushOutput, Logger: config.Logger,
+		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
 		Executor: workers, SchedulingExecutor: schedulingWorkers, Fetcher: n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),

@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // Apply implements consensus.Application. It has three phases: decodeEntry, applyToState and distributeResult.
@@ -102,14 +103,8 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveApplied(index)
 	}
-	r.hasUnflushedEntries = true
 	r.clock.ObserveEntry(entry.Time)
-	// The statistics precede Leader.HandleApplied, which discards the time of the entry's proposal.
-	if r.config.Statistics != nil {
-		term := r.consensus.GetStatus().Term
-		r.config.Statistics.recordEntry(term, r.leadership.leader, entry, result, r.config.Loop.Now())
-	}
-
+	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
 	stateHash := state.GetAttestedHash()
 	if !r.IsLeading() && state.GetFormatVersion() >= formatversion.Confirmations {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
@@ -136,16 +131,17 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	if result.DeploymentsChanged {
 		r.replicator.requireExecutables()
 	}
+
 	// The replays precede the Leader, so that the workers run while it handles the entry.
 	if len(result.Fetches) > 0 && entry.FetchAttesters&(1<<r.config.Self.Slot) != 0 {
-		r.replayer.ReplayIssuedFetches(index, result.Fetches)
+		r.replayer.ReplayFetches(index, stateview.ListFetchKeys(result.Fetches))
 	}
 	if len(result.Replays) > 0 && (!r.IsLeading() || !attestation.HasExecuted(entry)) {
-		r.replayer.ReplayTransactions(state, index, stateHash, result.Replays)
+		r.replayer.ReplayTransactions(index, stateHash, len(result.Replays), stateview.NewReader(state).ViewReplays(result))
 	}
 	r.replayTasks.Flush()
 	if serving := r.leadership.leader; serving != nil {
-		serving.HandleApplied(index, entry, result, stateHash)
+		serving.HandleApplied(index, stateHash, entry, result, r.config.Statistics.prepareOwnEntry(entry, result))
 		// The watchers follow the Leader, whose AwaitConfirmation covers this entry only after HandleApplied.
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
 	}
@@ -160,7 +156,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 func (r *Replica) sendConfirmation() {
 	index := r.appliedHash.Index
 	if index != 0 && !r.IsLeading() && !r.divergence.isDiverged && !r.isFarBehindCommitIndex(index) {
-		r.peers.SendToLeader(r.config.Self.Group, &peerpb.Frame{Confirmation: &r.appliedHash})
+		r.peers.SendToScheduler(r.config.Self.Group, &peerpb.Frame{Confirmation: &r.appliedHash})
 	}
 }
 
@@ -170,7 +166,5 @@ func (r *Replica) isFarBehindCommitIndex(index uint64) bool {
 
 func (r *Replica) flushFrames() {
 	r.peers.Flush()
-	if r.config.FlushNetwork != nil {
-		r.config.FlushNetwork()
-	}
+	r.config.Stages[platform.StageState].FlushOutput()
 }

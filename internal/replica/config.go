@@ -26,16 +26,14 @@ type Config struct {
 	ListTopologyConflicts func() []topology.Conflict
 
 	Stages platform.Stages
-	// SchedulingExecutor is called on the scheduling stage, and calls back on it.
-	SchedulingExecutor platform.Executor
-
+	// Loop and Network are those of the state stage, to which Executor is confined.
 	Loop     platform.Loop
 	Network  platform.Network
 	Executor platform.Executor
-	Fetcher  platform.Fetcher
-	Logger   *slog.Logger
-	// FlushNetwork, unless nil, writes the messages that Network has queued.
-	FlushNetwork func()
+	// SchedulingExecutor and Fetcher are called on the scheduling stage, and call back on it.
+	SchedulingExecutor platform.Executor
+	Fetcher            platform.Fetcher
+	Logger             *slog.Logger
 	// Observer is nil outside the simulator.
 	Observer Observer
 	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.

@@ -114,9 +114,6 @@ func (c *configurationManager) propagateSettings() {
 	}
 	c.history.LimitExpiryTime(state.GetDeduplicationTimeLimit())
 	c.history.SetRetention(retention, state.GetTime())
-	if serving := c.leadership.leader; serving != nil {
-		serving.GetAttestationCollector().SetAttestationTimeout(c.getAttestationTimeout())
-	}
 }
 
 func (c *configurationManager) getAttestationTimeout() time.Duration {

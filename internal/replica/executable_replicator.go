@@ -56,6 +56,17 @@ func (e *executableReplicator) listStoredDeployments() (numbers []uint32) {
 	return numbers
 }
 
+// getExecutablePaths returns the path of each stored executable, by deployment.
+func (e *executableReplicator) getExecutablePaths() map[uint32]string {
+	paths := map[uint32]string{}
+	for _, deployment := range e.machine.getDeployments() {
+		if path, isStored := e.store.FindExecutable(executables.Digest(deployment.Digest)); isStored {
+			paths[deployment.Number] = path
+		}
+	}
+	return paths
+}
+
 // countCopies returns the number of replicas that have the executable of deployment, and whether all running peers do.
 func (e *executableReplicator) countCopies(deployment *enginepb.Deployment) (copyCount int, isOnAllPeers bool) {
 	copyCount = e.statuses.countPeers(func(status *peerpb.Status) bool {

@@ -22,9 +22,9 @@ func TestStoppedReplicaDoesNotFlushLeader(t *testing.T) {
 					replica.StopWithError(errors.New("injected read error"))
 				}
 				c.Hooks.OnProposal = func(*simulator.Node, *enginepb.Entry) { hasProposed = true }
-				replica.Flush()
-				c.Hooks.OnProposal = nil
 			})
+			c.World.RunFor(20 * time.Millisecond)
+			c.Hooks.OnProposal = nil
 			if hasProposed == isStopped {
 				t.Errorf("with isStopped = %t, Flush results in hasProposed = %t", isStopped, hasProposed)
 			}

@@ -53,8 +53,7 @@ func (s *latencySampler) adaptPeriod(now time.Duration, resumptionCount int) {
 	}
 }
 
-func (s *latencySampler) recordResumption(id string, resumptionTime time.Duration) {
-	hash := computeSampleHash(id)
+func (s *latencySampler) recordResumption(hash uint64, resumptionTime time.Duration) {
 	if hash&s.mask != 0 {
 		return
 	}
@@ -69,8 +68,7 @@ func (s *latencySampler) recordResumption(id string, resumptionTime time.Duratio
 }
 
 // takeResumptionTime is called once for a transaction, at its outcome.
-func (s *latencySampler) takeResumptionTime(id string) (resumptionTime time.Duration, isSampled bool) {
-	hash := computeSampleHash(id)
+func (s *latencySampler) takeResumptionTime(hash uint64) (resumptionTime time.Duration, isSampled bool) {
 	if hash&s.mask != 0 {
 		return 0, false
 	}

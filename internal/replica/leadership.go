@@ -7,7 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
-	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // consensusReader is the part of consensus.Node that tells whether this replica leads.
@@ -25,9 +24,8 @@ type leadership struct {
 	alarms    *alarmSet
 	watchers  watcherSet
 
-	// leader and its tasks are nil unless this replica leads in term. Replica.startLeading sets them.
+	// leader is nil unless this replica leads in term. Replica.startLeading sets both.
 	leader *leader.Leader
-	tasks  *taskqueue.Queue
 	term   uint64
 	// electedTerm is the last term that this replica won, at electedTime.
 	electedTerm uint64
@@ -45,8 +43,8 @@ func newLeadership(
 
 func (l *leadership) stopLeading() {
 	if stopping := l.leader; stopping != nil {
-		// The fields are cleared first, because Close runs callbacks that must find the replica not serving.
-		l.leader, l.tasks = nil, nil
+		// The field is cleared first, because Close runs callbacks that must find the replica not serving.
+		l.leader = nil
 		stopping.Close()
 		l.watchers.notifyAll()
 	}
@@ -115,8 +113,7 @@ func holdAnswer[T any](l *leadership, stopCode request.Code, done func(T, *reque
 				return
 			}
 			var zero T
-			done(zero, request.NewError(stopCode,
-				"node %v stopped leading its group before a peer had confirmed the answer", l.self))
+			done(zero, leader.NewUnconfirmedError(stopCode, l.self))
 		})
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 )
 
-// Observer lets the simulator check a replica from outside. Its methods are called on the loop, and must not
-// modify or retain the data of an entry.
+// Observer lets the simulator check a replica from outside. Its methods are called on the state stage, and must
+// not modify or retain the data of an entry.
 type Observer interface {
 	// ObserveState is called when the replica has loaded a snapshot, or its initial state.
 	ObserveState(state *engine.State, data engine.Data, history *history.Store)
-	// ObserveProposal is called when consensus has accepted an entry of this leader.
+	// ObserveProposal is called on the scheduling stage when consensus has accepted an entry of this leader.
 	ObserveProposal(data []byte)
 	// ObserveEntry is called before a committed entry is applied. data is empty for Raft's own entries.
 	ObserveEntry(index uint64, data []byte)

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/transfer"
@@ -24,14 +23,16 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// Replica is confined to its loop, except for Close, and so are its services. Every done callback runs on the loop,
-// unless the loop stops first. Only consensus calls the methods of consensus.Application.
+// Replica is confined to its state stage, except for Close, Receive and Writes, and so are its services. Every done
+// callback runs there, unless the stages stop first. Only consensus calls the methods of consensus.Application.
 type Replica struct {
+	Writes       *WriteService
 	Transactions *TransactionService
 	Outcomes     *OutcomeService
 	Reads        *ReadService
@@ -49,14 +50,13 @@ type Replica struct {
 	appliedIndex uint64
 	// appliedHash is the state hash that this replica confirms to the leader.
 	appliedHash peerpb.StateHash
-	// hasUnflushedEntries is set when entries were applied after the components were last flushed.
-	hasUnflushedEntries bool
 
 	consensus       *consensus.Client
 	transfer        *transfer.Service
 	history         *history.Store
 	executables     *executables.Store
 	peers           *peers.Directory
+	scheduling      *leader.SchedulingStage
 	clock           *groupclock.Clock
 	replayTasks     *taskqueue.Queue
 	replayer        *attestation.Replayer
@@ -94,9 +94,8 @@ func Open(config Config) (*Replica, error) {
 		Loop: config.Loop, FileSystem: config.FileSystem, Directory: config.Directory,
 		Transfer: r.transfer, Executor: config.Executor, Logger: config.Logger,
 	})
-	r.peers = peers.New(config.Self, config.GroupCount, config.Network, func(payload []byte) {
-		config.Loop.After(0, func() { r.receiveFrame(config.Self, payload) })
-	})
+	r.peers = peers.New(config.Self, config.GroupCount, config.Stages[platform.StageState], r.Receive)
+	r.scheduling = leader.NewSchedulingStage(config.Stages[platform.StageScheduling])
 	if err := r.openConsensus(); err != nil {
 		return nil, err
 	}
@@ -181,18 +180,13 @@ func (r *Replica) createComponents(env environment) {
 }
 
 func (r *Replica) createReplayer() {
-	r.replayTasks = r.newTaskQueue(0)
+	r.replayTasks = r.newTaskQueue()
 	r.replayTasks.EnableDropping()
 	r.replayer = attestation.NewReplayer(attestation.ReplayerConfig{
-		Tasks: r.replayTasks,
-		FindTransaction: func(number uint64) *engine.Transaction {
-			if r.isStopped || r.machine.state == nil || r.divergence.hasApplyFailed() {
-				return nil
-			}
-			return r.machine.state.FindTransaction(number)
-		},
+		Tasks:        r.replayTasks,
+		State:        replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }},
 		IsBehindLog:  func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
-		SendToLeader: func(frame *peerpb.Frame) { r.peers.SendToLeader(r.config.Self.Group, frame) },
+		SendToLeader: func(frame *peerpb.Frame) { r.peers.SendToScheduler(r.config.Self.Group, frame) },
 		ReportMismatch: func(id, description string) {
 			r.config.Statistics.recordMismatch()
 			r.alarms.raiseAlarm(alarmMismatch, eventAlarmDuration,
@@ -202,20 +196,21 @@ func (r *Replica) createReplayer() {
 }
 
 func (r *Replica) createServices(env environment) {
-	r.Transactions = newTransactionService(env, r.leadership, r.machine, r.history, r.shardMap, r.config.Statistics)
+	r.Transactions = newTransactionService(env, r.leadership, r.machine, r.history, r.shardMap)
+	r.Writes = newWriteService(r.config.Stages, r.scheduling, r.leadership, r.shardMap, r.config.Statistics)
 	r.Outcomes = newOutcomeService(env, r.leadership, r.machine, r.history, r.watchers)
 	r.Reads = newReadService(r.leadership, r.machine, r.shardMap, r.readCoordinator)
-	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Fetcher)
+	r.Deployments = newDeploymentService(env, r.leadership, r.machine, r.replicator, r.config.Stages, r.config.Fetcher)
 	r.Backups = newBackupService(env, r.leadership, r.machine, r.history, r.checkpoints)
 	r.Restores = newRestoreService(env, r.leadership, r.machine, r.clock, r.configuration)
 	r.Upgrades = newUpgradeService(env, r.leadership, r.machine, r.statuses)
 	r.Inspection = newInspectionService(env, r.leadership, r.machine, r.history, r.shardMap, r.replayTasks)
 }
 
-func (r *Replica) newTaskQueue(interval time.Duration) *taskqueue.Queue {
+func (r *Replica) newTaskQueue() *taskqueue.Queue {
 	machine, store := r.machine, r.executables
 	return taskqueue.New(taskqueue.Config{
-		Loop: r.config.Loop, Executor: r.config.Executor, Interval: interval,
+		Loop: r.config.Loop, Executor: r.config.Executor,
 		IsRemoved: func(deployment uint32) bool { return machine.state.GetDeployment(deployment) == nil },
 		FindExecutable: func(deployment uint32) (string, bool) {
 			return store.FindExecutable(executables.Digest(machine.state.GetDeployment(deployment).Digest))
@@ -240,84 +235,21 @@ func (r *Replica) stopForReplacement(cause error) {
 // GetNodeID returns the group and the slot of this replica.
 func (r *Replica) GetNodeID() platform.NodeID { return r.config.Self }
 
-// Receive handles a message from another node.
-func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
-	switch {
-	case channel == platform.ChannelReplica:
-		r.receiveFrame(from, payload)
-	case channel.GetStage() == platform.StageLog:
-		r.consensus.Receive(from, channel, payload)
-	case from.Group != r.config.Self.Group:
-	case channel == platform.ChannelTransfer:
-		r.transfer.Receive(from, payload)
-	case channel == platform.ChannelHistory:
-		r.history.Receive(from, payload)
-	}
-}
-
-func (r *Replica) receiveFrame(from platform.NodeID, payload []byte) {
-	frame := &peerpb.Frame{}
-	if err := frame.UnmarshalVTUnsafe(payload); err != nil {
-		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
-		return
-	}
-	// No part of a frame may take effect before this check.
-	mayUnblockLeader, err := r.shardMap.checkFrame(from, frame)
-	if err != nil {
-		r.alarms.raiseAlarm(alarmShardMap, statusTimeout, err.Error())
-		return
-	}
-	if mayUnblockLeader {
-		r.updateLeadership()
-	}
-	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
-	leaderChanged := r.peers.LearnLeader(from, frame)
-	if frame.Status != nil && from.Group == r.config.Self.Group {
-		r.receiveStatus(from.Slot, frame.Status)
-	}
-	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group {
-		r.replayer.ReplayRequestedFetches(r.appliedIndex, frame.FetchReplayRequests)
-	}
-	for _, reply := range frame.ReadReplies {
-		r.readCoordinator.ReceiveReply(from.Group, reply)
-	}
-	if frame.Probe || (!r.IsLeading() && len(frame.Chunks) > 0) {
-		r.peers.Send(from, r.lostState.newProbeReply(from.Group, !r.isStopped && !r.divergence.isDiverged))
-	}
-	r.lostState.observeFrame(from, frame)
-	// The Leader comes last, because the calls above can start or stop it.
-	if r.IsLeading() {
-		r.leadership.leader.Receive(from, frame, leaderChanged)
-	}
-}
-
 // Flush must be called after each batch of loop events.
 func (r *Replica) Flush() {
-	// The Leader precedes consensus, so that workers, endpoints and followers start on their share while this node
-	// applies entries. A stopped replica's state may hold the results of a failed read, which must not leave the node.
-	if r.IsLeading() && !r.isStopped {
-		r.leadership.leader.Flush()
-	}
-	// Consensus sends the proposals and applies the committed entries, which can stop the replica or end the term.
+	// Consensus applies the committed entries, which can stop the replica or end the term. A stopped replica's state
+	// may hold the results of a failed read, which must not leave the node.
 	r.consensus.Flush()
 	if r.isStopped {
 		return
 	}
-	// The applied entries have produced tasks, fetches and proposals. A second pass starts them now instead of after
-	// the next batch of events.
-	r.hasUnflushedEntries = false
 	r.replayTasks.Flush()
 	if r.IsLeading() {
+		r.leadership.leader.SetAcceptsWrites(r.IsServing())
 		r.leadership.leader.Flush()
-		r.consensus.Flush()
 	}
 	// The frames come last, so that each node gets the parts of all components in one frame.
 	r.peers.Flush()
-	// The second pass may have applied further entries. An empty event makes the loop call Flush again, after the
-	// events that are waiting; repeating the pass here could starve those.
-	if r.hasUnflushedEntries {
-		r.config.Loop.After(0, func() {})
-	}
 }
 
 // Close closes the replica's files after its loop and its jobs have stopped.

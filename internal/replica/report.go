@@ -66,8 +66,9 @@ func (r *Replica) GetReport() *Report {
 		}
 	}
 	if serving := r.leadership.leader; serving != nil {
-		report.WriteBacklog, report.TransactionBacklog = serving.GetBacklog()
-		report.SkippedReplicas = serving.GetAttestationCollector().ListSkippedReplicas()
+		scheduler := serving.GetReport()
+		report.WriteBacklog, report.TransactionBacklog = scheduler.WriteBacklog, scheduler.TransactionBacklog
+		report.SkippedReplicas = scheduler.SkippedReplicas
 	}
 	return report
 }
@@ -160,7 +161,7 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing,
 		leader.EndpointSignatureInvalid: alarmSignature,
 	} {
-		for _, text := range serving.DescribeEndpointFaults(leader.EndpointFault(fault)) {
+		for _, text := range serving.GetReport().EndpointFaults[fault] {
 			l.addAlarm(kind, text)
 		}
 	}

@@ -10,17 +10,14 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/clusterid"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 const (
 	// clockAgreementTimeout is how long a new leader waits for a majority of clocks that agree, before it
 	// accepts a majority that does not.
 	clockAgreementTimeout = 2 * time.Second
-	// executorFailureTimeout is how long workers may fail before the replica gives up leadership, and
-	// executorBackoff how long it then avoids leadership.
-	executorFailureTimeout = 2 * time.Second
-	executorBackoff        = 10 * time.Second
+	// executorBackoff is how long a replica whose workers keep failing avoids leadership.
+	executorBackoff = 10 * time.Second
 )
 
 // ChangeRole implements consensus.Application.
@@ -60,23 +57,35 @@ func (r *Replica) updateLeadership() {
 }
 
 func (r *Replica) startLeading(term uint64) {
-	config, settings, l := &r.config, r.config.Settings, r.leadership
-	settings.AttestationTimeout = topology.Duration(r.configuration.getAttestationTimeout())
-	l.term, l.tasks = term, r.newTaskQueue(settings.GetWorkerBatchInterval())
+	config, l := &r.config, r.leadership
+	l.term = term
 	r.clock.BeginTerm()
+	proposer := r.consensus.NewProposer(config.Stages[platform.StageScheduling])
 	l.leader = leader.New(leader.Config{
-		ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
-		Settings: settings, Loop: config.Loop, Log: newObservedLog(r.consensus, config.Observer),
-		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock,
-		Peers: r.peers, Tasks: l.tasks, Fetcher: config.Fetcher, Logger: config.Logger,
-		FormatVersion:    r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
-		SelectBackupSlot: func() int { return r.statuses.selectBackupSlot(r.replicator.listStoredDeployments()) },
-		DescribeMember:   r.statuses.describeMember,
+		SchedulerConfig: leader.SchedulerConfig{
+			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
+			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
+			Logger: config.Logger, Log: newObservedLog(proposer, config.Observer),
+			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher,
+		},
+		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
+		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,
+		Tasks: r.newTaskQueue(), ReadIndex: r.consensus.ReadIndex, DescribeGroup: r.describeGroup,
 	})
 	// The Leader needs the agreed configuration before it proposes its first entry.
 	r.configuration.updateConfiguration()
-	r.hasUnflushedEntries = true
 	config.Logger.Info("serving as leader", "term", term)
+}
+
+func (r *Replica) describeGroup() leader.GroupStatus {
+	status := leader.GroupStatus{
+		BackupSlot:         r.statuses.selectBackupSlot(r.replicator.listStoredDeployments()),
+		AttestationTimeout: r.configuration.getAttestationTimeout(), ExecutablePaths: r.replicator.getExecutablePaths(),
+	}
+	for slot := range status.Members {
+		status.Members[slot] = r.statuses.describeMember(slot)
+	}
+	return status
 }
 
 // CanLead implements consensus.Application.

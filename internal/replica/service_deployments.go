@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
@@ -28,14 +29,16 @@ type DeploymentService struct {
 	leadership *leadership
 	machine    *stateMachine
 	replicator *executableReplicator
-	fetcher    platform.Fetcher
+	stages     platform.Stages
+	// fetcher is confined to the scheduling stage.
+	fetcher platform.Fetcher
 }
 
 func newDeploymentService(
 	env environment, leadership *leadership, machine *stateMachine, replicator *executableReplicator,
-	fetcher platform.Fetcher,
+	stages platform.Stages, fetcher platform.Fetcher,
 ) *DeploymentService {
-	return &DeploymentService{env, leadership, machine, replicator, fetcher}
+	return &DeploymentService{env, leadership, machine, replicator, stages, fetcher}
 }
 
 // Deployment identifies a deployment. ID is the hexadecimal SHA-256 of its executable.
@@ -80,12 +83,25 @@ func (s *DeploymentService) ListDeployments(done func([]*DeploymentStatus, *requ
 	runAfterReadIndex(s.leadership, done, func() {
 		var statuses []*DeploymentStatus
 		for _, deployment := range s.machine.getDeployments() {
-			statuses = append(statuses, s.describeDeployment(deployment))
+			status := s.describeDeployment(deployment)
+			status.MissingEndpoints = slices.Clone(deployment.Manifest.Endpoints)
+			statuses = append(statuses, status)
 		}
-		done(statuses, nil)
+		s.stages[platform.StageState].PostTo(platform.StageScheduling, func() {
+			for _, status := range statuses {
+				status.MissingEndpoints = slices.DeleteFunc(status.MissingEndpoints, s.isEndpointConfigured)
+			}
+			s.stages[platform.StageScheduling].PostTo(platform.StageState, func() { done(statuses, nil) })
+		})
 	})
 }
 
+func (s *DeploymentService) isEndpointConfigured(name string) bool {
+	_, isConfigured := s.fetcher.GetEndpoint(name)
+	return isConfigured
+}
+
+// describeDeployment omits MissingEndpoints.
 func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) *DeploymentStatus {
 	status := &DeploymentStatus{
 		Deployment: *identifyDeployment(deployment), Group: s.self.Group,
@@ -93,11 +109,6 @@ func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) 
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}
 	status.RoutedPrograms, status.RoutedChannels = s.machine.state.ListRoutes(deployment)
-	for _, name := range deployment.Manifest.Endpoints {
-		if _, isConfigured := s.fetcher.GetEndpoint(name); !isConfigured {
-			status.MissingEndpoints = append(status.MissingEndpoints, name)
-		}
-	}
 	return status
 }
 
@@ -211,19 +222,14 @@ func (s *DeploymentService) RemoveDeployment(
 	}
 	busyErr := request.NewError(request.Unavailable,
 		"group %d still has work in flight for deployment %.6x", s.self.Group, deployment.Digest)
-	change := s.leadership.leader.NewRemoval(deployment)
-	if change == nil {
-		done(nil, busyErr)
-		return
-	}
-	s.proposeChange(change, func(_ *Deployment, err *request.Error) {
+	s.leadership.leader.RemoveDeployment(deployment, func(removal leader.Removal) {
 		switch {
-		case err == nil:
+		case removal == leader.RemovalInterrupted:
+			done(nil, s.leadership.newLostLeaderError("changed a deployment"))
+		case s.machine.state.GetDeployment(deployment.Number) != nil:
 			done(nil, busyErr)
-		case err.Code == request.NotFound:
-			done(identifyDeployment(deployment), nil)
 		default:
-			done(nil, err)
+			done(identifyDeployment(deployment), nil)
 		}
 	})
 }

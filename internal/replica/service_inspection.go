@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -88,10 +89,11 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 		return
 	}
 	done = holdAnswer(i.leadership, request.NotLeader, done)
-	home, collector := &HomeCopy{Time: i.machine.state.GetTime()}, i.leadership.leader.GetAttestationCollector()
+	home, serving := &HomeCopy{Time: i.machine.state.GetTime()}, i.leadership.leader
 	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
-		i.copyOpenTransaction(home, number)
-		done(home, nil)
+		home.Open, home.Number = i.machine.state.CopyTransaction(number), number
+		home.Deployment = i.copyDeployments()[home.Open.Deployment]
+		serving.InspectScheduler(home.addProgress, func() { done(home, nil) })
 		return
 	}
 	i.history.FindOutcomes([]string{id}, true, func(entries []history.Entry, err error) {
@@ -100,22 +102,26 @@ func (i *Inspector) CopyHome(id string, done func(*HomeCopy, *request.Error)) {
 			return
 		}
 		home.Finished = entries[0]
-		if audit := home.Finished.Audit; len(audit.GetCompletion()) > 0 {
-			home.Hash = HashAudit(id, audit)
-			errorMessage := home.Finished.Outcome.ErrorMessage
-			home.Attestations = new(collector.GetDecidedAnswers(home.Hash, audit.Attesters, errorMessage))
-		}
-		done(home, nil)
+		serving.InspectScheduler(home.addFinalAnswers, func() { done(home, nil) })
 	})
 }
 
-func (i *Inspector) copyOpenTransaction(home *HomeCopy, number uint64) {
-	t, serving := i.machine.state.CopyTransaction(number), i.leadership.leader
-	home.Open, home.Number, home.Deployment = t, number, i.copyDeployments()[t.Deployment]
+func (home *HomeCopy) addFinalAnswers(scheduler leader.Inspector) {
+	if outcome, audit := home.Finished.Outcome, home.Finished.Audit; len(audit.GetCompletion()) > 0 {
+		home.Hash = HashAudit(outcome.Id, audit)
+		answers := scheduler.Attestations.GetDecidedAnswers(home.Hash, audit.Attesters, outcome.ErrorMessage)
+		home.Attestations = &answers
+	}
+}
+
+// addProgress adds the fetches and the attestations of an open transaction.
+func (home *HomeCopy) addProgress(scheduler leader.Inspector) {
+	t, number := home.Open, home.Number
 	home.Fetches = map[uint32]leader.FetchProgress{}
 	for _, operation := range t.Pending {
 		if engine.IsFetch(operation) {
-			home.Fetches[operation.Id] = serving.GetFetchProgress(number, operation)
+			key := stateview.FetchKey{Transaction: number, Operation: operation.Id}
+			home.Fetches[operation.Id] = scheduler.GetFetchProgress(key)
 		}
 	}
 	if len(t.Ending.GetCompletion()) == 0 {
@@ -123,7 +129,7 @@ func (i *Inspector) copyOpenTransaction(home *HomeCopy, number uint64) {
 	}
 	executionHash := engine.HashExecution(home.Deployment.Digest, t.Id, t.Program, t.Input, t.Record)
 	home.Hash = engine.HashTransaction(executionHash, t.Ending.Completion)
-	collector := serving.GetAttestationCollector()
+	collector := scheduler.Attestations
 	if t.Phase == enginepb.Phase_PHASE_FINISHED && t.Ending.Attesters == 0 {
 		home.Attestations = new(collector.GetPendingAnswers(number))
 	} else {
@@ -135,11 +141,11 @@ func (i *Inspector) copyOpenTransaction(home *HomeCopy, number uint64) {
 // ReplaySuspended passes the encoded step of a replay of a suspended transaction to done, or nil for any other
 // transaction. The program has already reached this point on the same record.
 func (i *Inspector) ReplaySuspended(id string, done func(step []byte)) {
-	var t *engine.Transaction
+	var t stateview.Transaction
 	if number, isOpen := i.machine.state.FindTransactionNumber(id); isOpen {
-		t = i.machine.state.FindTransaction(number)
+		t, _ = stateview.NewReader(i.machine.state).FindTransaction(number)
 	}
-	if t == nil || !t.IsSuspended() {
+	if t.Status != stateview.Suspended {
 		done(nil)
 		return
 	}

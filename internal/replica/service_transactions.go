@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -12,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // A look-up polls while an ID is reserved, because the parent's commit may already have been acknowledged.
@@ -20,38 +20,19 @@ const (
 	reservedIDTimeout      = 2 * time.Second
 )
 
-// TransactionService accepts writes and looks up transactions.
+// TransactionService looks up transactions.
 type TransactionService struct {
 	environment
 	leadership *leadership
 	machine    *stateMachine
 	history    *history.Store
 	shardMap   *shardMapGuard
-	statistics *Statistics
 }
 
 func newTransactionService(
 	env environment, leadership *leadership, machine *stateMachine, store *history.Store, shardMap *shardMapGuard,
-	statistics *Statistics,
 ) *TransactionService {
-	return &TransactionService{env, leadership, machine, store, shardMap, statistics}
-}
-
-// SubmitWrites performs validated writes whose home or owner is this group. The results have the indexes of the writes.
-func (s *TransactionService) SubmitWrites(batch *leader.Request, done func([]request.WriteResult, *request.Error)) {
-	err := s.leadership.checkServing()
-	if err == nil {
-		err = s.shardMap.checkWrites(batch)
-	}
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	answer := holdAnswer(s.leadership, request.OutcomeUnknown, done)
-	s.leadership.leader.Submit(batch, func(results []request.WriteResult) {
-		s.statistics.recordWriteErrors(results)
-		answer(results, nil)
-	})
+	return &TransactionService{env, leadership, machine, store, shardMap}
 }
 
 // TransactionStatus is the result of a look-up. It is zero for an unknown ID.
@@ -131,11 +112,12 @@ func describeOpenTransaction(state *engine.State, number uint64, includeDeployme
 	if !includeDeployment && !state.HasHeldTransactions() {
 		return status // The record need not be decoded.
 	}
-	t := state.FindTransaction(number)
-	if t.IsHeld() {
-		status.IsHeld, status.Diagnostic = true, strings.Clone(t.Ending.Diagnostic)
+	reader := stateview.NewReader(state)
+	t, _ := reader.FindTransaction(number)
+	if t.Status == stateview.Held {
+		status.IsHeld, status.Diagnostic = true, reader.CopyDiagnostic(number)
 	}
-	if includeDeployment || t.IsHeld() {
+	if includeDeployment || status.IsHeld {
 		status.DeploymentID = hex.EncodeToString(state.GetDeployment(t.Deployment).GetDigest())
 	}
 	return status

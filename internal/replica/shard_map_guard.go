@@ -47,6 +47,9 @@ func newShardMapGuard(
 	return g
 }
 
+// isForeign reports whether the sender of frame has another map. Any stage may call it.
+func (g *shardMapGuard) isForeign(frame *peerpb.Frame) bool { return g.votes.isForeign(frame) }
+
 // checkFrame returns an error if the sender of frame has another map, and otherwise counts its vote. mayUnblockLeader
 // is set for a further vote that a new group has received.
 func (g *shardMapGuard) checkFrame(from platform.NodeID, frame *peerpb.Frame) (mayUnblockLeader bool, err error) {
@@ -145,7 +148,7 @@ func newOwnershipError(cause error) *request.Error {
 	return request.NewError(request.FailedPrecondition, "%v", cause)
 }
 
-// checkWrites returns an error unless this group is the home or owner of all writes of batch.
+// checkWrites returns an error unless this group is the home or owner of all writes of batch. Any stage may call it.
 func (g *shardMapGuard) checkWrites(batch *leader.Request) *request.Error {
 	return newOwnershipError(batch.CheckOwnership(g.shardMap, g.self.Group))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/leader"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // Programs choose their own abort codes. The first maxProgramCodeCount are counted separately, and further ones, like
@@ -40,7 +40,7 @@ type Counts struct {
 	MismatchCount uint64
 }
 
-// Statistics counts what the replicas of one process have done. It is safe for concurrent use. The loop takes
+// Statistics counts what the replicas of one process have done. It is safe for concurrent use. A stage takes
 // the mutex once per entry, and readers hold it only for a copy, so they do not depend on a responsive loop.
 type Statistics struct {
 	mutex sync.Mutex
@@ -76,19 +76,13 @@ func (s *Statistics) GetCounts() Counts {
 	return counts
 }
 
-// recordEntry is called for each applied entry that has a payload. serving is nil unless this replica leads.
-func (s *Statistics) recordEntry(
-	term uint64, serving *leader.Leader, entry *enginepb.Entry, result *engine.Result, now time.Duration,
-) {
+// recordTerm is called for each applied entry that has a payload. It has no effect if s is nil.
+func (s *Statistics) recordTerm(term uint64) {
+	if s == nil {
+		return
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordTermLocked(term)
-	if serving != nil {
-		s.recordOwnEntryLocked(entry, result, now, serving.GetCommitDelay())
-	}
-}
-
-func (s *Statistics) recordTermLocked(term uint64) {
 	if term == s.term {
 		return
 	}
@@ -99,31 +93,65 @@ func (s *Statistics) recordTermLocked(term uint64) {
 	s.term, s.sampler = term, latencySampler{}
 }
 
-// recordOwnEntryLocked counts an entry that this node proposed commitDelay before now.
-func (s *Statistics) recordOwnEntryLocked(
-	entry *enginepb.Entry, result *engine.Result, now, commitDelay time.Duration,
-) {
+// entryEvents is what Statistics counts of an entry. It shares no memory with the entry.
+type entryEvents struct {
+	startCount, fullyAttestedCommitCount int
+	// resumedHashes includes the starts. Each hash is a result of computeSampleHash.
+	resumedHashes []uint64
+	outcomes      []outcomeEvent
+}
+
+type outcomeEvent struct {
+	hash      uint64
+	errorCode string
+}
+
+// prepareOwnEntry returns the function that counts an entry which this node proposed commitDelay before now, or nil if
+// s is nil.
+func (s *Statistics) prepareOwnEntry(
+	entry *enginepb.Entry, result *engine.Result,
+) func(now, commitDelay time.Duration) {
+	if s == nil {
+		return nil
+	}
+	events := &entryEvents{
+		startCount: len(entry.Starts), fullyAttestedCommitCount: result.FullyAttestedCommitCount,
+		resumedHashes: make([]uint64, 0, len(entry.Starts)+len(result.Resumed)),
+		outcomes:      make([]outcomeEvent, len(result.Block.Outcomes)),
+	}
+	addResumption := func(id string) { events.resumedHashes = append(events.resumedHashes, computeSampleHash(id)) }
+	for _, start := range entry.Starts {
+		addResumption(start.Id)
+	}
+	stateview.VisitResumedIDs(result, addResumption)
+	for i, outcome := range result.Block.Outcomes {
+		events.outcomes[i] = outcomeEvent{computeSampleHash(outcome.Id), strings.Clone(outcome.ErrorCode)}
+	}
+	return func(now, commitDelay time.Duration) { s.recordOwnEntry(events, now, commitDelay) }
+}
+
+func (s *Statistics) recordOwnEntry(events *entryEvents, now, commitDelay time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	total := &s.counts
 	total.LogCommitLatency.ObserveLatency(commitDelay, 1)
-	total.StartCount += uint64(len(entry.Starts))
-	total.FullyAttestedCommitCount += uint64(result.FullyAttestedCommitCount)
-	s.sampler.adaptPeriod(now, len(entry.Starts)+len(result.Resumed))
-	for _, start := range entry.Starts {
-		s.sampler.recordResumption(start.Id, now-commitDelay)
+	total.StartCount += uint64(events.startCount)
+	total.FullyAttestedCommitCount += uint64(events.fullyAttestedCommitCount)
+
+	s.sampler.adaptPeriod(now, len(events.resumedHashes))
+	for _, hash := range events.resumedHashes {
+		s.sampler.recordResumption(hash, now-commitDelay)
 	}
-	for _, t := range result.Resumed {
-		s.sampler.recordResumption(t.Id, now-commitDelay)
-	}
-	for _, outcome := range result.Block.Outcomes {
-		if outcome.ErrorCode == "" {
+	for _, outcome := range events.outcomes {
+		if outcome.errorCode == "" {
 			total.CommitCount++
 		} else {
 			total.AbortCount++
-			s.countAbortLocked(outcome.ErrorCode)
+			s.countAbortLocked(outcome.errorCode)
 		}
 		// A deadline or a cancellation ends a wait, whose length says nothing about the cluster.
-		resumptionTime, isSampled := s.sampler.takeResumptionTime(outcome.Id)
-		if isSampled && outcome.ErrorCode != abortcode.Deadline && outcome.ErrorCode != abortcode.Cancelled {
+		resumptionTime, isSampled := s.sampler.takeResumptionTime(outcome.hash)
+		if isSampled && outcome.errorCode != abortcode.Deadline && outcome.errorCode != abortcode.Cancelled {
 			total.OutcomeLatency.ObserveLatency(now-resumptionTime, s.sampler.getPeriod())
 		}
 	}

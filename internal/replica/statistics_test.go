@@ -38,7 +38,7 @@ func (e *countedEntry) addOutcome(id, code string) *countedEntry {
 }
 
 func (e *countedEntry) recordInto(s *Statistics, now time.Duration) {
-	s.recordOwnEntryLocked(&e.entry, &e.result, now, time.Millisecond)
+	s.prepareOwnEntry(&e.entry, &e.result)(now, time.Millisecond)
 }
 
 func getOutcomeLatency(s *Statistics) (count, sumMicros uint64) {
@@ -54,7 +54,7 @@ func TestOutcomeLatencyLeavesOutSuspensions(t *testing.T) {
 	new(countedEntry).addStart("resumed").addStart("expired").addStart("resumed elsewhere").recordInto(s, 0)
 	new(countedEntry).addResumption("resumed").recordInto(s, time.Hour)
 	new(countedEntry).addOutcome("resumed", "").addOutcome("expired", abortcode.Deadline).recordInto(s, time.Hour+9*time.Millisecond)
-	s.recordTermLocked(3)
+	s.recordTerm(3)
 	new(countedEntry).addOutcome("resumed elsewhere", "").recordInto(s, 2*time.Hour)
 	if count, sumMicros := getOutcomeLatency(s); count != 1 || sumMicros != 10_000 {
 		t.Errorf("%d latencies have the sum %d µs, expected one of 10000 µs", count, sumMicros)

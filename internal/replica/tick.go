@@ -6,7 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -29,6 +29,9 @@ func (r *Replica) handleTick() {
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	r.checkpoints.handleTick()
 	r.updateLeadership()
+	if r.IsLeading() {
+		r.leadership.leader.HandleTick()
+	}
 	r.handover.handleTick()
 	r.lostState.handleTick()
 	// The statuses come last, so that they include the changes of this tick.
@@ -40,14 +43,13 @@ func (r *Replica) handleTick() {
 
 // checkExecutor raises an alarm if workers keep failing, and looks for damage to the executables.
 func (r *Replica) checkExecutor() {
-	for _, tasks := range []*taskqueue.Queue{r.replayTasks, r.leadership.tasks} {
-		if tasks == nil {
-			continue
-		}
-		if err := tasks.GetFailure(executorFailureTimeout); err != nil && !r.alarms.isActive(alarmExecutor) {
-			r.alarms.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
-			r.executables.RecheckFiles()
-		}
+	err := r.replayTasks.GetFailure(leader.ExecutorFailureTimeout)
+	if err == nil && r.IsLeading() {
+		err = r.leadership.leader.GetReport().ExecutorFailure
+	}
+	if err != nil && !r.alarms.isActive(alarmExecutor) {
+		r.alarms.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
+		r.executables.RecheckFiles()
 	}
 }
 
@@ -90,7 +92,10 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	if !r.IsLeading() {
 		// An elected replica may be waiting for this peer's clock.
 		r.updateLeadership()
-	} else if status.AwaitsFullAudit {
+		return
+	}
+	r.leadership.leader.UpdateGroupStatus()
+	if status.AwaitsFullAudit {
 		r.leadership.leader.RequestFullAudit()
 	}
 }

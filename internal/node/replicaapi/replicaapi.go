@@ -1,5 +1,5 @@
 // Package replicaapi converts between the API's messages and the types of package replica. It has no state, goroutines
-// or clocks, so a node and the simulator use the same code. A function that takes a Replica runs on its loop.
+// or clocks, so a node and the simulator use the same code. A function that takes a Replica runs on its state stage.
 package replicaapi
 
 import (
@@ -35,10 +35,10 @@ func convertAnswer[Answer, Response any](
 }
 
 // PrepareWrites hashes validated writes on the calling goroutine, and returns the function that submits them on the
-// loop.
+// scheduling stage.
 func PrepareWrites(writes []request.Write) func(*replica.Replica, Callback[[]request.WriteResult]) {
 	batch := leader.NewRequest(writes)
 	return func(r *replica.Replica, done Callback[[]request.WriteResult]) {
-		r.Transactions.SubmitWrites(batch, ConvertError(done))
+		r.Writes.SubmitWrites(batch, ConvertError(done))
 	}
 }

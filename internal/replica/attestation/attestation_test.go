@@ -14,7 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -40,16 +40,20 @@ func newTaskResult(content string) *programpb.TaskResult {
 	return &programpb.TaskResult{Step: wire.Encode(step)}
 }
 
-// fakeState has one open transaction.
+// fakeState has one open transaction with one fetch. It is also the job of that fetch.
 type fakeState struct {
-	transaction engine.Transaction
-	exclusion   *enginepb.Exclusion
+	stateview.Summary
+	fetch     stateview.Fetch
+	isPending bool
 }
 
-func (s *fakeState) FindTransaction(uint64) *engine.Transaction        { return &s.transaction }
-func (s *fakeState) HashExecutionOf(*engine.Transaction) engine.Digest { return engine.Digest{1} }
-func (s *fakeState) GetExclusion() *enginepb.Exclusion                 { return s.exclusion }
-func (s *fakeState) GetTime() int64                                    { return 0 }
+func (s *fakeState) FindFetch(stateview.FetchKey) (stateview.Fetch, bool) {
+	return s.fetch, s.isPending
+}
+func (s *fakeState) GetDeploymentDigest(uint32) []byte { return nil }
+func (s *fakeState) GetFetch() *stateview.Fetch        { return &s.fetch }
+func (s *fakeState) GetRequestHash() uint64            { return s.fetch.HashRequest() }
+func (s *fakeState) IsPending() bool                   { return s.isPending }
 
 // fakePlatform is a loop whose time a test sets, and an executor that answers at once with result.
 type fakePlatform struct {
@@ -76,7 +80,7 @@ type fixture struct {
 	replayers [platform.GroupSize]*Replayer
 	collector *Collector
 	outputs   *OutputGate
-	fetches   *FetchGate[string]
+	fetches   *FetchGate[*fakeState]
 	// entry collects the proposed commands.
 	entry                  enginepb.Entry
 	startedJobs, endedJobs []string
@@ -85,23 +89,23 @@ type fixture struct {
 
 func newFixture(results replayResults) *fixture {
 	f := &fixture{}
-	t := &f.state.transaction
-	t.Phase, t.Ending = enginepb.Phase_PHASE_FINISHED, &enginepb.Ending{Completion: []byte("logged")}
-	t.Pending = []*enginepb.PendingOperation{
-		{Kind: programpb.OperationKind_OPERATION_KIND_FETCH, Endpoint: "quotes", Body: []byte("logged")},
+	f.state.isPending = true
+	f.state.fetch = stateview.Fetch{
+		Transaction: stateview.Transaction{Completion: []byte("logged")}, Endpoint: "quotes", Body: []byte("logged"),
 	}
 	f.collector = NewCollector(CollectorConfig{
-		AttestationTimeout: testTimeout, Loop: fakePlatform{now: &f.now}, State: &f.state,
+		AttestationTimeout: testTimeout, Loop: fakePlatform{now: &f.now}, State: &f.state.Summary,
+		RequestReplays:           func(numbers []uint64) { f.entry.ReplayRequests = append(f.entry.ReplayRequests, numbers...) },
 		Logger:                   slog.New(slog.DiscardHandler),
 		DescribeMember:           func(int) Member { return Member{} },
 		ReserveEntry:             func(int) *enginepb.Entry { return &f.entry },
 		ReserveEntryWithCallback: func(func(bool)) *enginepb.Entry { return &f.entry },
 	})
 	f.outputs = NewOutputGate(true, 8, func() uint64 { return 0 })
-	f.fetches = NewFetchGate(FetchGateConfig[string]{
+	f.fetches = NewFetchGate(FetchGateConfig[*fakeState]{
 		IsEnabled: func() bool { return true }, Collector: f.collector, Outputs: f.outputs, Peers: f,
-		StartJob: func(job string) { f.startedJobs = append(f.startedJobs, job) },
-		EndJob:   func(job string) { f.endedJobs = append(f.endedJobs, job) },
+		StartJob: func(job *fakeState) { f.startedJobs = append(f.startedJobs, job.fetch.Endpoint) },
+		EndJob:   func(job *fakeState) { f.endedJobs = append(f.endedJobs, job.fetch.Endpoint) },
 	})
 	for slot, result := range results {
 		machine := fakePlatform{now: &f.now, result: cmp.Or(result, loggedResult)}
@@ -110,10 +114,10 @@ func newFixture(results replayResults) *fixture {
 				Loop: machine, Executor: machine, IsRemoved: func(uint32) bool { return false },
 				FindExecutable: func(uint32) (string, bool) { return "program", true },
 			}),
-			FindTransaction: f.state.FindTransaction,
-			IsBehindLog:     func() bool { return result == noResult },
-			SendToLeader:    func(frame *peerpb.Frame) { f.deliverToLeader(slot, frame) },
-			ReportMismatch:  func(string, string) { f.alarmedSlots |= 1 << slot },
+			State:          &f.state,
+			IsBehindLog:    func() bool { return result == noResult },
+			SendToLeader:   func(frame *peerpb.Frame) { f.deliverToLeader(slot, frame) },
+			ReportMismatch: func(string, string) { f.alarmedSlots |= 1 << slot },
 		})
 	}
 	return f
@@ -145,10 +149,11 @@ func (f *fixture) advanceTime(duration time.Duration) {
 // finishTransaction applies an entry that ends the program, with followerStateHash on each follower.
 func (f *fixture) finishTransaction(followerStateHash uint64) {
 	f.index++
-	result := &engine.Result{Replays: []*engine.Transaction{&f.state.transaction}}
-	f.collector.HandleApplied(f.index, &enginepb.Entry{}, result, leaderStateHash)
+	replays := []stateview.Transaction{f.state.fetch.Transaction}
+	applied := &stateview.AppliedEntry{Index: f.index, StateHash: leaderStateHash, Replays: replays}
+	f.collector.HandleApplied(&enginepb.Entry{}, applied)
 	for _, replayer := range f.replayers[1:] {
-		replayer.ReplayTransactions(&f.state, f.index, followerStateHash, result.Replays)
+		replayer.ReplayTransactions(f.index, followerStateHash, len(replays), slices.All(replays))
 	}
 	f.advanceTime(2 * testTimeout)
 }
@@ -157,11 +162,10 @@ func (f *fixture) finishTransaction(followerStateHash uint64) {
 func (f *fixture) issueFetch() {
 	f.index++
 	f.outputs.HandleApplied(f.index, leaderStateHash, true)
-	t, attesters := &f.state.transaction, f.fetches.SelectAttester()
-	issued := engine.Fetch{Transaction: t, Operation: t.Pending[0]}
+	attesters := f.fetches.SelectAttester()
 	f.fetches.BeginEntry(f.index)
-	f.fetches.HoldNewFetch(Fetch{Endpoint: "quotes", RequestHash: issued.HashRequest()}, "job", attesters)
-	f.replayers[slotSet(attesters).getFirstSlot()].ReplayIssuedFetches(f.index, []engine.Fetch{issued})
+	f.fetches.HoldNewFetch(&f.state, attesters)
+	f.replayers[slotSet(attesters).getFirstSlot()].ReplayFetches(f.index, []stateview.FetchKey{{}})
 }
 
 func TestDecisionNeedsAMajorityAndNoMismatch(t *testing.T) {
@@ -205,10 +209,10 @@ func TestRepeatedSoleMismatchExcludesTheReplica(t *testing.T) {
 		}
 		f.finishTransaction(leaderStateHash)
 	}
-	f.state.exclusion = f.entry.Exclusion
+	f.state.Exclusion = f.entry.Exclusion
 	f.finishTransaction(leaderStateHash)
 	if decision := f.entry.Decisions[maxSoleMismatches]; decision.Mismatch != "" || decision.Attesters != 0b01111 {
-		t.Errorf("the decision is %v under the exclusion %v, expected four attesters", decision, f.state.exclusion)
+		t.Errorf("the decision is %v under the exclusion %v, expected four attesters", decision, f.state.Exclusion)
 	}
 }
 
@@ -269,9 +273,9 @@ func TestOutputWaitsForTheSameStateHash(t *testing.T) {
 	expectResults(true, false)
 }
 
-func TestReplayRequestForAnotherKindOfOperationRunsNoProgram(t *testing.T) {
+func TestReplayRequestWithoutPendingFetchRunsNoProgram(t *testing.T) {
 	f := newFixture(replayResults{})
-	f.state.transaction.Pending[0].Kind = programpb.OperationKind_OPERATION_KIND_LOCK
+	f.state.isPending = false
 	f.replayers[1].ReplayRequestedFetches(1, []*peerpb.FetchReference{{}})
 	if taskCount, _ := f.replayers[1].config.Tasks.GetBacklog(); taskCount != 0 {
 		t.Errorf("the replayer has queued %d tasks, expected 0", taskCount)

@@ -177,5 +177,5 @@ func (s *attesterSet) listSkipped(exclusion *enginepb.Exclusion) (list []Skipped
 
 // ListSkippedReplicas returns the replicas whose attestations a decision does not wait for.
 func (c *Collector) ListSkippedReplicas() []SkippedReplica {
-	return c.attesters.listSkipped(c.config.State.GetExclusion())
+	return c.attesters.listSkipped(c.config.State.Exclusion)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -27,14 +28,6 @@ const (
 	maxBufferedAttestations = 1024
 )
 
-// State is the applied state of a group. *engine.State implements it.
-type State interface {
-	FindTransaction(number uint64) *engine.Transaction
-	HashExecutionOf(*engine.Transaction) engine.Digest
-	GetExclusion() *enginepb.Exclusion
-	GetTime() int64
-}
-
 // CollectorConfig holds the dependencies of a Collector.
 type CollectorConfig struct {
 	Self platform.NodeID
@@ -42,7 +35,10 @@ type CollectorConfig struct {
 	AttestationTimeout time.Duration
 	Loop               platform.Loop
 	Logger             *slog.Logger
-	State              State
+	// State is kept current by the caller.
+	State *stateview.Summary
+	// RequestReplays makes every replica attest those of the transactions again that still need a decision.
+	RequestReplays func(transactions []uint64)
 	// DescribeMember returns the health and the distance of the replica in slot.
 	DescribeMember func(slot int) Member
 	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
@@ -78,7 +74,7 @@ type bufferedAttestation struct {
 	attestation *peerpb.Attestation
 }
 
-// NewCollector returns a Collector without rounds. The caller calls RequestReplay for each inherited transaction.
+// NewCollector returns a Collector without rounds.
 func NewCollector(config CollectorConfig) *Collector {
 	return &Collector{
 		config:    config,
@@ -96,31 +92,25 @@ func (c *Collector) SetAttestationTimeout(timeout time.Duration) {
 // GetUndecidedCount returns the number of transactions that wait for attestations, except in retried rounds.
 func (c *Collector) GetUndecidedCount() int { return c.undecidedCount }
 
-// RequestReplay makes every replica attest a transaction again, if it still needs a decision.
-func (c *Collector) RequestReplay(number uint64) {
-	if t := c.config.State.FindTransaction(number); t != nil && t.NeedsDecision() {
-		entry := c.config.ReserveEntry(len(t.Record))
-		entry.ReplayRequests = append(entry.ReplayRequests, number)
-	}
-}
-
 // HasExecuted reports whether the leader's own steps produced all the completions that entry asks to
 // replay. Those executions are then its attestation; otherwise it replays like a follower.
 func HasExecuted(entry *enginepb.Entry) bool { return len(entry.ReplayRequests) == 0 }
 
 // HandleApplied must be called for each applied entry. It opens a round for the transactions that the entry asks to
-// replay. stateHash is engine.State.GetAttestedHash.
-func (c *Collector) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
+// replay.
+func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.AppliedEntry) {
+	index, stateHash := applied.Index, applied.StateHash
 	c.appliedIndex = index
-	if len(result.Replays) > 0 {
+	if count := len(applied.Replays); count > 0 {
 		r := &attestationRound{
-			index: index, stateHash: stateHash, startTime: c.config.Loop.Now(), undecidedCount: len(result.Replays),
+			index: index, stateHash: stateHash, startTime: c.config.Loop.Now(), undecidedCount: count,
+			candidates: make([]candidate, count),
 		}
-		r.candidates = make([]candidate, len(result.Replays))
-		own := &peerpb.Attestation{Index: index, StateHash: stateHash}
-		own.Hashes = make([]byte, 0, len(result.Replays)*sha256.Size)
-		for i, t := range result.Replays {
-			hash := engine.HashTransaction(c.config.State.HashExecutionOf(t), t.Ending.Completion)
+		own := &peerpb.Attestation{Index: index, StateHash: stateHash, Hashes: make([]byte, 0, count*sha256.Size)}
+		for i := range applied.Replays {
+			t := &applied.Replays[i]
+			executionHash := t.HashExecution(c.config.State.GetDeployment(t.Deployment).Digest)
+			hash := engine.HashTransaction(executionHash, t.Completion)
 			r.candidates[i] = candidate{
 				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
 			}
@@ -276,11 +266,7 @@ func (c *Collector) HandleTick(now time.Duration) {
 		c.undecidedCount -= r.undecidedCount
 		r.isRetried = true
 		c.retriedRounds.Push(r)
-		for _, candidate := range r.candidates {
-			if !candidate.isDecided {
-				c.RequestReplay(candidate.transaction)
-			}
-		}
+		c.config.RequestReplays(r.listUndecided())
 	}
 	for c.retriedRounds.Len() > 0 && now-c.retriedRounds.Peek().startTime >= maxAge {
 		delete(c.rounds, c.retriedRounds.Pop().index)

@@ -1,7 +1,7 @@
 // Package attestation keeps the result of one replica from taking effect before other replicas have reproduced it.
 // Raft makes the replicas agree on the log, but only the leader executes the steps in it and acts on the applied
 // state. A nondeterministic program or a faulty machine could otherwise decide an outcome alone. Faults are assumed to
-// be independent, and no replica lies. All types are confined to the loop of their replica.
+// be independent, and no replica lies. Each value is confined to one stage of its replica.
 //
 //	What waits       For                           On the leader   On each replica
 //	an outcome       a majority, and no mismatch   Collector       Replayer

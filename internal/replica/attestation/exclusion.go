@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 type exclusionPolicy struct {
 	loop         platform.Loop
 	logger       *slog.Logger
-	state        State
+	state        *stateview.Summary
 	reserveEntry func(done func(isApplied bool)) *enginepb.Entry
 
 	soleMismatches map[uint32]*soleMismatchCount
@@ -43,7 +44,8 @@ type soleMismatchCount struct {
 }
 
 func newExclusionPolicy(
-	loop platform.Loop, logger *slog.Logger, state State, reserveEntry func(done func(isApplied bool)) *enginepb.Entry,
+	loop platform.Loop, logger *slog.Logger, state *stateview.Summary,
+	reserveEntry func(done func(isApplied bool)) *enginepb.Entry,
 ) *exclusionPolicy {
 	return &exclusionPolicy{
 		loop: loop, logger: logger, state: state, reserveEntry: reserveEntry,
@@ -52,7 +54,7 @@ func newExclusionPolicy(
 }
 
 func (e *exclusionPolicy) getExcluded(deployment uint32) slotSet {
-	if exclusion := e.state.GetExclusion(); slices.Contains(exclusion.GetDeployments(), deployment) {
+	if exclusion := e.state.Exclusion; slices.Contains(exclusion.GetDeployments(), deployment) {
 		return 1 << exclusion.Slot
 	}
 	return 0
@@ -126,16 +128,16 @@ func (e *exclusionPolicy) recordAgreements(r *attestationRound) {
 
 func (e *exclusionPolicy) excludeReplica(slot int, deployment uint32) {
 	next := &enginepb.Exclusion{Slot: uint32(slot), Deployments: []uint32{deployment}}
-	if present := e.state.GetExclusion(); present != nil && present.Slot == next.Slot {
+	if present := e.state.Exclusion; present != nil && present.Slot == next.Slot {
 		next.Deployments = append(next.Deployments, present.Deployments...)
-	} else if present != nil && e.state.GetTime()-present.Time < minExclusionTime.Microseconds() {
+	} else if present != nil && e.state.Time-present.Time < minExclusionTime.Microseconds() {
 		return
 	}
 	e.proposeExclusion(next)
 }
 
 func (e *exclusionPolicy) handleTick(now time.Duration) {
-	if e.state.GetExclusion() != nil && now-e.lastMismatchTime >= exclusionTimeout {
+	if e.state.Exclusion != nil && now-e.lastMismatchTime >= exclusionTimeout {
 		e.proposeExclusion(&enginepb.Exclusion{})
 	}
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -36,18 +38,18 @@ type Peers interface {
 	Send(to platform.NodeID, part *peerpb.Frame)
 }
 
-// Fetch identifies the request of a pending fetch operation.
-type Fetch struct {
-	Transaction uint64
-	Operation   uint32
-	Endpoint    string
-	// RequestHash is engine.Fetch.HashRequest.
-	RequestHash uint64
+// FetchJob is the caller's data for a fetch.
+type FetchJob interface {
+	GetFetch() *stateview.Fetch
+	// GetRequestHash returns stateview.Fetch.HashRequest.
+	GetRequestHash() uint64
+	// IsPending returns false once an applied entry has ended the operation.
+	IsPending() bool
 }
 
-// FetchGateConfig holds the dependencies of a FetchGate. Job is the caller's own data for a fetch. Each job that the
-// gate holds is passed to exactly one of StartJob and EndJob, unless the term ends first.
-type FetchGateConfig[Job any] struct {
+// FetchGateConfig holds the dependencies of a FetchGate. Each job that the gate holds is passed to exactly one of
+// StartJob and EndJob, unless the term ends first.
+type FetchGateConfig[Job FetchJob] struct {
 	// IsEnabled returns false under a format version whose followers do not attest fetches.
 	IsEnabled func() bool
 	// Collector shares its dependencies and its exclusion policy with the gate.
@@ -64,7 +66,7 @@ type FetchGateConfig[Job any] struct {
 // endpoint. The leader's own step counts as one, and each entry selects a follower for the other. If that follower is
 // silent, a second one is asked: a hedge. If the fetch still lacks a match, every replica is asked until it is
 // attested, is refuted or has ended.
-type FetchGate[Job any] struct {
+type FetchGate[Job FetchJob] struct {
 	config           *CollectorConfig
 	exclusion        *exclusionPolicy
 	attesters        *attesterSet
@@ -73,34 +75,25 @@ type FetchGate[Job any] struct {
 	startJob, endJob func(Job)
 	isEnabled        func() bool
 
-	held map[fetchKey]heldFetch[Job]
+	held    map[stateview.FetchKey]*heldFetch[Job]
+	newHeld allocator.Values[heldFetch[Job]]
 	// Each held fetch has a timer in one of these, before and after its first replay request.
-	firstTimers, repeatTimers fifo.Queue[fetchTimer]
+	firstTimers, repeatTimers fifo.Queue[fetchTimer[Job]]
 	bufferedAttestations      []bufferedFetchAttestation
 	appliedIndex              uint64
-	lastTickTime              time.Duration
+	appliedTime, lastTickTime time.Duration
 	// hedgeTimers has a further timer for each new fetch. attestationTimes holds when each replica last attested any.
-	hedgeTimers      fifo.Queue[fetchTimer]
+	hedgeTimers      fifo.Queue[fetchTimer[Job]]
 	attestationTimes [platform.GroupSize]time.Duration
 	// attesterRoundTrip belongs to the follower that was selected last.
 	attesterRoundTrip time.Duration
 	penaltyEndTimes   [platform.GroupSize]time.Duration
 }
 
-type fetchKey struct {
-	transaction uint64
-	operation   uint32
-}
-
-func (k fetchKey) newReference() *peerpb.FetchReference {
-	return &peerpb.FetchReference{Transaction: k.transaction, Operation: k.operation}
-}
-
-// heldFetch should stay within 128 bytes, because a Go map allocates each larger value.
-type heldFetch[Job any] struct {
-	job         Job
-	endpoint    string
-	requestHash uint64
+type heldFetch[Job FetchJob] struct {
+	job Job
+	// isHeld is cleared, with all other fields, when the job is released. Its timers are not removed.
+	isHeld bool
 	// index is the entry that issued the fetch, or zero if it is inherited.
 	index                           uint64
 	selected, matching, mismatching slotSet
@@ -111,8 +104,13 @@ type heldFetch[Job any] struct {
 	lastMismatchTime   time.Duration
 }
 
-type fetchTimer struct {
-	key     fetchKey
+func (h *heldFetch[Job]) newReference() *peerpb.FetchReference {
+	key := h.job.GetFetch().GetKey()
+	return &peerpb.FetchReference{Transaction: key.Transaction, Operation: key.Operation}
+}
+
+type fetchTimer[Job FetchJob] struct {
+	held    *heldFetch[Job]
 	dueTime time.Duration
 }
 
@@ -122,11 +120,11 @@ type bufferedFetchAttestation struct {
 }
 
 // NewFetchGate returns the gate for one term of a leader.
-func NewFetchGate[Job any](config FetchGateConfig[Job]) *FetchGate[Job] {
+func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 	return &FetchGate[Job]{
 		config: &config.Collector.config, exclusion: config.Collector.exclusion, outputs: config.Outputs,
 		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob, isEnabled: config.IsEnabled,
-		attesters: &config.Collector.attesters, held: map[fetchKey]heldFetch[Job]{},
+		attesters: &config.Collector.attesters, held: map[stateview.FetchKey]*heldFetch[Job]{},
 	}
 }
 
@@ -153,31 +151,38 @@ func (g *FetchGate[Job]) SelectAttester() (selected uint32) {
 }
 
 // BeginEntry must be called for each applied entry, before HoldNewFetch is called for its fetches.
-func (g *FetchGate[Job]) BeginEntry(index uint64) { g.appliedIndex = index }
+func (g *FetchGate[Job]) BeginEntry(index uint64) {
+	g.appliedIndex, g.appliedTime = index, g.config.Loop.Now()
+}
 
 // HoldNewFetch holds a fetch that a step of this leader has issued. attesters is Entry.FetchAttesters.
-func (g *FetchGate[Job]) HoldNewFetch(fetch Fetch, job Job, attesters uint32) {
-	expectedTime := g.config.Loop.Now() + allowedRoundTrips*g.attesterRoundTrip
-	g.hedgeTimers.Push(fetchTimer{fetchKey{fetch.Transaction, fetch.Operation}, expectedTime + hedgeDelay})
-	g.holdFetch(fetch, heldFetch[Job]{
-		job: job, index: g.appliedIndex, selected: slotSet(attesters), matching: 1 << g.config.Self.Slot,
-	}, expectedTime+fetchAttesterTimeout)
+func (g *FetchGate[Job]) HoldNewFetch(job Job, attesters uint32) {
+	expectedTime := g.appliedTime + allowedRoundTrips*g.attesterRoundTrip
+	held := g.holdFetch(job, expectedTime+fetchAttesterTimeout)
+	held.index, held.selected, held.matching = g.appliedIndex, slotSet(attesters), 1<<g.config.Self.Slot
+	g.hedgeTimers.Push(fetchTimer[Job]{held, expectedTime + hedgeDelay})
 }
 
 // HoldInheritedFetch holds a fetch whose executor is unknown. Of two replicas that replay it, one is another replica.
-func (g *FetchGate[Job]) HoldInheritedFetch(fetch Fetch, job Job) {
-	g.holdFetch(fetch, heldFetch[Job]{job: job}, 0)
+func (g *FetchGate[Job]) HoldInheritedFetch(job Job) { g.holdFetch(job, 0) }
+
+func (g *FetchGate[Job]) holdFetch(job Job, dueTime time.Duration) *heldFetch[Job] {
+	held := g.newHeld.New()
+	if !g.isEnabled() {
+		g.startJob(job)
+		return held
+	}
+	held.job, held.isHeld = job, true
+	g.held[job.GetFetch().GetKey()] = held
+	g.firstTimers.Push(fetchTimer[Job]{held, dueTime})
+	return held
 }
 
-func (g *FetchGate[Job]) holdFetch(fetch Fetch, held heldFetch[Job], dueTime time.Duration) {
-	if !g.isEnabled() {
-		g.startJob(held.job)
-		return
-	}
-	key := fetchKey{fetch.Transaction, fetch.Operation}
-	held.endpoint, held.requestHash = fetch.Endpoint, fetch.RequestHash
-	g.held[key] = held
-	g.firstTimers.Push(fetchTimer{key, dueTime})
+func (g *FetchGate[Job]) releaseFetch(held *heldFetch[Job]) Job {
+	job := held.job
+	delete(g.held, job.GetFetch().GetKey())
+	*held = heldFetch[Job]{}
+	return job
 }
 
 // ReviewBufferedAttestations counts the attestations that arrived before their entry was applied. It follows the
@@ -201,29 +206,27 @@ func (g *FetchGate[Job]) ReceiveAttestation(slot int, attestation *peerpb.FetchA
 		g.bufferedAttestations = append(g.bufferedAttestations, bufferedFetchAttestation{slot, attestation})
 	}
 	for i, transaction := range attestation.Transactions {
-		g.recordReplay(slot, fetchKey{transaction, attestation.Operations[i]}, attestation.RequestHashes[i])
+		key := stateview.FetchKey{Transaction: transaction, Operation: attestation.Operations[i]}
+		g.recordReplay(slot, key, attestation.RequestHashes[i])
 	}
 }
 
 // recordReplay counts only a replica's first answer, so that a nondeterministic program gets no further tries.
-func (g *FetchGate[Job]) recordReplay(slot int, key fetchKey, hash uint64) {
-	held, exists := g.held[key]
-	if !exists || (held.matching | held.mismatching).containsSlot(slot) {
+func (g *FetchGate[Job]) recordReplay(slot int, key stateview.FetchKey, hash uint64) {
+	held := g.held[key]
+	if held == nil || (held.matching | held.mismatching).containsSlot(slot) {
 		return
 	}
-	if hash == held.requestHash {
+	if hash == held.job.GetRequestHash() {
 		held.matching |= 1 << slot
 	} else {
 		held.hasMixedMismatches = held.hasMixedMismatches || (held.mismatching != 0 && hash != held.mismatchHash)
 		held.mismatching |= 1 << slot
 		held.mismatchHash, held.lastMismatchTime = hash, g.config.Loop.Now()
 	}
-	if held.matching.getCount() < fetchQuorum {
-		g.held[key] = held
-		return
+	if held.matching.getCount() >= fetchQuorum {
+		g.startJob(g.releaseFetch(held))
 	}
-	delete(g.held, key)
-	g.startJob(held.job)
 }
 
 // HandleTick requests replays for the overdue fetches, and ends the refuted ones.
@@ -239,7 +242,7 @@ func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
 	var references []*peerpb.FetchReference
 	for ; g.hedgeTimers.Len() > 0 && g.hedgeTimers.Peek().dueTime <= now; g.hedgeTimers.Pop() {
 		timer := g.hedgeTimers.Peek()
-		held := g.held[timer.key]
+		held := timer.held
 		unanswered := held.selected &^ held.mismatching
 		if unanswered == 0 || now-timer.dueTime > fetchAttesterTimeout {
 			continue
@@ -249,7 +252,7 @@ func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
 			break
 		}
 		g.penaltyEndTimes[slot] = max(g.penaltyEndTimes[slot], now+hedgePenalty)
-		references = append(references, timer.key.newReference())
+		references = append(references, held.newReference())
 	}
 	if len(references) == 0 {
 		return
@@ -262,32 +265,29 @@ func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
 
 // fireTimers checks timers as of the previous tick: after a stall of this process, the attestations that arrived
 // meanwhile have then been read.
-func (g *FetchGate[Job]) fireTimers(timers *fifo.Queue[fetchTimer], now time.Duration) {
+func (g *FetchGate[Job]) fireTimers(timers *fifo.Queue[fetchTimer[Job]], now time.Duration) {
 	budget := maxFetchReplayRequests
 	for budget > 0 && timers.Len() > 0 && timers.Peek().dueTime <= g.lastTickTime {
-		key := timers.Pop().key
-		held, exists := g.held[key]
-		if !exists {
+		held := timers.Pop().held
+		if !held.isHeld {
 			continue
 		}
 		budget--
-		switch t := g.config.State.FindTransaction(key.transaction); {
-		case t == nil || t.FindPending(key.operation) == nil:
-			delete(g.held, key)
-			g.startJob(held.job) // The scheduler ends a job whose operation has ended.
+		switch {
+		case !held.job.IsPending():
+			g.startJob(g.releaseFetch(held)) // The scheduler ends a job whose operation has ended.
 		case g.isRefuted(held):
-			delete(g.held, key)
-			g.endJob(held.job)
-			g.abortTransaction(key, held)
+			g.abortTransaction(*held)
+			g.endJob(g.releaseFetch(held))
 		default:
-			g.requestReplays(key, held, now)
-			g.repeatTimers.Push(fetchTimer{key, now + fetchReplayInterval})
+			g.requestReplays(held, now)
+			g.repeatTimers.Push(fetchTimer[Job]{held, now + fetchReplayInterval})
 		}
 	}
 }
 
 // isRefuted waits for the remaining healthy replicas, since one may yet match, and an exclusion needs a majority.
-func (g *FetchGate[Job]) isRefuted(held heldFetch[Job]) bool {
+func (g *FetchGate[Job]) isRefuted(held *heldFetch[Job]) bool {
 	if held.mismatching.getCount() < fetchQuorum {
 		return false
 	}
@@ -299,8 +299,8 @@ func (g *FetchGate[Job]) isRefuted(held heldFetch[Job]) bool {
 	return true
 }
 
-func (g *FetchGate[Job]) requestReplays(key fetchKey, held heldFetch[Job], now time.Duration) {
-	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{key.newReference()}}
+func (g *FetchGate[Job]) requestReplays(held *heldFetch[Job], now time.Duration) {
+	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{held.newReference()}}
 	for slot := range platform.GroupSize {
 		if held.selected.containsSlot(slot) {
 			g.penaltyEndTimes[slot] = now + attesterPenalty
@@ -313,18 +313,16 @@ func (g *FetchGate[Job]) requestReplays(key fetchKey, held heldFetch[Job], now t
 
 // abortTransaction waits for a peer to confirm the state, because the hash that the replays were compared with may
 // come from a damaged copy of the request.
-func (g *FetchGate[Job]) abortTransaction(key fetchKey, held heldFetch[Job]) {
+func (g *FetchGate[Job]) abortTransaction(held heldFetch[Job]) {
 	g.outputs.RunIfConfirmed(func() {
-		t := g.config.State.FindTransaction(key.transaction)
-		if t == nil {
-			return
-		}
+		fetch := held.job.GetFetch()
+		t := &fetch.Transaction
 		mismatch := formatMismatch(g.config.Self.Group, held.matching, held.mismatching, func(int) string {
 			return fmt.Sprintf("the program does not issue the logged request to endpoint %q as operation %d",
-				held.endpoint, key.operation)
+				fetch.Endpoint, fetch.Operation)
 		})
 		entry := g.config.ReserveEntry(len(mismatch))
-		decision := &enginepb.Decision{Transaction: key.transaction, Mismatch: mismatch, FetchOperation: &key.operation}
+		decision := &enginepb.Decision{Transaction: t.Number, Mismatch: mismatch, FetchOperation: new(fetch.Operation)}
 		entry.Decisions = append(entry.Decisions, decision)
 		isMajorityUnanimous := held.mismatching.getCount() >= platform.Majority && !held.hasMixedMismatches
 		if held.matching.getCount() == 1 && isMajorityUnanimous {

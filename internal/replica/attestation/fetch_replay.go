@@ -10,12 +10,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
-
-type fetchReplayKey struct {
-	transaction    uint64
-	firstOperation uint32
-}
 
 // fetchBatch is the replay of the fetches of one entry or one frame.
 type fetchBatch struct {
@@ -26,7 +22,8 @@ type fetchBatch struct {
 
 // fetchReplay is the part of a batch that concerns one transaction.
 type fetchReplay struct {
-	fetchReplayKey
+	// first is the fetch with the lowest operation.
+	first stateview.FetchKey
 	batch *fetchBatch
 	// operations holds the fetches without a result, in ascending order.
 	operations []uint32
@@ -34,65 +31,71 @@ type fetchReplay struct {
 	prefixLengths []int
 }
 
-func (b *fetchBatch) addFetch(transaction uint64, operation uint32) {
-	last := len(b.replays) - 1
-	if last < 0 || b.replays[last].transaction != transaction || operation <= b.replays[last].getLastOperation() {
-		b.replays = append(b.replays, fetchReplay{fetchReplayKey: fetchReplayKey{transaction, operation}, batch: b})
-		last++
+func newFetchBatch(index uint64, keys []stateview.FetchKey) *fetchBatch {
+	count := len(keys)
+	b := &fetchBatch{replays: make([]fetchReplay, 0, count), attestation: peerpb.FetchAttestation{
+		Index: index, Transactions: make([]uint64, 0, count), Operations: make([]uint32, 0, count),
+		RequestHashes: make([]uint64, 0, count),
+	}}
+	operations, start := make([]uint32, count), 0
+	for i, key := range keys {
+		if i == 0 || key.Transaction != keys[i-1].Transaction || key.Operation <= keys[i-1].Operation {
+			b.replays, start = append(b.replays, fetchReplay{first: key, batch: b}), i
+		}
+		operations[i] = key.Operation
+		b.replays[len(b.replays)-1].operations = operations[start : i+1]
 	}
-	b.replays[last].operations = append(b.replays[last].operations, operation)
-}
-
-func (r *fetchReplay) getLastOperation() uint32 { return r.operations[len(r.operations)-1] }
-
-// ReplayIssuedFetches attests the requests of the fetches that the entry at index has issued.
-func (p *Replayer) ReplayIssuedFetches(index uint64, fetches []engine.Fetch) {
-	if p.isBehind() {
-		return
-	}
-	batch := &fetchBatch{replays: make([]fetchReplay, 0, len(fetches))}
-	for _, fetch := range fetches {
-		batch.addFetch(fetch.Transaction.Number, fetch.Operation.Id)
-	}
-	p.startBatch(index, batch)
+	return b
 }
 
 // ReplayRequestedFetches attests the requests that the leader asks for. index is that of the last applied entry.
 func (p *Replayer) ReplayRequestedFetches(index uint64, references []*peerpb.FetchReference) {
+	keys := make([]stateview.FetchKey, len(references))
+	for i, reference := range references {
+		keys[i] = stateview.FetchKey{Transaction: reference.Transaction, Operation: reference.Operation}
+	}
+	p.ReplayFetches(index, keys)
+}
+
+// ReplayFetches attests the requests of the fetches with the given keys. index is that of the last applied entry.
+func (p *Replayer) ReplayFetches(index uint64, keys []stateview.FetchKey) {
 	if p.isBehind() {
 		return
 	}
-	batch := &fetchBatch{}
-	for _, reference := range references {
-		batch.addFetch(reference.Transaction, reference.Operation)
-	}
-	p.startBatch(index, batch)
-}
-
-func (p *Replayer) startBatch(index uint64, batch *fetchBatch) {
-	batch.replays = slices.DeleteFunc(batch.replays, func(r fetchReplay) bool {
-		return p.runningFetches[r.fetchReplayKey]
-	})
-	batch.attestation.Index, batch.unfinishedCount = index, len(batch.replays)
+	batch := newFetchBatch(index, keys)
+	batch.replays = slices.DeleteFunc(batch.replays, func(r fetchReplay) bool { return p.runningFetches[r.first] })
+	batch.unfinishedCount = len(batch.replays)
 	for i := range batch.replays {
 		replay := &batch.replays[i]
-		p.runningFetches[replay.fetchReplayKey] = true
-		p.continueReplay(replay, p.config.FindTransaction(replay.transaction))
+		p.runningFetches[replay.first] = true
+		p.continueReplay(replay)
 	}
 }
 
-// continueReplay runs the next task, or finishes the replay. It abstains on a fetch that is not pending in t, which
-// may be nil: the fetch has ended, this replica has not yet applied it, or a damaged leader has named another
+func (p *Replayer) findFetch(replay *fetchReplay, operation uint32) (view stateview.Fetch, isPending bool) {
+	return p.config.State.FindFetch(stateview.FetchKey{Transaction: replay.first.Transaction, Operation: operation})
+}
+
+// findTransaction returns the transaction of replay if any of its operations remains. The replica abstains on a fetch
+// that is not pending: it has ended, this replica has not yet applied it, or a damaged leader has named another
 // operation.
-func (p *Replayer) continueReplay(replay *fetchReplay, t *engine.Transaction) {
-	replay.operations = slices.DeleteFunc(replay.operations, func(id uint32) bool {
-		return t == nil || t.FindPending(id) == nil || !engine.IsFetch(t.FindPending(id))
-	})
-	if len(replay.operations) == 0 {
+func (p *Replayer) findTransaction(replay *fetchReplay) (t stateview.Transaction, hasOperations bool) {
+	for ; len(replay.operations) > 0; replay.operations = replay.operations[1:] {
+		if fetch, isPending := p.findFetch(replay, replay.operations[0]); isPending {
+			return fetch.Transaction, true
+		}
+	}
+	return t, false
+}
+
+// continueReplay runs the next task, or finishes the replay.
+func (p *Replayer) continueReplay(replay *fetchReplay) {
+	t, hasOperations := p.findTransaction(replay)
+	if !hasOperations {
 		p.finishReplay(replay)
 		return
 	}
-	task := t.NewTask(t.Record)
+	task := t.NewTask()
 	task.KnownOperationCount, task.KnownCancellationCount = replay.operations[0], 0
 	if lengths := replay.prefixLengths; len(lengths) > 0 {
 		task.Record = t.Record[:lengths[len(lengths)/2]]
@@ -104,20 +107,20 @@ func (p *Replayer) continueReplay(replay *fetchReplay, t *engine.Transaction) {
 }
 
 func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *programpb.TaskResult) {
-	t := p.config.FindTransaction(replay.transaction)
-	if t == nil || slices.Contains(abstentionCodes, result.FailureCode) {
+	t, hasOperations := p.findTransaction(replay)
+	if !hasOperations || slices.Contains(abstentionCodes, result.FailureCode) {
 		p.finishReplay(replay)
 		return
 	}
 	var step programpb.Step
 	err := step.UnmarshalVTUnsafe(result.Step)
 	if err != nil {
-		step.Reset()
+		step = programpb.Step{}
 	}
 	previousCount := len(replay.operations)
 	for _, issued := range step.Operations {
 		if len(replay.operations) > 0 && issued.Id == replay.operations[0] {
-			p.attestNextFetch(replay, t, issued)
+			p.attestNextFetch(replay, issued)
 		}
 	}
 	if len(replay.operations) < previousCount {
@@ -125,10 +128,10 @@ func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *p
 	} else {
 		replay.narrowSearch(t.Record[:recordLength], &step)
 		for len(replay.prefixLengths) == 0 && len(replay.operations) > 0 {
-			p.attestNextFetch(replay, t, nil)
+			p.attestNextFetch(replay, nil)
 		}
 	}
-	p.continueReplay(replay, t)
+	p.continueReplay(replay)
 }
 
 // narrowSearch follows a step on record that lacks the fetch. The record may have grown since the fetch was issued,
@@ -158,24 +161,28 @@ func listChoiceOffsets(record []byte) (offsets []int) {
 }
 
 // attestNextFetch reports issued, which may be nil, for the first of the replay's operations.
-func (p *Replayer) attestNextFetch(replay *fetchReplay, t *engine.Transaction, issued *programpb.Operation) {
+func (p *Replayer) attestNextFetch(replay *fetchReplay, issued *programpb.Operation) {
 	id, hash := replay.operations[0], uint64(0)
 	replay.operations = replay.operations[1:]
+	logged, isPending := p.findFetch(replay, id)
+	if !isPending {
+		return
+	}
 	if issued.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH {
-		hash = t.HashRequest(id, issued.Endpoint, issued.Body)
+		hash = engine.HashRequest(logged.Transaction.ID, id, issued.Endpoint, issued.Body)
 	}
 	attestation := &replay.batch.attestation
-	attestation.Transactions = append(attestation.Transactions, t.Number)
+	attestation.Transactions = append(attestation.Transactions, logged.Transaction.Number)
 	attestation.Operations = append(attestation.Operations, id)
 	attestation.RequestHashes = append(attestation.RequestHashes, hash)
-	logged := t.FindPending(id)
-	if logged != nil && (logged.Endpoint != issued.GetEndpoint() || !bytes.Equal(logged.Body, issued.GetBody())) {
-		p.config.ReportMismatch(t.Id, fmt.Sprintf("the program does not issue the logged request as operation %d", id))
+	if logged.Endpoint != issued.GetEndpoint() || !bytes.Equal(logged.Body, issued.GetBody()) {
+		p.config.ReportMismatch(logged.Transaction.ID,
+			fmt.Sprintf("the program does not issue the logged request as operation %d", id))
 	}
 }
 
 func (p *Replayer) finishReplay(replay *fetchReplay) {
-	delete(p.runningFetches, replay.fetchReplayKey)
+	delete(p.runningFetches, replay.first)
 	batch := replay.batch
 	batch.unfinishedCount--
 	if batch.unfinishedCount == 0 && len(batch.attestation.Transactions) > 0 {

@@ -64,6 +64,12 @@ func (g *OutputGate) AwaitConfirmation(done func(isConfirmed bool)) {
 	}
 }
 
+// IsConfirmed reports whether a peer has confirmed the state after the entry at index, or a later one. The index zero
+// stands for the inherited state.
+func (g *OutputGate) IsConfirmed(index uint64) bool {
+	return !g.isEnabled || g.confirmedIndex >= max(index, 1)
+}
+
 // RunIfConfirmed is AwaitConfirmation for an output that the next leader produces again.
 func (g *OutputGate) RunIfConfirmed(done func()) {
 	g.AwaitConfirmation(func(isConfirmed bool) {

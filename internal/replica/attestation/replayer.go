@@ -3,15 +3,17 @@ package attestation
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -29,12 +31,17 @@ var abstentionCodes = []string{
 	abortcode.CPULimit, abortcode.MemoryLimit, taskqueue.CodeDeploymentRemoved, taskqueue.CodeMachineFault,
 }
 
+// State is the applied state of a replica, as a stateview.Reader presents it.
+type State interface {
+	FindFetch(stateview.FetchKey) (view stateview.Fetch, isPending bool)
+	GetDeploymentDigest(number uint32) []byte
+}
+
 // ReplayerConfig holds the dependencies of a Replayer.
 type ReplayerConfig struct {
 	// Tasks runs the replays. The caller flushes it.
 	Tasks *taskqueue.Queue
-	// FindTransaction returns an open transaction of the applied state, or nil.
-	FindTransaction func(number uint64) *engine.Transaction
+	State State
 	// IsBehindLog reports whether more than MaxEntryLag committed entries are not yet applied.
 	IsBehindLog func() bool
 	// SendToLeader sends a frame to the leader of this group, which may be this node.
@@ -48,18 +55,27 @@ type ReplayerConfig struct {
 type Replayer struct {
 	config ReplayerConfig
 	// runningFetches keeps the leader's repeated requests from multiplying a slow replay.
-	runningFetches map[fetchReplayKey]bool
+	runningFetches map[stateview.FetchKey]bool
+	ids            allocator.Bytes
 }
 
 // entryReplay is the replay of the transactions that finished in one entry.
 type entryReplay struct {
 	attestation     peerpb.Attestation
+	transactions    []replayedTransaction
 	unfinishedCount int
+}
+
+// replayedTransaction holds what the result of a replay is compared with, since the state has moved on by then.
+type replayedTransaction struct {
+	id             []byte
+	executionHash  engine.Digest
+	completionHash uint64
 }
 
 // NewReplayer returns an idle Replayer.
 func NewReplayer(config ReplayerConfig) *Replayer {
-	return &Replayer{config: config, runningFetches: map[fetchReplayKey]bool{}}
+	return &Replayer{config: config, runningFetches: map[stateview.FetchKey]bool{}}
 }
 
 func (p *Replayer) isBehind() bool {
@@ -67,35 +83,43 @@ func (p *Replayer) isBehind() bool {
 	return p.config.IsBehindLog() || taskCount >= maxReplayTasks || byteCount >= maxReplayBytes
 }
 
-// ReplayTransactions attests the transactions that the entry at index asks to replay. state is the state after that
-// entry, and stateHash its attested hash.
-func (p *Replayer) ReplayTransactions(state State, index, stateHash uint64, transactions []*engine.Transaction) {
+// ReplayTransactions attests the count transactions that the last applied entry, at index, asks to replay. stateHash is
+// the attested hash of the state.
+func (p *Replayer) ReplayTransactions(
+	index, stateHash uint64, count int, transactions iter.Seq2[int, stateview.Transaction],
+) {
 	if p.isBehind() {
 		return
 	}
-	replay := &entryReplay{unfinishedCount: len(transactions)}
+	replay := &entryReplay{transactions: make([]replayedTransaction, count), unfinishedCount: count}
 	replay.attestation.Index, replay.attestation.StateHash = index, stateHash
-	replay.attestation.Hashes = make([]byte, len(transactions)*sha256.Size)
+	replay.attestation.Hashes = make([]byte, count*sha256.Size)
 	for position, t := range transactions {
-		// t is valid only until the next entry is applied, so the callback must not use it.
-		executionHash, loggedHash, id := state.HashExecutionOf(t), xxh3.Hash(t.Ending.Completion), strings.Clone(t.Id)
-		p.config.Tasks.Add(t.Deployment, t.NewTask(t.Record), func(result *programpb.TaskResult) {
-			var step programpb.Step
-			if step.UnmarshalVTUnsafe(result.Step) != nil {
-				step.Reset()
-			}
-			if !slices.Contains(abstentionCodes, result.FailureCode) {
-				hash := engine.HashTransaction(executionHash, step.Completion)
-				copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
-				if xxh3.Hash(step.Completion) != loggedHash {
-					p.addMismatch(replay, position, id, describeMismatch(result, &step))
-				}
-			}
-			replay.unfinishedCount--
-			if replay.unfinishedCount == 0 {
-				p.config.SendToLeader(&peerpb.Frame{Attestations: []*peerpb.Attestation{&replay.attestation}})
-			}
+		replay.transactions[position] = replayedTransaction{
+			id: append(p.ids.New(len(t.ID)), t.ID...), completionHash: xxh3.Hash(t.Completion),
+			executionHash: t.HashExecution(p.config.State.GetDeploymentDigest(t.Deployment)),
+		}
+		p.config.Tasks.Add(t.Deployment, t.NewTask(), func(result *programpb.TaskResult) {
+			p.attestResult(replay, position, result)
 		})
+	}
+}
+
+func (p *Replayer) attestResult(replay *entryReplay, position int, result *programpb.TaskResult) {
+	var step programpb.Step
+	if err := step.UnmarshalVTUnsafe(result.Step); err != nil {
+		step = programpb.Step{}
+	}
+	if t := &replay.transactions[position]; !slices.Contains(abstentionCodes, result.FailureCode) {
+		hash := engine.HashTransaction(t.executionHash, step.Completion)
+		copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
+		if xxh3.Hash(step.Completion) != t.completionHash {
+			p.addMismatch(replay, position, string(t.id), describeMismatch(result, &step))
+		}
+	}
+	replay.unfinishedCount--
+	if replay.unfinishedCount == 0 {
+		p.config.SendToLeader(&peerpb.Frame{Attestations: []*peerpb.Attestation{&replay.attestation}})
 	}
 }
 

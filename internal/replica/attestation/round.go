@@ -71,3 +71,12 @@ func (r *attestationRound) describeMismatch(slot, position int) string {
 	}
 	return "its input or record differs"
 }
+
+func (r *attestationRound) listUndecided() (transactions []uint64) {
+	for _, candidate := range r.candidates {
+		if !candidate.isDecided {
+			transactions = append(transactions, candidate.transaction)
+		}
+	}
+	return transactions
+}

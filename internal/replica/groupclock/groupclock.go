@@ -70,6 +70,13 @@ func New(loop platform.Loop) *Clock {
 	return &Clock{loop: loop, origin: time.Duration(startTimeHash >> 2)}
 }
 
+// Clone returns a copy of the clock for another loop with the same origin of Now.
+func (c *Clock) Clone(loop platform.Loop) *Clock {
+	clone := *c
+	clone.loop = loop
+	return &clone
+}
+
 // FillStatus writes this node's clocks into a status for the peer in slot.
 func (c *Clock) FillStatus(slot int, status *peerpb.Status) {
 	status.WallTime = c.loop.WallTime().UnixMicro()

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,22 +14,22 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// historyReader answers the look-ups of admission, on the loop. *history.Store implements it.
+// historyReader answers the look-ups of admission, on the state stage. *history.Store implements it.
 type historyReader interface {
 	Lookup(transactionIDs []string, messageDigests []messageDigest, now int64,
 		done func(transactionExists []bool, receipts []history.Receipt, err error))
 	FindOutcomes(ids []string, includeAudit bool, done func([]history.Entry, error))
 }
 
-// stepPredictor executes a step before the message that enables it is committed. *stepScheduler implements it.
+// stepPredictor executes a step before the command that enables it is committed. *stepScheduler implements it.
 type stepPredictor interface {
-	predictMatch(*enginepb.MessageContent) (receiver *engine.Transaction, run *stepRun)
+	predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun
 	confirmRun(*stepRun)
 	discardRun(*stepRun)
 }
@@ -37,7 +38,8 @@ type admissionConfig struct {
 	self      platform.NodeID
 	term      *term
 	loop      platform.Loop
-	state     *engine.State
+	state     *stateview.Summary
+	link      stateLink
 	history   historyReader
 	tasks     *taskqueue.Queue
 	outputs   *attestation.OutputGate
@@ -53,7 +55,7 @@ type admissionConfig struct {
 //
 //  1. Ownership and load check
 //  2. Deduplication against the writes in flight
-//  3. History look-up
+//  3. Look-up in the state and the history; see lookups.go
 //  4. Validation by a worker
 //  5. Prediction of the receiver's next step
 //  6. Proposal
@@ -64,7 +66,8 @@ type admissionConfig struct {
 //
 // Apply does not read the history, so admission alone keeps an ID from executing twice. That holds because every
 // earlier entry was applied before this Leader began, and an ID is always in one of three sets: in starts or messages
-// from its admission until its entry is applied, then in the open transactions, and then in the history.
+// from its admission until handleApplied has its entry, then in the open transactions, and then in the history.
+// A write asks for the latter two only once it owns the ID, and the state stage answers for both at one log index.
 type admission struct {
 	admissionConfig
 	starts   map[string]*write
@@ -119,31 +122,14 @@ func (a *admission) admitRequest(r *Request, done func([]request.WriteResult)) {
 	a.requests[r.number] = r
 	overload := a.measureLoad(a.getBacklog())
 	for i := range r.writes {
-		if i%engine.PrefetchBatchSize == 0 {
-			a.prefetchWrites(r.writes[i:min(len(r.writes), i+engine.PrefetchBatchSize)])
-		}
 		w := &r.writes[i]
-		if version := a.state.GetFormatVersion(); version < formatversion.Latest {
+		if version := a.term.getFormatVersion(); version < formatversion.Latest {
 			w.encodePayload(version)
 		}
-		w.refusal = a.checkLoad(w, &overload)
+		w.checkLoad(&overload)
 		a.addWrite(w)
 	}
 	a.completeRequestPart(r)
-}
-
-func (a *admission) prefetchWrites(writes []write) {
-	starts := make([]*enginepb.Start, 0, engine.PrefetchBatchSize)
-	messages := make([]*enginepb.Message, 0, engine.PrefetchBatchSize)
-	for i := range writes {
-		if w := &writes[i]; w.start != nil {
-			starts = append(starts, w.start)
-		} else if w.message != nil {
-			messages = append(messages, w.message)
-		}
-	}
-	a.state.PrefetchStarts(starts)
-	a.state.PrefetchMatches(messages)
 }
 
 // encodePayload replaces the payload that NewRequest has encoded by its form under an earlier formatVersion.
@@ -155,18 +141,16 @@ func (w *write) encodePayload(formatVersion uint32) {
 	}
 }
 
-func (a *admission) checkLoad(w *write, overload *overloadStatus) *request.Error {
+func (w *write) checkLoad(overload *overloadStatus) {
 	switch {
 	case w.start != nil:
-		return overload.start
+		w.refusal = overload.start
 	case overload.publication != nil && w.source.Kind == request.Publication:
-		return overload.publication
-	case w.message != nil && overload.messageWithoutWaiter != nil && !a.state.HasWaiter(w.message.Content.Address):
-		return overload.messageWithoutWaiter
-	case w.message != nil && overload.message != nil:
-		return overload.message
+		w.refusal = overload.publication
+	case w.message != nil:
+		w.refusal, w.refusalWithoutWaiter = cmp.Or(overload.message, overload.resumption), overload.messageWithoutWaiter
 	default:
-		return overload.resumption
+		w.refusal = overload.resumption
 	}
 }
 
@@ -212,10 +196,7 @@ func (a *admission) admitMessage(w *write) {
 		return
 	}
 	a.messageLookups = append(a.messageLookups, w)
-	deployment := a.validateMessage(w)
-	if deployment != 0 {
-		a.predictReceiver(w, deployment)
-	}
+	w.route = a.validateMessage(w)
 }
 
 // handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
@@ -223,57 +204,6 @@ func (a *admission) handleDuplicateMessage(w *write, original *originalWrite) {
 	w.isDuplicate, w.original = true, original
 	w.conflict = deduplication.CompareMessage(w.message.Content.Id, w.contentDigest, original.contentDigest)
 	a.completeCheck(w)
-}
-
-// Stage 3: history look-up.
-
-// flushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
-func (a *admission) flushLookups() {
-	transactions, messages := a.transactionLookups, a.messageLookups
-	if len(transactions)+len(messages) == 0 {
-		return
-	}
-	a.transactionLookups, a.messageLookups = nil, nil
-	ids, digests := make([]string, len(transactions)), make([]messageDigest, len(messages))
-	for i, w := range messages {
-		digests[i] = w.digest
-	}
-	for i, w := range transactions {
-		ids[i] = w.getTransactionID()
-		if w.start == nil {
-			a.checkCancelledID(w)
-		}
-	}
-	now := min(a.state.GetTime(), a.state.GetDeduplicationTimeLimit())
-	a.history.Lookup(ids, digests, now, func(exists []bool, receipts []history.Receipt, err error) {
-		switch {
-		case a.term.hasEnded():
-		case err != nil:
-			a.failLookups(slices.Concat(transactions, messages), err)
-		default:
-			a.completeTransactionLookups(transactions, exists)
-			a.completeMessageLookups(messages, receipts)
-		}
-	})
-}
-
-func (a *admission) completeMessageLookups(writes []*write, receipts []history.Receipt) {
-	for i, w := range writes {
-		if receipts[i].Exists {
-			a.handleDuplicateMessage(w, &originalWrite{contentDigest: receipts[i].ContentDigest})
-		} else {
-			a.completeCheck(w)
-		}
-	}
-}
-
-func (a *admission) failLookups(writes []*write, err error) {
-	refusal := request.NewError(request.Unavailable,
-		"group %d cannot read its history: %v", a.self.Group, err)
-	for _, w := range writes {
-		w.refusal = refusal
-		a.completeCheck(w)
-	}
 }
 
 // Stage 4: validation.
@@ -310,11 +240,9 @@ func (w *write) rejectArgument(format string, arguments ...any) {
 // Stage 5: prediction.
 
 // predictReceiver executes the next step of the probable receiver of w, so that the step can follow w into the log.
-// deployment is the one that validates w.
-func (a *admission) predictReceiver(w *write, deployment uint32) {
-	var receiver *engine.Transaction
-	receiver, w.prediction = a.steps.predictMatch(w.message.Content)
-	if receiver != nil && receiver.Deployment != deployment && w.source.Kind == request.Send {
+func (a *admission) predictReceiver(w *write, receiver *stateview.Transaction) {
+	w.prediction = a.steps.predictStep(receiver, false)
+	if receiver.Deployment != w.route && w.source.Kind == request.Send {
 		a.validateForReceiver(w, receiver.Deployment)
 	}
 }
@@ -382,9 +310,9 @@ func (a *admission) reserveCommand(w *write, byteCount int) *proposedWrites {
 
 // Stage 7: acknowledgment.
 
-// handleApplied finishes the writes of an applied entry, and admits the starts that its transactions have requested.
+// handleApplied finishes the writes of an applied entry.
 // proposed is that entry as proposalQueue.reserveEntry returned it.
-func (a *admission) handleApplied(proposed *enginepb.Entry, result *engine.Result) {
+func (a *admission) handleApplied(proposed *enginepb.Entry, applied *stateview.AppliedEntry) {
 	var batch proposedWrites
 	if a.batches.Len() > 0 && a.batches.Peek().entry == proposed {
 		batch = *a.batches.Pop()
@@ -392,9 +320,9 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, result *engine.Resul
 	if a.batches.Len() == 0 {
 		a.lastBatch = nil
 	}
-	if len(result.Cancellations) != len(batch.cancellations) {
+	if len(applied.Cancellations) != len(batch.cancellations) {
 		panic(fmt.Sprintf("leader: an entry with %d cancellations has %d results",
-			len(batch.cancellations), len(result.Cancellations)))
+			len(batch.cancellations), len(applied.Cancellations)))
 	}
 	for _, w := range batch.starts {
 		a.finishWrite(w)
@@ -403,13 +331,7 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, result *engine.Resul
 		a.finishWrite(w)
 	}
 	for i, w := range batch.cancellations {
-		a.handleAppliedCancellation(w, result.Cancellations[i])
-	}
-	for _, sequence := range result.ScheduledStarts {
-		a.admitScheduledStart(sequence)
-	}
-	for _, sequence := range result.StartChecks {
-		a.admitStartCheck(sequence)
+		a.handleAppliedCancellation(w, applied.Cancellations[i])
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -42,11 +43,9 @@ type fakePredictor struct {
 	isConfirmed, isDiscarded bool
 }
 
-func (p *fakePredictor) predictMatch(*enginepb.MessageContent) (*engine.Transaction, *stepRun) {
-	return nil, &p.run
-}
-func (p *fakePredictor) confirmRun(run *stepRun) { p.isConfirmed = p.isConfirmed || run != nil }
-func (p *fakePredictor) discardRun(run *stepRun) { p.isDiscarded = p.isDiscarded || run != nil }
+func (p *fakePredictor) predictStep(*stateview.Transaction, bool) *stepRun { return &p.run }
+func (p *fakePredictor) confirmRun(run *stepRun)                           { p.isConfirmed = p.isConfirmed || run != nil }
+func (p *fakePredictor) discardRun(run *stepRun)                           { p.isDiscarded = p.isDiscarded || run != nil }
 
 // admissionFixture is an admission without a Leader, in a group that has the channel "proofs".
 type admissionFixture struct {
@@ -61,24 +60,41 @@ type admissionFixture struct {
 
 // submitProofs submits one request with copyCount copies of a message, and starts its look-up and its validation.
 func submitProofs(copyCount int) *admissionFixture {
-	loop, state := &manualLoop{}, engine.New(0, 1)
+	state := engine.New(0, 1)
 	digest, manifest := []byte("digest"), &programpb.Manifest{Channels: []string{"proofs"}}
 	state.Apply(&enginepb.Entry{
 		FormatVersion:     formatversion.Min,
 		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: manifest}, {Digest: digest}},
 	})
+	writes := slices.Repeat([]request.Write{{Kind: request.Send, ID: "proof", Name: "proofs"}}, copyCount)
+	return submitWrites(state, overloadStatus{}, writes)
+}
+
+// newDirectLink returns a stateLink that answers at once.
+func newDirectLink(copier *stateview.Copier) stateLink {
+	return stateLink{
+		postToState:      func(callback func(*stateview.Copier)) { callback(copier) },
+		postToScheduling: func(callback func()) { callback() },
+	}
+}
+
+// submitWrites is submitProofs for any writes. The first one has a predicted run.
+func submitWrites(state *engine.State, overload overloadStatus, writes []request.Write) *admissionFixture {
+	loop, copier := &manualLoop{}, stateview.NewCopier(state, 1)
 	f := &admissionFixture{proposals: newProposalQueue(loop, time.Millisecond)}
 	tasks := taskqueue.New(taskqueue.Config{
 		Loop: loop, Executor: &f.executor, IsRemoved: func(uint32) bool { return false },
 		FindExecutable: func(uint32) (string, bool) { return "", true },
 	})
 	f.admission = newAdmission(admissionConfig{
-		term: newTerm(loop, formatversion.Latest), state: state, history: &f.history, tasks: tasks,
+		term: newTerm(loop, formatversion.Latest), state: new(copier.GetSummary()), link: newDirectLink(copier),
+		history: &f.history, tasks: tasks,
 		proposals: f.proposals, steps: &f.predictor,
-		measureLoad: func(writeBacklog) overloadStatus { return overloadStatus{} },
+		measureLoad: func(writeBacklog) overloadStatus { return overload },
 	})
-	writes := slices.Repeat([]request.Write{{Kind: request.Send, ID: "proof", Name: "proofs"}}, copyCount)
-	f.admission.admitRequest(NewRequest(writes), func(results []request.WriteResult) { f.results = results })
+	batch := NewRequest(writes)
+	batch.writes[0].prediction = &f.predictor.run
+	f.admission.admitRequest(batch, func(results []request.WriteResult) { f.results = results })
 	f.admission.flushLookups()
 	tasks.Flush()
 	return f
@@ -97,11 +113,11 @@ func TestMessageIsProposedOnceAndAcknowledgedWithItsEntry(t *testing.T) {
 	if len(entries) != 2 || len(entries[1].Messages) != 1 {
 		t.Fatalf("the entries are %v, expected one message in the second", entries)
 	}
-	f.admission.handleApplied(entries[0], &engine.Result{})
+	f.admission.handleApplied(entries[0], &stateview.AppliedEntry{})
 	if f.results != nil {
 		t.Fatalf("the results are %v before the message is applied, expected none", f.results)
 	}
-	f.admission.handleApplied(entries[1], &engine.Result{})
+	f.admission.handleApplied(entries[1], &stateview.AppliedEntry{})
 	if expected := []request.WriteResult{{}, {Duplicate: true}}; !slices.Equal(f.results, expected) {
 		t.Errorf("the results are %v, expected %v", f.results, expected)
 	}

@@ -3,6 +3,7 @@ package leader
 import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // A cancellation is proposed first. Its ID is looked up in the history only if Apply finds no open transaction.
@@ -18,15 +19,15 @@ func (a *admission) admitCancellation(w *write) {
 	batch.cancellations = append(batch.cancellations, w)
 }
 
-func (a *admission) handleAppliedCancellation(w *write, status engine.CancelStatus) {
+func (a *admission) handleAppliedCancellation(w *write, result stateview.Cancellation) {
 	w.isProposed = false
-	switch status {
+	switch result.Status {
 	case engine.CancelDisabled:
 		w.rejection = request.NewError(request.FailedPrecondition,
 			"the program of transaction %q has disabled cancellation", w.cancelledID)
 	case engine.CancelNotOpen:
 		// An aborted transaction stays open until its participants have released.
-		_, w.isDuplicate = a.state.FindTransactionNumber(w.cancelledID)
+		w.isDuplicate = result.IsOpen
 		if !w.isDuplicate {
 			w.checkCount = 1
 			a.transactionLookups = append(a.transactionLookups, w)
@@ -38,10 +39,9 @@ func (a *admission) handleAppliedCancellation(w *write, status engine.CancelStat
 }
 
 // checkCancelledID has a cancellation that found no open transaction retried if its ID is reserved, or has started
-// since. It runs when the history look-up begins, which covers a transaction that has finished since.
-func (a *admission) checkCancelledID(w *write) {
-	_, isOpen := a.state.FindTransactionNumber(w.cancelledID)
-	if isOpen || a.state.FindIDReservation(w.cancelledID) != nil {
+// since. The history look-up covers a transaction that has finished since.
+func (w *write) checkCancelledID(usage idUsage) {
+	if usage.original != nil || usage.reservation != nil {
 		w.refusal = NewReservedIDError(w.cancelledID)
 	}
 }

@@ -6,31 +6,45 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // A start that a program requests passes admission twice: as a check before its parent can commit, and as a
 // scheduled start afterwards. Both own the ID until their entry is applied, so they are ordered with every other
 // write of that ID. In between, the state's reservation keeps it.
 
-func (a *admission) admitStartCheck(sequence uint64) {
-	if start := a.state.GetUncheckedStart(sequence); start != nil {
-		start.Step = &enginepb.Step{}
-		a.outputs.RunIfConfirmed(func() { a.addWrite(&write{start: start, checkSequence: sequence}) })
+// admitChildStarts admits the unchecked and the scheduled starts with the given sequences.
+func (a *admission) admitChildStarts(checkSequences, scheduledSequences []uint64) {
+	if len(checkSequences)+len(scheduledSequences) == 0 {
+		return
 	}
-}
-
-func (a *admission) admitScheduledStart(sequence uint64) {
-	start := a.state.GetScheduledStart(sequence)
-	start.Step = &enginepb.Step{}
-	a.outputs.RunIfConfirmed(func() { a.addWrite(&write{start: start, scheduledSequence: sequence}) })
+	queryState(a.link, func(copier *stateview.Copier) (writes []*write) {
+		state := copier.GetState()
+		for _, sequence := range scheduledSequences {
+			writes = append(writes, &write{start: state.GetScheduledStart(sequence), scheduledSequence: sequence})
+		}
+		for _, sequence := range checkSequences {
+			if start := state.GetUncheckedStart(sequence); start != nil {
+				writes = append(writes, &write{start: start, checkSequence: sequence})
+			}
+		}
+		return writes
+	}, func(writes []*write) {
+		a.outputs.RunIfConfirmed(func() {
+			for _, w := range writes {
+				w.start.Step = &enginepb.Step{}
+				a.addWrite(w)
+			}
+		})
+	})
 }
 
 // checkReservation handles a start whose ID another transaction may have reserved. An identical check shares the
 // reservation. A different one conflicts instead of waiting, because two parents could wait for each other. Any other
 // start is retried, because its answer depends on the parent's outcome.
-func (a *admission) checkReservation(w *write) {
-	switch reservation := a.state.FindIDReservation(w.start.Id); {
-	case reservation == nil:
+func (a *admission) checkReservation(w *write, reservation *enginepb.IDReservation) {
+	switch {
+	case reservation == nil || w.hasReservation:
 	case w.checkSequence != 0:
 		a.compareStart(w, deduplication.Original{Program: reservation.Program, Input: reservation.Input})
 	default:
@@ -63,13 +77,13 @@ func (a *admission) proposeStartCheck(w *write) {
 
 func (a *admission) finishStartCheck(w *write) {
 	if !w.isProposed {
-		a.term.scheduleCallback(idleEntryInterval, func() { a.admitStartCheck(w.checkSequence) })
+		a.term.scheduleCallback(idleEntryInterval, func() { a.admitChildStarts([]uint64{w.checkSequence}, nil) })
 	}
 }
 
 func (a *admission) finishScheduledStart(w *write) {
 	if w.refusal != nil {
-		a.term.scheduleCallback(idleEntryInterval, func() { a.admitScheduledStart(w.scheduledSequence) })
+		a.term.scheduleCallback(idleEntryInterval, func() { a.admitChildStarts(nil, []uint64{w.scheduledSequence}) })
 		return
 	}
 	entry := a.proposals.reserveEntry(0)

@@ -5,21 +5,24 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // configurationWriter puts the shard map and each new configuration into the log.
 type configurationWriter struct {
 	term      *term
-	state     *engine.State
+	state     *stateview.Summary
 	proposals *proposalQueue
 	// agreed is the last configuration that a majority has reported in this term. proposed is the last in an entry.
-	agreed, proposed    *enginepb.Configuration
-	hasProposedShardMap bool
+	agreed, proposed *enginepb.Configuration
+	// shardMap is nil once it is in the log.
+	shardMap *enginepb.ShardMap
 }
 
-func newConfigurationWriter(term *term, state *engine.State, proposals *proposalQueue) *configurationWriter {
-	return &configurationWriter{term: term, state: state, proposals: proposals}
+func newConfigurationWriter(
+	term *term, state *stateview.Summary, proposals *proposalQueue, shardMap *enginepb.ShardMap,
+) *configurationWriter {
+	return &configurationWriter{term: term, state: state, proposals: proposals, shardMap: shardMap}
 }
 
 func (w *configurationWriter) setConfiguration(agreed *enginepb.Configuration) {
@@ -32,7 +35,7 @@ func (w *configurationWriter) setConfiguration(agreed *enginepb.Configuration) {
 func (w *configurationWriter) hasChange() bool {
 	latest := w.proposed
 	if latest == nil {
-		latest = w.state.GetConfiguration()
+		latest = w.state.Configuration
 	}
 	return w.agreed != nil && w.agreed != latest && !proto.Equal(w.agreed, latest)
 }
@@ -43,16 +46,16 @@ func (w *configurationWriter) fillEntry(entry *enginepb.Entry) {
 	if entry.FormatVersion < formatversion.Configuration {
 		return
 	}
-	if !w.hasProposedShardMap && !w.state.IsShardMapReplicated() {
-		entry.ShardMap = w.state.EncodeShardMap()
-	}
+	entry.ShardMap = w.shardMap
 	if w.hasChange() {
 		entry.Configuration = w.agreed
 	}
 }
 
 func (w *configurationWriter) handleProposed(entry *enginepb.Entry) {
-	w.hasProposedShardMap = w.hasProposedShardMap || entry.ShardMap != nil
+	if entry.ShardMap != nil {
+		w.shardMap = nil
+	}
 	if entry.FormatVersion >= formatversion.Configuration && w.agreed != nil {
 		w.proposed = w.agreed
 	}

@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // congestionControl bounds the outbox to a group that acknowledges nothing, without affecting the transactions
@@ -11,20 +13,23 @@ import (
 // step names a key of such a group is refused. A later step that does is not proposed: stepScheduler blocks
 // its transaction, and executes it again once the congestion has ended, unless its deadline comes first.
 type congestionControl struct {
-	state                             *engine.State
-	group, groupCount, maxOutboxBytes int
+	state                 *stateview.Summary
+	shardMap              *keyspace.ShardMap
+	group, maxOutboxBytes int
 	// largestGroup has the largest outbox.
 	largestGroup int
 }
 
-func newCongestionControl(state *engine.State, group, groupCount, maxOutboxBytes int) *congestionControl {
-	c := &congestionControl{state: state, group: group, groupCount: groupCount, maxOutboxBytes: maxOutboxBytes}
+func newCongestionControl(
+	state *stateview.Summary, shardMap *keyspace.ShardMap, group, maxOutboxBytes int,
+) *congestionControl {
+	c := &congestionControl{state: state, group: group, shardMap: shardMap, maxOutboxBytes: maxOutboxBytes}
 	c.handleApplied()
 	return c
 }
 
 func (c *congestionControl) handleApplied() {
-	for group := range c.groupCount {
+	for group := range c.state.Streams {
 		if c.getOutboxBytes(group) > c.getOutboxBytes(c.largestGroup) {
 			c.largestGroup = group
 		}
@@ -32,7 +37,7 @@ func (c *congestionControl) handleApplied() {
 }
 
 func (c *congestionControl) getOutboxBytes(group int) int {
-	return int(c.state.GetStream(group).UnacknowledgedBytes)
+	return int(c.state.Streams[group].UnacknowledgedBytes)
 }
 
 func (c *congestionControl) isCongested(group int) bool {
@@ -59,7 +64,7 @@ func (c *congestionControl) findCongestedGroup(step *enginepb.Step) (group int, 
 	if !c.isCongested(c.largestGroup) {
 		return 0, false
 	}
-	for _, group := range c.state.ListInvolvedGroups(step.Progress) {
+	for _, group := range engine.ListInvolvedGroups(c.shardMap, step.Progress) {
 		if c.isCongested(group) {
 			return group, true
 		}

@@ -1,102 +1,84 @@
 package leader
 
 import (
-	"log/slog"
-	"slices"
+	"bytes"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 const (
 	expiryCheckInterval = time.Second
 	holdLogInterval     = time.Second
-	// resumptionsPerTick is the number of transactions that one tick visits after a pause.
-	resumptionsPerTick = 1024
 )
 
-type deploymentConfig struct {
-	loop      platform.Loop
-	logger    *slog.Logger
-	state     *engine.State
-	tasks     *taskqueue.Queue
-	proposals *proposalQueue
+// Removal is the result of RemoveDeployment.
+type Removal uint8
 
-	scheduleStep            func(*engine.Transaction)
-	getBusyTransactionCount func() int
-	// hasStart reports whether an admitted start that is not yet applied satisfies matches.
-	hasStart func(matches func(*enginepb.Start) bool) bool
+// The values of Removal.
+const (
+	RemovalInterrupted Removal = iota // The term has ended.
+	RemovalRefused                    // Work that was admitted for the deployment is in flight.
+	RemovalApplied                    // The command is applied, and may have been void.
+)
+
+// ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
+func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) { s.proposeDeploymentChange(change, answer) }, done)
 }
 
-// deploymentManager proposes deployment changes, removes expired deployments, and resumes transactions after a pause.
-type deploymentManager struct {
-	deploymentConfig
-	// While isResuming is set, the transactions from nextResumed on may be runnable without a scheduled step.
-	isResuming      bool
-	nextResumed     uint64
-	nextExpiryCheck time.Duration
-	nextHoldLogTime time.Duration
-}
-
-func newDeploymentManager(config deploymentConfig) *deploymentManager {
-	return &deploymentManager{deploymentConfig: config}
-}
-
-func (m *deploymentManager) proposeChange(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	entry := m.proposals.reserveEntryWithCallback(change.SizeVT(), done)
+func (s *scheduler) proposeDeploymentChange(change *enginepb.DeploymentChange, done func(isApplied bool)) {
+	entry := s.proposals.reserveEntryWithCallback(change.SizeVT(), done)
 	entry.DeploymentChanges = append(entry.DeploymentChanges, change)
 }
 
-func (m *deploymentManager) handleApplied(entry *enginepb.Entry, result *engine.Result) {
-	if t := result.LastHeld; t != nil && t.IsHeld() && m.loop.Now() >= m.nextHoldLogTime {
-		m.nextHoldLogTime = m.loop.Now() + holdLogInterval
-		m.logger.Warn("transaction is held after a panic",
-			"id", t.Id, "program", t.Program, "diagnostic", t.Ending.Diagnostic)
+// RemoveDeployment proposes the removal of an unused deployment. Only an activation can give it new work, and that
+// voids the removal through its revision.
+func (l *Leader) RemoveDeployment(deployment *enginepb.Deployment, done func(Removal)) {
+	number := deployment.Number
+	if l.config.Tasks.HasTasks(number) {
+		done(RemovalRefused)
+		return
 	}
-	isResume := func(change *enginepb.DeploymentChange) bool {
-		return change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_RESUME
-	}
-	if entry.Resumption != nil || slices.ContainsFunc(entry.DeploymentChanges, isResume) {
-		m.isResuming, m.nextResumed = true, 0
-	}
-}
-
-func (m *deploymentManager) handleTick(now time.Duration) {
-	if m.isResuming {
-		m.resumeTransactions()
-	}
-	if now >= m.nextExpiryCheck && m.proposals.getCommitDelay() < expiryCheckInterval {
-		m.nextExpiryCheck = now + expiryCheckInterval
-		for _, deployment := range m.state.ListExpiredDeployments() {
-			if change := m.newRemoval(deployment); change != nil {
-				m.proposeChange(change, func(bool) {})
-			}
-		}
-	}
-}
-
-// resumeTransactions is paced like a mass wake-up.
-func (m *deploymentManager) resumeTransactions() {
-	limit := min(resumptionsPerTick, max(minWakeItems, wakeWindow-m.getBusyTransactionCount()))
-	numbers := m.state.ListTransactionWork(m.nextResumed, limit)
-	for _, number := range numbers {
-		m.scheduleStep(m.state.FindTransaction(number))
-		m.nextResumed = number + 1
-	}
-	m.isResuming = len(numbers) == limit
-}
-
-// newRemoval implements Leader.NewRemoval.
-func (m *deploymentManager) newRemoval(deployment *enginepb.Deployment) *enginepb.DeploymentChange {
-	usesDeployment := func(start *enginepb.Start) bool { return start.Deployment == deployment.Number }
-	if m.tasks.HasTasks(deployment.Number) || m.hasStart(usesDeployment) {
-		return nil
-	}
-	return &enginepb.DeploymentChange{
-		Digest: deployment.Digest, Revision: deployment.Revision,
+	change := &enginepb.DeploymentChange{
+		Digest: bytes.Clone(deployment.Digest), Revision: deployment.Revision,
 		Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
+	}
+	callScheduler(l, func(s *scheduler, answer func(Removal)) {
+		usesDeployment := func(start *enginepb.Start) bool { return start.Deployment == number }
+		if s.tasks.HasTasks(number) || s.admission.hasStart(usesDeployment) {
+			answer(RemovalRefused)
+			return
+		}
+		s.proposeDeploymentChange(change, func(isApplied bool) {
+			if isApplied {
+				answer(RemovalApplied)
+			} else {
+				answer(RemovalInterrupted)
+			}
+		})
+	}, done)
+}
+
+func (l *Leader) removeExpiredDeployments() {
+	now := l.config.Stage.Now()
+	if now < l.nextExpiryCheckTime || l.removalCount > 0 {
+		return
+	}
+	l.nextExpiryCheckTime = now + expiryCheckInterval
+	for _, deployment := range l.config.State.ListExpiredDeployments() {
+		l.removalCount++
+		l.RemoveDeployment(deployment, func(Removal) { l.removalCount-- })
+	}
+}
+
+func (l *Leader) logHeldTransaction(result *engine.Result) {
+	reader := l.copier.GetReader()
+	if t, exists := reader.FindLastHeld(result); exists && l.config.Stage.Now() >= l.nextHoldLogTime {
+		l.nextHoldLogTime = l.config.Stage.Now() + holdLogInterval
+		l.config.Logger.Warn("transaction is held after a panic",
+			"id", strings.Clone(t.ID), "program", strings.Clone(t.Program), "diagnostic", reader.CopyDiagnostic(t.Number))
 	}
 }

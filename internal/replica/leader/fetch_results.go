@@ -2,12 +2,14 @@ package leader
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
 // A service answers 409 while an earlier attempt with the same key is running. The leader waits for that attempt for
@@ -26,28 +28,27 @@ const (
 // handleResult proposes statusFetchFailed only if it is certain that the service has processed no attempt.
 func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
 	job := attempt.job
-	_, operation := f.findFetch(job)
 	switch status := result.HTTPStatus; {
-	case operation == nil:
+	case job.isOperationEnded:
 		f.endJob(job)
 	case result.Status == platform.FetchReplied && httpstatus.IsSuccess(status):
 		f.proposeResult(job, statusOK, result)
 	case result.Status == platform.FetchRevoked:
 		result.Detail = "the leader's lease had expired, or the configuration had changed"
-		f.retryFetch(job, operation, result)
+		f.retryFetch(job, result)
 	case job.hasUnverifiedReply(), result.Status == platform.FetchNotSent, httpstatus.IsTemporaryRefusal(status):
-		f.retryFetch(job, operation, result)
+		f.retryFetch(job, result)
 	case result.Status == platform.FetchInvalidSignature:
 		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
-		f.keepReply(&job, result, attempt.publicKeys)
-		f.proposeUnverifiedReply(&job)
-		f.retryFetch(job, operation, result)
+		f.keepReply(job, result, attempt.publicKeys)
+		f.proposeUnverifiedReply(job)
+		f.retryFetch(job, result)
 	case httpstatus.IsSuccess(status): // The request was processed, but its reply cannot be recorded.
 		f.proposeResult(job, statusOutcomeUnknown, result)
 	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:
 		f.proposeResult(job, statusFetchFailed, result)
 	case status == httpstatus.Conflict && !f.hasConflictPeriodEnded(job):
-		f.retryFetch(job, operation, result)
+		f.retryFetch(job, result)
 	case httpstatus.IsFinalRefusal(status): // It may come from a gateway that does not know the idempotency key.
 		result.Detail = fmt.Sprint("an attempt before the one with status ", status, " may have been processed")
 		f.proposeResult(job, statusOutcomeUnknown, result)
@@ -56,7 +57,7 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 		f.proposeResult(job, statusOutcomeUnknown, result)
 	default:
 		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
-		f.retryFetch(job, operation, result)
+		f.retryFetch(job, result)
 	}
 }
 
@@ -68,7 +69,7 @@ func describeResult(result platform.FetchResult) string {
 	return result.Detail
 }
 
-func (f *fetchScheduler) hasConflictPeriodEnded(job fetchJob) bool {
+func (f *fetchScheduler) hasConflictPeriodEnded(job *fetchJob) bool {
 	if job.retry == nil || job.retry.firstConflictTime == 0 {
 		return false
 	}
@@ -76,24 +77,34 @@ func (f *fetchScheduler) hasConflictPeriodEnded(job fetchJob) bool {
 	return f.loop.Now()-job.retry.firstConflictTime >= period
 }
 
-func (f *fetchScheduler) proposeUnknownOutcome(job fetchJob, detail string) {
+func (f *fetchScheduler) proposeUnknownOutcome(job *fetchJob, detail string) {
 	f.proposeResult(job, statusOutcomeUnknown, platform.FetchResult{Detail: detail})
 }
 
 // proposeResult ends job.
-func (f *fetchScheduler) proposeResult(job fetchJob, status programpb.ChoiceStatus, result platform.FetchResult) {
+func (f *fetchScheduler) proposeResult(job *fetchJob, status programpb.ChoiceStatus, result platform.FetchResult) {
 	f.endJob(job)
-	t, operation := f.findFetch(job)
-	if operation == nil {
+	if job.isOperationEnded {
 		return
 	}
 	choice := f.newChoices.New()
-	choice.Operation, choice.Status, choice.Number = job.operation, status, int64(result.HTTPStatus)
+	choice.Operation, choice.Status, choice.Number = job.Operation, status, int64(result.HTTPStatus)
 	choice.Value, choice.Signature, choice.Detail = result.Body, result.Signature, result.Detail
-	f.state.SetBodyRule(t, choice)
 	entry := f.proposals.reserveEntry(len(choice.Value) + len(choice.Signature) + len(choice.Detail))
 	reply := f.newReplies.New()
-	reply.Transaction, reply.Choice = job.transaction, choice
+	reply.Transaction, reply.Choice = job.Transaction.Number, choice
 	entry.FetchReplies = append(entry.FetchReplies, reply)
-	f.predictReply(t, operation, choice)
+	if job.predicted != nil && !job.predicted.IsPartial {
+		f.predictReply(job, choice)
+	}
+}
+
+// predictReply completes choice as Apply will, and executes the step that follows it.
+func (f *fetchScheduler) predictReply(job *fetchJob, choice *programpb.Choice) {
+	t := job.predicted
+	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
+	choice.StrictBody = choice.Status == statusOK && f.state.GetDeployment(t.Deployment).ProtocolVersion > 1
+	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
+	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)
+	f.steps.predictStep(t, true)
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -48,37 +48,34 @@ type FetchProgress struct {
 	InFlightCount, QueuedCount int
 }
 
-func (f *fetchScheduler) getProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
-	queue := f.ensureQueue(operation.Endpoint)
-	progress := FetchProgress{InFlightCount: queue.usedSlotCount, QueuedCount: queue.fresh.Len() + queue.backlog.Len()}
-	if retry := f.retries[fetchKey{transaction, operation.Id}]; retry != nil {
-		progress.Failure = retry.failure
+func (f *fetchScheduler) getProgress(key stateview.FetchKey) (progress FetchProgress) {
+	job := f.jobs[key]
+	if job == nil {
+		return progress
+	}
+	queue := job.queue
+	progress.InFlightCount, progress.QueuedCount = queue.usedSlotCount, queue.fresh.Len()+queue.backlog.Len()
+	if job.retry != nil {
+		progress.Failure = job.retry.failure
 	}
 	return progress
 }
 
 func (f *fetchScheduler) ensureRetry(job *fetchJob) *fetchRetry {
 	if job.retry == nil {
-		if f.retries == nil {
-			f.retries = map[fetchKey]*fetchRetry{}
-		}
+		f.compactJob(job)
 		job.retry = &fetchRetry{delay: firstRetryDelay, startTime: f.loop.Now()}
-		f.retries[job.fetchKey] = job.retry
 	}
 	return job.retry
 }
 
-func (f *fetchScheduler) removeRetry(job fetchJob) {
+func (f *fetchScheduler) removeRetry(job *fetchJob) {
 	if job.retry == nil {
 		return
 	}
 	job.setStalled(false)
 	if job.hasUnverifiedReply() {
 		job.queue.unverifiedCount--
-	}
-	delete(f.retries, job.fetchKey)
-	if len(f.retries) == 0 {
-		f.retries = nil // A map never shrinks, and an outage can have filled it.
 	}
 }
 
@@ -92,14 +89,14 @@ func (j *fetchJob) setStalled(isStalled bool) {
 	}
 }
 
-// takeOverRetry continues the wait that an earlier leader has logged in state, which may be nil.
-func (f *fetchScheduler) takeOverRetry(job *fetchJob, state *enginepb.FetchState) {
-	if reply := state.GetUnverifiedReply(); reply != nil {
+// takeOverRetry continues the wait that an earlier leader has logged.
+func (f *fetchScheduler) takeOverRetry(job *fetchJob) {
+	if reply := job.UnverifiedReply; reply != nil {
 		f.keepReply(job, platform.FetchResult{
-			HTTPStatus: int(reply.HttpStatus), Body: bytes.Clone(reply.Body), Signature: bytes.Clone(reply.Signature),
+			HTTPStatus: int(reply.HttpStatus), Body: reply.Body, Signature: reply.Signature,
 		}, "")
 	}
-	if retryTime := state.GetRetryTime(); retryTime != 0 {
+	if retryTime := job.RetryTime; retryTime != 0 {
 		f.ensureRetry(job).earliestTime = f.loop.Now() + time.Duration(retryTime-f.clock.GetTime())*time.Microsecond
 	}
 }
@@ -107,7 +104,7 @@ func (f *fetchScheduler) takeOverRetry(job *fetchJob, state *enginepb.FetchState
 func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResult) {
 	retry, now := f.ensureRetry(job), f.loop.Now()
 	attemptCount := retry.failure.AttemptCount + 1
-	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.state.GetTime()}
+	retry.failure = FetchFailure{AttemptCount: attemptCount, Detail: result.Detail, Time: f.state.Time}
 	if result.Status == platform.FetchReplied {
 		retry.failure.HTTPStatus = int32(result.HTTPStatus)
 	}
@@ -121,20 +118,20 @@ func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResul
 }
 
 // retryFetch postpones job after a failed attempt, and logs what a later leader must know about that attempt.
-func (f *fetchScheduler) retryFetch(job fetchJob, operation *enginepb.PendingOperation, result platform.FetchResult) {
-	f.recordFailure(&job, result)
-	releasesClaim := f.shouldReleaseClaim(job, operation, result.RetryAfter)
+func (f *fetchScheduler) retryFetch(job *fetchJob, result platform.FetchResult) {
+	f.recordFailure(job, result)
+	releasesClaim := f.shouldReleaseClaim(job, result.RetryAfter)
 	if f.term.getFormatVersion() < formatversion.FetchStates || (!releasesClaim && result.RetryAfter == 0) {
 		f.postponeJob(job)
 		return
 	}
-	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation}
+	update := &enginepb.FetchUpdate{Transaction: job.Transaction.Number, Operation: job.Operation}
 	update.ReleasesClaim = releasesClaim
 	if result.RetryAfter != 0 {
 		update.RetryTime = f.clock.GetTime() + result.RetryAfter.Microseconds()
 	}
 	if releasesClaim {
-		f.disownClaim(&job)
+		f.disownClaim(job)
 	}
 	// An attempt that started before the release is applied would be in flight without a claim.
 	entry := f.proposals.reserveEntryWithCallback(update.SizeVT(), func(isApplied bool) {
@@ -147,10 +144,8 @@ func (f *fetchScheduler) retryFetch(job fetchJob, operation *enginepb.PendingOpe
 
 // shouldReleaseClaim requires that no attempt was processed. A request to an idempotent endpoint is released only if
 // that can change its result, because each release and the following claim cost two commands in the log.
-func (f *fetchScheduler) shouldReleaseClaim(
-	job fetchJob, operation *enginepb.PendingOperation, retryAfter time.Duration,
-) bool {
-	claimTime := operation.Fetch.GetFirstSendTime()
+func (f *fetchScheduler) shouldReleaseClaim(job *fetchJob, retryAfter time.Duration) bool {
+	claimTime := job.FirstSendTime
 	switch {
 	case job.firstSendTime != 0:
 		return false
@@ -160,13 +155,13 @@ func (f *fetchScheduler) shouldReleaseClaim(
 		return false
 	}
 	keyRetention := f.getEndpoint(job.queue.name).KeyRetention
-	claimAge := time.Duration(f.state.GetTime()-claimTime)*time.Microsecond + retryAfter
-	return operation.TimeoutTime != 0 || (keyRetention != 0 && claimAge > keyRetention/4)
+	claimAge := time.Duration(f.state.Time-claimTime)*time.Microsecond + retryAfter
+	return job.HasTimeout || (keyRetention != 0 && claimAge > keyRetention/4)
 }
 
 // postponeJob returns job to the backlog after a growing delay. It does so within maxRetryDelay even if no attempt is
 // due by then, so that the job notices new keys and the end of its operation.
-func (f *fetchScheduler) postponeJob(job fetchJob) {
+func (f *fetchScheduler) postponeJob(job *fetchJob) {
 	retry, now := job.retry, f.loop.Now()
 	isRefused := httpstatus.IsTemporaryRefusal(int(retry.failure.HTTPStatus)) || now < retry.earliestTime
 	job.setStalled(isRefused && !job.hasUnverifiedReply() && now-retry.startTime >= minOutageDuration)

@@ -26,7 +26,7 @@ func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
 	}
 	reply := job.retry.unverifiedReply
 	f.disownClaim(job)
-	update := &enginepb.FetchUpdate{Transaction: job.transaction, Operation: job.operation}
+	update := &enginepb.FetchUpdate{Transaction: job.Transaction.Number, Operation: job.Operation}
 	update.UnverifiedReply = &enginepb.UnverifiedReply{
 		HttpStatus: uint32(reply.HTTPStatus), Body: reply.Body, Signature: reply.Signature,
 	}
@@ -34,7 +34,7 @@ func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
 	entry.FetchUpdates = append(entry.FetchUpdates, update)
 }
 
-func (f *fetchScheduler) verifyReply(job fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
+func (f *fetchScheduler) verifyReply(job *fetchJob, request platform.FetchRequest, endpoint *platform.Endpoint) {
 	job.retry.checkedKeys = endpoint.PublicKeys
 	job.queue.usedSlotCount++
 	f.fetcher.VerifyReply(request, *job.retry.unverifiedReply, func(result platform.FetchResult) {
@@ -48,7 +48,7 @@ func (f *fetchScheduler) verifyReply(job fetchJob, request platform.FetchRequest
 			return
 		}
 		f.recordFault(job.queue, EndpointSignatureInvalid, result.Detail)
-		f.recordFailure(&job, result)
+		f.recordFailure(job, result)
 		f.postponeJob(job)
 	})
 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -13,10 +14,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
+
+// maxFetchRecordBytes bounds the inputs and records that the jobs keep in order to execute ahead of their replies.
+const maxFetchRecordBytes = 32 << 20
 
 type fetchConfig struct {
 	clusterID string
@@ -26,12 +30,12 @@ type fetchConfig struct {
 	clock     *groupclock.Clock
 	lease     *platform.Lease
 	fetcher   platform.Fetcher
-	state     *engine.State
+	state     *stateview.Summary
+	outputs   *attestation.OutputGate
 	proposals *proposalQueue
 	// getBacklogBudget returns how many jobs of an endpoint's backlog may start before the next entry or tick.
 	getBacklogBudget func() int
-	// predictReply is called for each reply that is queued for the log.
-	predictReply func(*engine.Transaction, *enginepb.PendingOperation, *programpb.Choice)
+	steps            stepPredictor
 }
 
 // fetchScheduler sends the requests of committed fetch operations and proposes their replies.
@@ -43,30 +47,28 @@ type fetchConfig struct {
 // A request to an endpoint that is not configured is retried, unclaimed, like one that could not be sent.
 type fetchScheduler struct {
 	fetchConfig
-	gate      *attestation.FetchGate[fetchJob]
+	gate      *attestation.FetchGate[*fetchJob]
 	endpoints []*endpointQueue
 	// claims holds the job of each proposed claim, in the order of the log. Each occupies a slot.
-	claims     fifo.Queue[fetchJob]
+	claims     fifo.Queue[*fetchJob]
 	newReplies allocator.Values[enginepb.FetchReply]
 	newChoices allocator.Values[programpb.Choice]
-	bodies     allocator.Bytes
-	// retries has an entry for each job that has had to wait and has not ended.
-	retries  map[fetchKey]*fetchRetry
-	attempts attemptSet
+	records    allocator.Bytes
+	// jobs has the job of each pending fetch, even if that job has ended. recordByteCount is the sum of theirs.
+	jobs            map[stateview.FetchKey]*fetchJob
+	recordByteCount int
+	// appliedIndex is that of the last entry, and configurationIndex that of the last change of configuration.
+	appliedIndex, configurationIndex uint64
+	attempts                         attemptSet
 	// configuration is the one that the Fetcher has.
 	configuration *enginepb.Configuration
-	// pausedTransactions had a fetch when the term began in a paused group. No fetch is added during a pause.
-	pausedTransactions []uint64
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
 	lastClaimEndTime time.Duration
-	drain            drainState
-}
-
-type fetchKey struct {
-	transaction uint64
-	operation   uint32
+	// isDraining is set by beginDrain. handleDrained is its callback, until continueDrain passes it to an entry.
+	isDraining    bool
+	handleDrained func(isApplied bool)
 }
 
 type endpointQueue struct {
@@ -74,7 +76,7 @@ type endpointQueue struct {
 	// fresh holds the requests since the last flush. backlog holds retries, and requests that found no free slot.
 	// The two take turns, and the backlog is paced like a mass wake-up, so that it does not delay new requests
 	// when an endpoint recovers.
-	fresh, backlog fifo.Queue[fetchJob]
+	fresh, backlog fifo.Queue[*fetchJob]
 	backlogIsNext  bool
 	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
 	backlogCredit int
@@ -86,35 +88,45 @@ type endpointQueue struct {
 
 // fetchJob is one pending fetch. It is in the gate, or in exactly one queue, timer, claim or attempt.
 type fetchJob struct {
-	fetchKey
+	// Fetch is the operation after the entry at index, which is the last one that has changed it.
+	stateview.Fetch
+	index uint64
 	queue *endpointQueue
-	// requestHash is engine.Fetch.HashRequest from when the job was created, which a peer has confirmed.
+	// requestHash is Fetch.HashRequest from when the job was created, which a peer has confirmed.
 	requestHash uint64
+	// isOperationEnded is set once the operation was answered or its transaction has ended.
+	isOperationEnded bool
+	// predicted, unless nil, is the transaction with the replies that are queued for the log. The jobs of one step
+	// share it. recordByteCount is its size when the job was created.
+	predicted       *stateview.Transaction
+	recordByteCount int
+	// attempt is nil unless one is in flight.
+	attempt *fetchAttempt
 	// ownsClaim is set while the operation has an exclusive claim of this Leader.
 	ownsClaim bool
 	// hasUnknownHistory is set if an earlier leader has left the operation without a FetchState.
 	hasUnknownHistory bool
-	// firstSendTime is like FetchState.FirstSendTime, but does not cover an attempt that is in flight or yet to come.
+	// firstSendTime is like FirstSendTime, but does not cover an attempt that is in flight or yet to come.
 	firstSendTime int64
 	// retry is nil until the job has had to wait.
 	retry *fetchRetry
 }
 
 // newFetchScheduler creates its FetchGate from gate, whose StartJob and EndJob it sets.
-func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[fetchJob]) *fetchScheduler {
+func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[*fetchJob]) *fetchScheduler {
 	f := &fetchScheduler{fetchConfig: config}
-	gate.StartJob, gate.EndJob = func(job fetchJob) { job.queue.fresh.Push(job) }, f.endJob
-	f.gate, f.attempts.inFlight = attestation.NewFetchGate(gate), map[fetchKey]*fetchAttempt{}
+	gate.StartJob, gate.EndJob = func(job *fetchJob) { job.queue.fresh.Push(job) }, f.endJob
+	f.gate, f.jobs = attestation.NewFetchGate(gate), map[stateview.FetchKey]*fetchJob{}
 	f.updateConfiguration()
 	return f
 }
 
-func (f *fetchScheduler) getGate() *attestation.FetchGate[fetchJob] { return f.gate }
+func (f *fetchScheduler) getGate() *attestation.FetchGate[*fetchJob] { return f.gate }
 
 func (f *fetchScheduler) updateConfiguration() {
-	if configuration := f.state.GetConfiguration(); configuration != f.configuration {
-		f.configuration = configuration
-		f.attempts.configurationCount.Add(1)
+	if configuration := f.state.Configuration; configuration != f.configuration {
+		f.configuration, f.configurationIndex = configuration, f.appliedIndex
+		f.revokeAttempts() // The new declarations may not permit them.
 		f.fetcher.SetConfiguration(configuration)
 	}
 }
@@ -138,88 +150,110 @@ func (f *fetchScheduler) ensureQueue(name string) *endpointQueue {
 	return f.endpoints[len(f.endpoints)-1]
 }
 
-func getFetchKey(fetch engine.Fetch) fetchKey {
-	return fetchKey{fetch.Transaction.Number, fetch.Operation.Id}
-}
+// GetFetch implements attestation.FetchJob.
+func (j *fetchJob) GetFetch() *stateview.Fetch { return &j.Fetch }
 
-func (f *fetchScheduler) newJob(fetch engine.Fetch) fetchJob {
-	queue := f.ensureQueue(fetch.Operation.Endpoint)
-	return fetchJob{fetchKey: getFetchKey(fetch), queue: queue, requestHash: fetch.HashRequest()}
-}
+// GetRequestHash implements attestation.FetchJob.
+func (j *fetchJob) GetRequestHash() uint64 { return j.requestHash }
 
-func (j *fetchJob) describeFetch() attestation.Fetch {
-	return attestation.Fetch{
-		Transaction: j.transaction, Operation: j.operation, Endpoint: j.queue.name, RequestHash: j.requestHash,
+// IsPending implements attestation.FetchJob.
+func (j *fetchJob) IsPending() bool { return !j.isOperationEnded }
+
+func (f *fetchScheduler) addJob(fetch *stateview.Fetch) *fetchJob {
+	job := &fetchJob{
+		Fetch: *fetch, index: f.appliedIndex, queue: f.ensureQueue(fetch.Endpoint), requestHash: fetch.HashRequest(),
+		recordByteCount: fetch.Transaction.GetByteCount(),
 	}
-}
-
-// takeOverFetches takes over the fetches of t from the previous leader, at once or after the pause of a restore.
-func (f *fetchScheduler) takeOverFetches(t *engine.Transaction) {
-	if !f.state.GetRestoration().GetIsPaused() {
-		f.addInheritedJobs(t)
-	} else if slices.ContainsFunc(t.Pending, engine.IsFetch) {
-		f.pausedTransactions = append(f.pausedTransactions, t.Number)
+	f.jobs[fetch.GetKey()], job.predicted = job, &job.Transaction
+	f.recordByteCount += job.recordByteCount
+	if f.recordByteCount > maxFetchRecordBytes {
+		f.compactJob(job)
 	}
+	return job
 }
 
-func (f *fetchScheduler) resumePausedFetches() {
-	for _, number := range f.pausedTransactions {
-		if t := f.state.FindTransaction(number); t != nil {
-			f.addInheritedJobs(t)
-		}
-	}
-	f.pausedTransactions = nil
+// compactJob keeps a job that may wait for long from retaining its record, and the blocks that its request is part of.
+func (f *fetchScheduler) compactJob(job *fetchJob) {
+	f.recordByteCount -= job.recordByteCount
+	job.predicted, job.recordByteCount = nil, 0
+	job.Transaction.MakePartial()
+	job.Transaction.ID, job.Body = strings.Clone(job.Transaction.ID), bytes.Clone(job.Body)
 }
 
-func (f *fetchScheduler) addInheritedJobs(t *engine.Transaction) {
-	for _, operation := range t.Pending {
-		if !engine.IsFetch(operation) {
-			continue
-		}
-		job := f.newJob(engine.Fetch{Transaction: t, Operation: operation})
-		job.hasUnknownHistory, job.firstSendTime = operation.Fetch == nil, operation.Fetch.GetFirstSendTime()
-		f.takeOverRetry(&job, operation.Fetch)
-		if operation.Claimed {
-			job.queue.fresh.Push(job) // This Leader never sends it.
+// updateJobs takes the present state of pending fetches. Those without a job are inherited from an earlier leader.
+func (f *fetchScheduler) updateJobs(fetches []stateview.Fetch) {
+	for _, fetch := range fetches {
+		if job := f.jobs[fetch.GetKey()]; job != nil {
+			fetch.Transaction, fetch.Body = job.Transaction, job.Body
+			job.Fetch, job.index = fetch, f.appliedIndex
 		} else {
-			f.gate.HoldInheritedFetch(job.describeFetch(), job)
+			f.takeOverFetch(&fetch)
 		}
 	}
 }
 
-func (f *fetchScheduler) handleApplied(index uint64, entry *enginepb.Entry, result *engine.Result) {
-	if entry.Resumption != nil {
-		f.resumePausedFetches()
+func (f *fetchScheduler) takeOverFetch(fetch *stateview.Fetch) {
+	job := f.addJob(fetch)
+	job.hasUnknownHistory, job.firstSendTime = !job.HasState, job.FirstSendTime
+	f.takeOverRetry(job)
+	if job.IsClaimed {
+		job.queue.fresh.Push(job) // This Leader never sends it.
+	} else {
+		f.gate.HoldInheritedFetch(job)
 	}
+}
+
+// endOperations also keeps the requests that still wait for their connection from being written.
+func (f *fetchScheduler) endOperations(keys []stateview.FetchKey) {
+	for _, key := range keys {
+		job := f.jobs[key]
+		if job == nil {
+			continue // It has ended in the entry that issued it, or during the pause after a restore.
+		}
+		delete(f.jobs, key)
+		f.recordByteCount -= job.recordByteCount
+		job.isOperationEnded, job.recordByteCount = true, 0
+		if job.attempt != nil {
+			job.attempt.isRevoked.Store(true)
+		}
+	}
+}
+
+// handleApplied follows endOperations.
+func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, applied *stateview.AppliedEntry) {
+	f.appliedIndex = applied.Index
 	// Apply has checked the entry's claims against the entry's configuration.
 	f.updateConfiguration()
 	f.renewCredit()
-	for _, fetch := range result.EndedFetches {
-		f.attempts.revokeAttempt(getFetchKey(fetch))
+	f.gate.BeginEntry(applied.Index)
+	var previous *fetchJob
+	for i := range applied.NewFetches {
+		job := f.addJob(&applied.NewFetches[i])
+		if previous != nil && previous.Transaction.Number == job.Transaction.Number {
+			job.predicted = previous.predicted
+		}
+		f.gate.HoldNewFetch(job, entry.FetchAttesters)
+		previous = job
 	}
-	f.gate.BeginEntry(index)
-	for _, fetch := range result.Fetches {
-		job := f.newJob(fetch)
-		f.gate.HoldNewFetch(job.describeFetch(), job, entry.FetchAttesters)
-	}
-	f.startClaimedFetches(entry.FetchClaims, result.Claimed)
+	f.updateJobs(applied.PendingFetches)
+	f.startClaimedFetches(entry.FetchClaims, applied.ClaimedFetches)
 	// The gate drops the attestations of a fetch that it does not hold, so this follows HoldNewFetch.
 	f.gate.ReviewBufferedAttestations()
 }
 
 // startClaimedFetches handles the claims of an applied entry. claimed lists those that Apply has granted, in order.
-func (f *fetchScheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed []engine.Fetch) {
+func (f *fetchScheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed []stateview.FetchKey) {
 	for _, claim := range claims {
-		job := f.claims.Pop()
-		if key := (fetchKey{claim.Transaction, claim.Operation}); key != job.fetchKey {
-			panic(fmt.Sprintf("leader: the claim %+v is applied, expected %+v", key, job.fetchKey))
+		job, key := f.claims.Pop(), stateview.FetchKey{Transaction: claim.Transaction, Operation: claim.Operation}
+		if key != job.GetKey() {
+			panic(fmt.Sprintf("leader: the claim %+v is applied, expected %+v", key, job.GetKey()))
 		}
 		job.queue.usedSlotCount--
-		if len(claimed) == 0 || getFetchKey(claimed[0]) != job.fetchKey {
+		if len(claimed) == 0 || claimed[0] != key {
 			f.endJob(job)
 			continue
 		}
-		job.ownsClaim, claimed = claimed[0].Operation.Claimed, claimed[1:]
+		job.ownsClaim, claimed = job.IsClaimed, claimed[1:]
 		if job.ownsClaim {
 			f.ownedClaimCount++
 		}
@@ -266,32 +300,22 @@ func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	}
 }
 
-// findFetch returns the job's operation, or nil if it was answered or its transaction has ended.
-func (f *fetchScheduler) findFetch(job fetchJob) (*engine.Transaction, *enginepb.PendingOperation) {
-	t := f.state.FindTransaction(job.transaction)
-	if t == nil {
-		return nil, nil
-	}
-	return t, t.FindPending(job.operation)
-}
-
 // startFetch takes the next action for job. The order of the cases matters: each relies on the earlier ones.
-func (f *fetchScheduler) startFetch(job fetchJob, endpoint *platform.Endpoint) {
-	t, operation := f.findFetch(job)
+func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) {
 	if endpoint.Idempotent && !job.ownsClaim {
-		f.addUnloggedAttempts(&job)
+		f.addUnloggedAttempts(job)
 	}
 	switch hasReply := job.hasUnverifiedReply(); {
-	case operation == nil:
+	case job.isOperationEnded:
 		f.endJob(job)
-	case operation.Claimed && !job.ownsClaim && !hasReply:
+	case job.IsClaimed && !job.ownsClaim && !hasReply:
 		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
 	case endpoint.Problem != "":
 		f.recordFault(job.queue, EndpointMissing, endpoint.Problem)
-		f.retryFetch(job, operation, platform.FetchResult{Status: platform.FetchNotSent, Detail: endpoint.Problem})
+		f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: endpoint.Problem})
 	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
-		f.verifyReply(job, f.newRequest(t, operation, job), endpoint)
-	case hasReply && (operation.Claimed || !endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
+		f.verifyReply(job, f.newRequest(job), endpoint)
+	case hasReply && (job.IsClaimed || !endpoint.Idempotent || f.mayForgetKey(job, endpoint)),
 		job.retry != nil && f.loop.Now() < job.retry.earliestTime:
 		f.postponeJob(job)
 	case job.firstSendTime != 0 && !endpoint.Idempotent:
@@ -300,25 +324,25 @@ func (f *fetchScheduler) startFetch(job fetchJob, endpoint *platform.Endpoint) {
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
 			endpoint.KeyRetention))
-	case !endpoint.Idempotent && !job.ownsClaim, operation.Fetch != nil && operation.Fetch.FirstSendTime == 0:
+	case !endpoint.Idempotent && !job.ownsClaim, job.HasState && job.FirstSendTime == 0:
 		f.proposeClaim(job)
 	default:
-		f.sendAttempt(job, f.newRequest(t, operation, job), endpoint)
+		f.sendAttempt(job, endpoint)
 	}
 }
 
 // addUnloggedAttempts accounts for the attempts to an idempotent endpoint of which the log has no trace.
 func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 	if job.hasUnknownHistory {
-		job.firstSendTime = cmp.Or(job.firstSendTime, f.state.GetTime())
+		job.firstSendTime = cmp.Or(job.firstSendTime, f.state.Time)
 	}
-	if sourceTime := f.state.GetSourceSendTime(job.transaction); sourceTime != 0 {
+	if sourceTime := job.SourceSendTime; sourceTime != 0 {
 		job.firstSendTime = min(cmp.Or(job.firstSendTime, sourceTime), sourceTime)
 	}
 }
 
 // mayForgetKey reports whether an attempt that starts now may arrive after the service has forgotten an earlier one.
-func (f *fetchScheduler) mayForgetKey(job fetchJob, endpoint *platform.Endpoint) bool {
+func (f *fetchScheduler) mayForgetKey(job *fetchJob, endpoint *platform.Endpoint) bool {
 	if endpoint.KeyRetention == 0 || job.firstSendTime == 0 {
 		return false
 	}
@@ -327,15 +351,15 @@ func (f *fetchScheduler) mayForgetKey(job fetchJob, endpoint *platform.Endpoint)
 	return age > (endpoint.KeyRetention - endpoint.Timeout).Microseconds()
 }
 
-func (f *fetchScheduler) proposeClaim(job fetchJob) {
-	if f.drain != drainNotStarted {
+func (f *fetchScheduler) proposeClaim(job *fetchJob) {
+	if f.isDraining {
 		f.endJob(job) // The next leader claims it.
 		return
 	}
 	job.queue.usedSlotCount++
 	f.claims.Push(job)
 	entry := f.proposals.reserveEntry(0)
-	claim := &enginepb.FetchClaim{Transaction: job.transaction, Operation: job.operation}
+	claim := &enginepb.FetchClaim{Transaction: job.Transaction.Number, Operation: job.Operation}
 	entry.FetchClaims = append(entry.FetchClaims, claim)
 }
 
@@ -347,7 +371,7 @@ func (f *fetchScheduler) disownClaim(job *fetchJob) {
 	}
 }
 
-func (f *fetchScheduler) endJob(job fetchJob) {
-	f.disownClaim(&job)
+func (f *fetchScheduler) endJob(job *fetchJob) {
+	f.disownClaim(job)
 	f.removeRetry(job)
 }

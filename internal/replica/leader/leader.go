@@ -6,9 +6,16 @@
 // Nothing therefore leaves the node before its cause is committed, and attestation.OutputGate holds it back until a
 // peer has confirmed that state.
 //
-// The components form layers, and each gets those that it uses through its constructor. All add their commands to
-// the proposalQueue, at the bottom. The proposer, at the top, appends the queued entries to the log. admission.go
-// follows a write from Submit to its acknowledgment.
+// # Stages
+//
+// The Leader runs on the state stage, with the reads and the migrations. Everything else belongs to its scheduler,
+// which runs on the scheduling stage and never touches the state. The scheduler gets one stateview.AppliedEntry per
+// entry, and the answers to its queries, in one ordered stream; see stateLink. It therefore sees the state as it was
+// after some applied entry, and to it every later entry is still in flight.
+//
+// The scheduler's components form layers, and each gets those that it uses through its constructor. All add their
+// commands to the proposalQueue, at the bottom. The proposer, at the top, appends the queued entries to the log.
+// admission.go follows a write from SchedulingStage.Submit to its acknowledgment.
 package leader
 
 import (
@@ -27,248 +34,225 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/read"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// tickInterval is the precision of deadlines and timeouts on an idle group.
-const tickInterval = 10 * time.Millisecond
-
-// Log is the leader's side of consensus.
+// Log is the scheduling stage's side of consensus, for one term.
 type Log interface {
 	// Propose appends an entry. Accepted entries are applied in order and without gaps, or the term ends.
 	Propose(data []byte) error
-	// ReadIndex calls done once everything committed before the call is applied.
-	ReadIndex(done func(error))
 	// GetLease returns the lease of the term.
 	GetLease() *platform.Lease
 }
 
 // Config holds the dependencies of a Leader.
 type Config struct {
-	ClusterID  string
-	Self       platform.NodeID
-	GroupCount int
-	// Settings has its defaults applied, and the group's replicated AttestationTimeout.
-	Settings topology.Settings
-	Loop     platform.Loop
-	Log      Log
-	State    *engine.State
+	SchedulerConfig
+	// Stage is the state stage, to which the remaining fields are confined.
+	Stage      platform.Stage
+	Scheduling *SchedulingStage
+	State      *engine.State
 	// Data is the State's data store.
 	Data    *datastore.Store
 	History *history.Store
 	Clock   *groupclock.Clock
 	Peers   *peers.Directory
-	// Tasks is closed with the Leader.
-	Tasks   *taskqueue.Queue
-	Fetcher platform.Fetcher
-	Logger  *slog.Logger
-	// FormatVersion is written into each entry. It is at least the State's.
-	FormatVersion uint32
-	// SelectBackupSlot returns the replica that should write the checkpoint of a backup.
-	SelectBackupSlot func() int
-	// DescribeMember returns the health and the distance of the replica in slot.
-	DescribeMember func(slot int) attestation.Member
+	// Tasks runs the replays of migrations. It is closed with the Leader.
+	Tasks *taskqueue.Queue
+	// ReadIndex calls done once everything committed before the call is applied.
+	ReadIndex func(done func(error))
+	// DescribeGroup returns what the replica knows at present.
+	DescribeGroup func() GroupStatus
 }
 
-// Leader passes the events of a term to its components. It is confined to the loop.
-type Leader struct {
-	self  platform.NodeID
-	loop  platform.Loop
-	state *engine.State
-	tasks *taskqueue.Queue
+// SchedulerConfig holds the dependencies that are constant, or confined to the scheduling stage.
+type SchedulerConfig struct {
+	ClusterID  string
+	Self       platform.NodeID
+	GroupCount int
+	// Settings has its defaults applied.
+	Settings topology.Settings
+	// FormatVersion is written into each entry. It is at least the State's.
+	FormatVersion uint32
+	Logger        *slog.Logger
+	Log           Log
+	Executor      platform.Executor
+	Fetcher       platform.Fetcher
+}
 
-	// Each component depends only on components above it.
-	term          *term
-	proposals     *proposalQueue
-	outputs       *attestation.OutputGate
-	configuration *configurationWriter
-	backups       *backupManager
-	congestion    *congestionControl
-	steps         *stepScheduler
-	collector     *attestation.Collector
-	reads         *read.Server
-	fetches       *fetchScheduler
-	streams       *streamManager
-	load          *loadMeter
-	admission     *admission
-	deployments   *deploymentManager
-	migrator      *migrator
-	proposer      *proposer
+// GroupStatus is what the scheduler needs to know besides the state.
+type GroupStatus struct {
+	Members [platform.GroupSize]attestation.Member
+	// BackupSlot is the replica that should write the checkpoint of a backup.
+	BackupSlot         int
+	AttestationTimeout time.Duration
+	// ExecutablePaths has an element for each deployment whose executable this node has stored.
+	ExecutablePaths map[uint32]string
+}
+
+// Leader is the part of a term's work that runs on the state stage. Its callbacks run there too.
+type Leader struct {
+	config Config
+	copier *stateview.Copier
+	link   stateLink
+	// outputs gets its confirmations from the scheduler. No answer therefore reveals an entry before the scheduler has
+	// revoked the fetches that the entry has ended.
+	outputs  *attestation.OutputGate
+	reads    *read.Server
+	migrator *migrator
+
+	// report is the scheduler's answer to the last call of UpdateGroupStatus.
+	report                  Report
+	isClosed, acceptsWrites bool
+	// isDraining and isDrained are the progress of DrainFetches.
+	isDraining, isDrained                bool
+	nextHoldLogTime, nextExpiryCheckTime time.Duration
+	// removalCount counts the removals of expired deployments that are in progress.
+	removalCount int
 }
 
 // New starts leading, and resumes whatever the previous leader left unfinished.
 func New(c Config) *Leader {
-	term := newTerm(c.Loop, c.FormatVersion)
-	proposals := newProposalQueue(c.Loop, time.Duration(c.Settings.BatchInterval))
-	background := newBackgroundBudget(c.Loop.Now())
-	l := &Leader{self: c.Self, loop: c.Loop, state: c.State, tasks: c.Tasks, term: term, proposals: proposals}
-
+	l := &Leader{config: c, copier: stateview.NewCopier(c.State, c.GroupCount)}
+	l.link = l.newLink()
 	hasConfirmations := c.FormatVersion >= formatversion.Confirmations
 	l.outputs = attestation.NewOutputGate(hasConfirmations, maxUnappliedEntries, c.Data.GetHash)
-	l.configuration = newConfigurationWriter(term, c.State, proposals)
-	l.backups = newBackupManager(proposals, c.State.GetBackupCut().GetEpoch(), c.SelectBackupSlot)
-	l.congestion = newCongestionControl(c.State, c.Self.Group, c.GroupCount, c.Settings.MaxOutboxBytes)
-	l.steps = newStepScheduler(stepConfig{
-		term: term, state: c.State, tasks: c.Tasks, proposals: proposals, congestion: l.congestion,
-	})
-	l.collector = attestation.NewCollector(attestation.CollectorConfig{
-		Self: c.Self, Loop: c.Loop, Logger: c.Logger, State: c.State, DescribeMember: c.DescribeMember,
-		AttestationTimeout: time.Duration(c.Settings.AttestationTimeout), ReserveEntry: proposals.reserveEntry,
-		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
-			return proposals.reserveEntryWithCallback(0, done)
-		},
-	})
 	l.reads = read.NewServer(read.ServerConfig{
-		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Loop, State: c.State, Data: c.Data, Peers: c.Peers,
-		ReadIndex: c.Log.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation,
-		ReserveEntry: proposals.reserveEntry,
-	})
-	l.fetches = newFetchScheduler(fetchConfig{
-		clusterID: c.ClusterID, term: term, loop: c.Loop, logger: c.Logger, clock: c.Clock, lease: c.Log.GetLease(),
-		fetcher: confirmedFetcher{c.Fetcher, l.outputs.AwaitConfirmation}, state: c.State, proposals: proposals,
-		getBacklogBudget: background.getFetchBudget, predictReply: l.steps.predictReply,
-	}, attestation.FetchGateConfig[fetchJob]{
-		IsEnabled: func() bool { return term.getFormatVersion() >= formatversion.FetchAttestations },
-		Collector: l.collector, Outputs: l.outputs, Peers: c.Peers,
-	})
-	l.streams = newStreamManager(streamConfig{
-		groupCount: c.GroupCount, loop: c.Loop, state: c.State, peers: c.Peers, outputs: l.outputs,
-		proposals: proposals, predictAnswers: l.steps.predictAnswers,
-	})
-	l.load = newLoadMeter(loadConfig{
-		group: c.Self.Group, state: c.State, proposals: proposals, congestion: l.congestion,
-		maxBacklog: c.Settings.MaxBacklog, maxOpenTransactions: c.Settings.MaxOpenTransactions,
-		steps: l.steps, getUndecidedCount: l.collector.GetUndecidedCount,
-		getStoreBacklog: func() int { return c.History.GetBacklogBytes() + c.Data.GetBacklogBytes() },
-	})
-	l.admission = newAdmission(admissionConfig{
-		self: c.Self, term: term, loop: c.Loop, state: c.State, history: c.History, tasks: c.Tasks, outputs: l.outputs,
-		proposals: proposals, steps: l.steps, measureLoad: l.load.measureLoad, checkCongestion: l.congestion.checkStart,
-	})
-	l.deployments = newDeploymentManager(deploymentConfig{
-		loop: c.Loop, logger: c.Logger, state: c.State, tasks: c.Tasks, proposals: proposals,
-		scheduleStep: l.steps.scheduleStep, getBusyTransactionCount: l.load.getBusyTransactionCount,
-		hasStart: l.admission.hasStart,
+		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
+		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
 	})
 	l.migrator = newMigrator(migratorConfig{
-		group: c.Self.Group, state: c.State, tasks: c.Tasks, proposals: proposals,
-		hasStart: l.admission.hasStart, checkLoad: l.load.checkMigrationLoad,
+		group: c.Self.Group, state: c.State, tasks: c.Tasks, proposeMigration: l.proposeMigration,
 	})
-	l.proposer = newProposer(proposerConfig{
-		term: term, loop: c.Loop, log: c.Log, clock: c.Clock, state: c.State, proposals: proposals,
-		background: background, configuration: l.configuration, backups: l.backups, streams: l.streams,
-		getBusyTransactionCount: l.load.getBusyTransactionCount, hasFetchBacklog: l.fetches.hasBacklog,
-		selectFetchAttester: l.fetches.getGate().SelectAttester,
-	})
-
-	l.takeOverWork()
-	l.handleTick()
+	l.startScheduler()
 	return l
 }
 
-// takeOverWork passes the work that the previous leader left unfinished to the components.
-func (l *Leader) takeOverWork() {
-	for _, sequence := range l.state.ListStartChecks() {
-		l.admission.admitStartCheck(sequence)
-	}
-	transactions, scheduledStarts := l.state.ListLeaderWork()
-	for _, number := range transactions {
-		t := l.state.FindTransaction(number)
-		l.steps.scheduleStep(t)
-		l.fetches.takeOverFetches(t)
-		l.collector.RequestReplay(number)
-	}
-	for _, sequence := range scheduledStarts {
-		l.admission.admitScheduledStart(sequence)
+func (l *Leader) newLink() stateLink {
+	scheduling := l.config.Scheduling.stage
+	return stateLink{
+		postToState: func(callback func(*stateview.Copier)) {
+			scheduling.PostTo(platform.StageState, func() {
+				if !l.isClosed {
+					callback(l.copier)
+				}
+			})
+		},
+		postToScheduling: func(callback func()) { l.postToScheduler(func(*scheduler) { callback() }) },
 	}
 }
 
-// Submit performs the validated writes of r, which must belong to this group, and calls done once each has a result.
-// The results have the indexes of the writes.
-func (l *Leader) Submit(r *Request, done func([]request.WriteResult)) {
-	l.admission.admitRequest(r, done)
+func (l *Leader) startScheduler() {
+	c := &l.config
+	initial := initialState{
+		link: l.link, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
+		work: l.copier.CopyInheritedWork(), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
+		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
+	}
+	if !c.State.IsShardMapReplicated() {
+		initial.unloggedShardMap = c.State.EncodeShardMap()
+	}
+	c.Stage.PostTo(platform.StageScheduling, func() {
+		c.Scheduling.scheduler = newScheduler(c.SchedulerConfig, c.Scheduling.stage, initial)
+	})
 }
 
-// Flush sends what the last batch of loop events has produced.
-func (l *Leader) Flush() {
-	l.admission.flushLookups()
-	// The deferred steps become tasks, which leave with this flush.
-	l.steps.scheduleDeferredSteps()
-	l.tasks.Flush()
-	l.fetches.startQueuedFetches()
-	l.streams.flushStreams()
-	// The proposer is last, because starting a fetch can add a claim or a reply to the entry.
-	l.proposer.proposeEntries()
+// postToScheduler runs callback on the scheduling stage. It has no effect after Close.
+func (l *Leader) postToScheduler(callback func(*scheduler)) {
+	if scheduling := l.config.Scheduling; !l.isClosed {
+		l.config.Stage.PostTo(platform.StageScheduling, func() { callback(scheduling.scheduler) })
+	}
 }
 
-// HandleApplied must be called for each applied entry that has a payload, after its block was appended
-// to the history. stateHash is State.GetAttestedHash.
-func (l *Leader) HandleApplied(index uint64, entry *enginepb.Entry, result *engine.Result, stateHash uint64) {
-	// The gate is first, so that the outputs of the other components wait for the confirmation of this entry.
-	l.outputs.HandleApplied(index, stateHash, l.state.GetFormatVersion() >= formatversion.Confirmations)
-	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
-	l.congestion.handleApplied()
-	// The proposer verifies that entry is the oldest proposal before admission acknowledges its writes. It also adapts
-	// the background budget, from which fetches renews its credit.
-	proposed := l.proposer.handleApplied(entry)
-	l.admission.handleApplied(proposed, result)
-	// Any order of the remaining components is correct. It affects only which commands are queued first.
-	l.steps.handleApplied(entry, result)
-	l.deployments.handleApplied(entry, result)
-	l.fetches.handleApplied(index, entry, result)
-	l.collector.HandleApplied(index, entry, result, stateHash)
-	l.streams.handleApplied()
+// SetAcceptsWrites tells SchedulingStage.TrySubmit whether the replica serves. The initial value is false.
+func (l *Leader) SetAcceptsWrites(acceptsWrites bool) {
+	if acceptsWrites != l.acceptsWrites {
+		l.acceptsWrites = acceptsWrites
+		l.postToScheduler(func(s *scheduler) { s.acceptsWrites = acceptsWrites })
+	}
+}
+
+// Submit is SchedulingStage.TrySubmit for a caller on the state stage, who has checked that the replica serves.
+func (l *Leader) Submit(r *Request, done func([]request.WriteResult, *request.Error)) {
+	l.postToScheduler(func(s *scheduler) { s.submitRequest(r, done) })
+}
+
+// HandleApplied must be called for each applied entry that has a payload, after its block was appended to the history.
+// stateHash is State.GetAttestedHash. observeDelay, unless nil, is called on the scheduling stage.
+func (l *Leader) HandleApplied(
+	index, stateHash uint64, entry *enginepb.Entry, result *engine.Result,
+	observeDelay func(now, commitDelay time.Duration),
+) {
+	applied := l.copier.CopyEntry(index, stateHash, entry, result)
+	storeBacklog := l.getStoreBacklog()
+	l.postToScheduler(func(s *scheduler) {
+		if observeDelay != nil {
+			observeDelay(s.stage.Now(), s.proposals.getCommitDelay())
+		}
+		s.storeBacklog = storeBacklog
+		s.handleApplied(applied)
+	})
+	if result.DeploymentsChanged || entry.Configuration != nil || entry.Exclusion != nil {
+		l.UpdateGroupStatus()
+	}
+	// The gate precedes the reads, so that their replies wait for the confirmation of this entry.
+	l.outputs.HandleApplied(index, stateHash, l.config.State.GetFormatVersion() >= formatversion.Confirmations)
 	l.reads.HandleApplied(result.Changes)
+	l.logHeldTransaction(result)
 }
 
-// Receive handles the parts of a frame that are meant for a leader. leaderChanged tells whether the
-// frame named a new leader of the sender's group.
+func (l *Leader) getStoreBacklog() int {
+	return l.config.History.GetBacklogBytes() + l.config.Data.GetBacklogBytes()
+}
+
+// Receive handles a frame that has arrived on the state stage. leaderChanged tells whether the frame named a new
+// leader of the sender's group.
 func (l *Leader) Receive(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
-	if from.Group == l.self.Group {
-		if frame.Confirmation != nil && from != l.self {
-			l.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
-		}
-		for _, received := range frame.FetchAttestations {
-			l.fetches.getGate().ReceiveAttestation(from.Slot, received)
-		}
-		for _, received := range frame.Attestations {
-			l.collector.ReceiveAttestation(from.Slot, received)
-		}
-	} else {
-		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see backupManager.
-		l.backups.observeEpoch(frame.BackupEpoch)
-		l.streams.receiveFrame(from, frame, leaderChanged)
+	// The streams need the probes of other groups, and the answers to their own.
+	hasReads := len(frame.ReadRequests)+len(frame.ReadReplies) > 0
+	if from.Group != l.config.Self.Group && (leaderChanged || !hasReads) {
+		l.postToScheduler(func(s *scheduler) { s.receiveFrame(from, frame) })
 	}
 	for _, received := range frame.ReadRequests {
 		l.reads.ReceiveRequest(from, received)
 	}
 }
 
-// handleTick runs the timeouts of the components. Any order is correct.
-func (l *Leader) handleTick() {
-	now := l.loop.Now()
-	l.proposer.handleTick(now)
-	if l.proposer.getIdleTime(now) >= tickInterval {
-		l.fetches.renewCredit()
-	}
-	l.collector.HandleTick(now)
-	l.fetches.getGate().HandleTick(now)
-	l.streams.handleTick(now)
-	l.reads.HandleTick(now)
-	l.steps.handleTick()
-	l.deployments.handleTick(now)
-	l.term.scheduleCallback(tickInterval, l.handleTick)
+// UpdateGroupStatus passes Config.DescribeGroup and the clock's samples to the scheduler, and requests a new Report.
+func (l *Leader) UpdateGroupStatus() {
+	c := &l.config
+	status, clock := c.DescribeGroup(), c.Clock.Clone(c.Scheduling.stage)
+	shardMapDigest, storeBacklog := c.Peers.GetShardMapDigest(), l.getStoreBacklog()
+	callScheduler(l, func(s *scheduler, answer func(Report)) {
+		s.status, *s.clock, s.storeBacklog = status, *clock, storeBacklog
+		s.peers.SetShardMapDigest(shardMapDigest)
+		s.collector.SetAttestationTimeout(status.AttestationTimeout)
+		answer(s.newReport())
+	}, func(report Report) { l.report = report })
 }
+
+// HandleTick must be called several times per second.
+func (l *Leader) HandleTick() {
+	l.UpdateGroupStatus()
+	l.reads.HandleTick(l.config.Stage.Now())
+	l.removeExpiredDeployments()
+}
+
+// Flush must be called after each batch of events of the state stage.
+func (l *Leader) Flush() { l.config.Tasks.Flush() }
 
 // Close ends the term. Unfinished requests are answered as refused or of unknown outcome.
 func (l *Leader) Close() {
-	l.term.markEnded()
+	l.postToScheduler(func(s *scheduler) {
+		l.config.Scheduling.scheduler = nil
+		s.endTerm()
+	})
+	l.isClosed = true
 	// The gate is closed before the answers below pass it, because no further confirmation arrives.
 	l.outputs.Close()
-	l.tasks.Close()
-	l.admission.failRequests()
-	l.proposals.failProposals()
+	l.config.Tasks.Close()
 	l.migrator.failRequests()
 	l.reads.Close()
 	// Until here, an answer from confirmed state still passes the gate. A query that is still running may see later

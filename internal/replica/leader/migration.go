@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/program/readingcheck"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -49,55 +51,71 @@ type MigrationFailure struct{ TransactionID, Program, Reason string }
 type migrationChunk struct {
 	target   *enginepb.Deployment
 	isDryRun bool
-	result   MigrationResult
+	// cursor is nil for the first chunk.
+	cursor *engine.ScanCursor
+	result MigrationResult
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
 	unfinishedCount int
 	done            func(*MigrationResult, *request.Error)
 }
 
 type migratorConfig struct {
-	group     int
-	state     *engine.State
-	tasks     *taskqueue.Queue
-	proposals *proposalQueue
-	// hasStart reports whether an admitted start that is not yet applied satisfies matches.
-	hasStart func(matches func(*enginepb.Start) bool) bool
-	// checkLoad returns an error if the group cannot run a request in addition to requestCount others.
-	checkLoad func(requestCount int) *request.Error
+	group int
+	state *engine.State
+	tasks *taskqueue.Queue
+	// proposeMigration calls handleApplied unless the term ends first.
+	proposeMigration func(migration *enginepb.Migration, handleApplied func())
 }
 
 // migrator moves open transactions to another deployment.
 type migrator struct {
 	migratorConfig
+	reader stateview.Reader
 	chunks []*migrationChunk
 }
 
-func newMigrator(config migratorConfig) *migrator { return &migrator{migratorConfig: config} }
+func newMigrator(config migratorConfig) *migrator {
+	return &migrator{migratorConfig: config, reader: stateview.NewReader(config.state)}
+}
 
-func (m *migrator) migrateTransactions(
+func (m *migrator) getChunkCount() int { return len(m.chunks) }
+
+// addChunk returns the chunk that the caller passes to runChunk, or nil after it has rejected the request.
+func (m *migrator) addChunk(
 	target *enginepb.Deployment, migration MigrationRequest, done func(*MigrationResult, *request.Error),
-) {
-	cursor := m.state.BeginScan()
+) *migrationChunk {
+	c := &migrationChunk{target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
 	if migration.Cursor != "" {
+		c.cursor = &engine.ScanCursor{}
 		encoded, hexErr := hex.DecodeString(migration.Cursor)
-		_, decodeErr := binary.Decode(encoded, binary.BigEndian, &cursor)
-		if hexErr != nil || decodeErr != nil || len(encoded) != binary.Size(cursor) {
+		_, decodeErr := binary.Decode(encoded, binary.BigEndian, c.cursor)
+		if hexErr != nil || decodeErr != nil || len(encoded) != binary.Size(c.cursor) {
 			done(nil, request.NewError(request.InvalidArgument,
 				"cursor: it is not from a response of MigrateTransactions"))
-			return
+			return nil
 		}
 	}
-	if err := m.checkCapacity(migration); err != nil {
-		done(nil, err)
+	m.chunks = append(m.chunks, c)
+	return c
+}
+
+func (m *migrator) answerChunk(c *migrationChunk, result *MigrationResult, err *request.Error) {
+	m.chunks = slices.DeleteFunc(m.chunks, func(other *migrationChunk) bool { return other == c })
+	c.done(result, err)
+}
+
+// runChunk migrates the transactions of c, unless there is a refusal.
+func (m *migrator) runChunk(c *migrationChunk, refusal *request.Error) {
+	if refusal != nil {
+		m.answerChunk(c, nil, refusal)
 		return
 	}
-	c := &migrationChunk{target: target, isDryRun: migration.IsDryRun, unfinishedCount: 1, done: done}
-	m.chunks = append(m.chunks, c)
+	cursor := cmp.Or(c.cursor, new(m.state.BeginScan()))
 	hasSources := slices.ContainsFunc(m.state.GetDeployments(), func(source *enginepb.Deployment) bool {
-		return source != target && source.OpenTransactionCount > 0
+		return source != c.target && source.OpenTransactionCount > 0
 	})
 	if hasSources {
-		isComplete := m.scanTransactions(c, &cursor)
+		isComplete := m.scanTransactions(c, cursor)
 		if !isComplete {
 			encoded, _ := binary.Append(nil, binary.BigEndian, cursor) // A struct of integers always encodes.
 			c.result.Cursor = hex.EncodeToString(encoded)
@@ -106,22 +124,9 @@ func (m *migrator) migrateTransactions(
 	m.finishTransaction(c)
 }
 
-func (m *migrator) checkCapacity(migration MigrationRequest) *request.Error {
-	// The scan would miss a start that was admitted before the activation and is applied after the scan began.
-	hasOldRoute := func(start *enginepb.Start) bool {
-		return start.Deployment != 0 &&
-			start.Deployment != m.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
-	}
-	if migration.Cursor == "" && m.hasStart(hasOldRoute) {
-		return request.NewError(request.Unavailable,
-			"group %d still has starts in flight for the previous deployment", m.group)
-	}
-	return m.checkLoad(len(m.chunks))
-}
-
 func (m *migrator) scanTransactions(c *migrationChunk, cursor *engine.ScanCursor) (isComplete bool) {
 	var transactionCount, byteCount int
-	return m.state.ContinueScan(cursor, maxChunkTimers, func(t *engine.Transaction) bool {
+	return m.reader.ContinueScan(cursor, maxChunkTimers, func(t stateview.Transaction) bool {
 		switch {
 		case t.Deployment == c.target.Number || !t.CanMigrate():
 		case !slices.Contains(c.target.Manifest.Programs, t.Program):
@@ -138,11 +143,11 @@ func (m *migrator) scanTransactions(c *migrationChunk, cursor *engine.ScanCursor
 
 // replayTransaction makes the next attempt, unless the previous one has succeeded or none is left.
 func (m *migrator) replayTransaction(c *migrationChunk, number uint64, attemptCount int) {
-	switch t := m.state.FindTransaction(number); {
-	case t != nil && t.Deployment == c.target.Number:
+	switch t, isOpen := m.reader.FindTransaction(number); {
+	case isOpen && t.Deployment == c.target.Number:
 		c.result.MigratedCount++
 		m.finishTransaction(c)
-	case t == nil || !t.CanMigrate():
+	case !isOpen || !t.CanMigrate():
 		m.finishTransaction(c)
 	case attemptCount == maxMigrationAttempts:
 		m.reportFailure(c, t, fmt.Sprintf(
@@ -155,30 +160,30 @@ func (m *migrator) replayTransaction(c *migrationChunk, number uint64, attemptCo
 
 // checkTransaction replays t on the target, and then compares the values that the two deployments read. Whenever t
 // has changed in the meantime, it begins the next attempt instead.
-func (m *migrator) checkTransaction(c *migrationChunk, t *engine.Transaction, attemptCount int) {
-	number, source, recordHash := t.Number, t.Deployment, t.HashRecord(t.Record)
-	continueIfUnchanged := func(next func(*engine.Transaction)) {
-		t := m.state.FindTransaction(number)
-		if t != nil && t.CanMigrate() && t.Deployment == source && t.HashRecord(t.Record) == recordHash {
+func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, attemptCount int) {
+	number, source, recordHash := t.Number, t.Deployment, t.HashRecord()
+	continueIfUnchanged := func(next func(stateview.Transaction)) {
+		t, isOpen := m.reader.FindTransaction(number)
+		if isOpen && t.CanMigrate() && t.Deployment == source && t.HashRecord() == recordHash {
 			next(t)
 		} else {
 			m.replayTransaction(c, number, attemptCount)
 		}
 	}
 	m.tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
-		continueIfUnchanged(func(t *engine.Transaction) {
-			migration, reason := t.CheckReplay(c.target.Number, result)
+		continueIfUnchanged(func(t stateview.Transaction) {
+			migration, reason := m.reader.CheckReplay(number, c.target.Number, result)
 			if migration == nil {
 				m.reportFailure(c, t, reason)
 				return
 			}
 			finish := func(reason string) {
-				continueIfUnchanged(func(t *engine.Transaction) {
-					m.proposeMigration(c, t, migration, reason, attemptCount)
+				continueIfUnchanged(func(t stateview.Transaction) {
+					m.completeAttempt(c, t, migration, reason, attemptCount)
 				})
 			}
 			readingcheck.Run(t.NewReplayTask(), result, m.adaptDeployment(m.state.GetDeployment(source)),
-				m.adaptDeployment(c.target), t.IsHeld(), finish)
+				m.adaptDeployment(c.target), t.Status == stateview.Held, finish)
 		})
 	})
 }
@@ -192,9 +197,9 @@ func (m *migrator) adaptDeployment(deployment *enginepb.Deployment) readingcheck
 	}
 }
 
-// proposeMigration proposes migration unless there is a reason to refuse it.
-func (m *migrator) proposeMigration(
-	c *migrationChunk, t *engine.Transaction, migration *enginepb.Migration, reason string, attemptCount int,
+// completeAttempt proposes migration unless there is a reason to refuse it.
+func (m *migrator) completeAttempt(
+	c *migrationChunk, t stateview.Transaction, migration *enginepb.Migration, reason string, attemptCount int,
 ) {
 	switch {
 	case reason != "":
@@ -203,18 +208,13 @@ func (m *migrator) proposeMigration(
 		c.result.MigratedCount++
 		m.finishTransaction(c)
 	default:
-		entry := m.proposals.reserveEntryWithCallback(0, func(isApplied bool) {
-			if isApplied {
-				m.replayTransaction(c, migration.Transaction, attemptCount)
-			}
-		})
-		entry.Migrations = append(entry.Migrations, migration)
+		m.proposeMigration(migration, func() { m.replayTransaction(c, migration.Transaction, attemptCount) })
 	}
 }
 
-func (m *migrator) reportFailure(c *migrationChunk, t *engine.Transaction, reason string) {
+func (m *migrator) reportFailure(c *migrationChunk, t stateview.Transaction, reason string) {
 	c.result.Failures = append(c.result.Failures, MigrationFailure{
-		TransactionID: strings.Clone(t.Id), Program: strings.Clone(t.Program),
+		TransactionID: strings.Clone(t.ID), Program: strings.Clone(t.Program),
 		Reason: strings.ToValidUTF8(reason, "\ufffd"),
 	})
 	m.finishTransaction(c)
@@ -223,8 +223,7 @@ func (m *migrator) reportFailure(c *migrationChunk, t *engine.Transaction, reaso
 func (m *migrator) finishTransaction(c *migrationChunk) {
 	c.unfinishedCount--
 	if c.unfinishedCount == 0 {
-		m.chunks = slices.DeleteFunc(m.chunks, func(other *migrationChunk) bool { return other == c })
-		c.done(&c.result, nil)
+		m.answerChunk(c, &c.result, nil)
 	}
 }
 

@@ -1,103 +1,123 @@
 package leader
 
 import (
-	"time"
-
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
 // This file has the operations that the replica requests from single components.
 
+// callScheduler runs start on the scheduling stage, and passes its answer to done on the state stage. After Close, done
+// gets the zero value at once.
+func callScheduler[Answer any](l *Leader, start func(s *scheduler, answer func(Answer)), done func(Answer)) {
+	if l.isClosed {
+		var zero Answer
+		done(zero)
+		return
+	}
+	l.postToScheduler(func(s *scheduler) {
+		start(s, func(answer Answer) { s.stage.PostTo(platform.StageState, func() { done(answer) }) })
+	})
+}
+
+func (l *Leader) raiseClock(timestamp int64) {
+	l.postToScheduler(func(s *scheduler) {
+		entry := s.proposals.reserveEntry(0)
+		entry.MinimumClock = max(entry.MinimumClock, timestamp)
+	})
+}
+
 // GetReadServer returns the server of this term's reads and exports.
 func (l *Leader) GetReadServer() *read.Server { return l.reads }
-
-// GetAttestationCollector returns the collector of this term's attestations.
-func (l *Leader) GetAttestationCollector() *attestation.Collector { return l.collector }
 
 // AwaitConfirmation is attestation.OutputGate.AwaitConfirmation.
 func (l *Leader) AwaitConfirmation(done func(isConfirmed bool)) { l.outputs.AwaitConfirmation(done) }
 
 // RequestFullAudit makes the next audit cover the records of the open transactions.
-func (l *Leader) RequestFullAudit() { l.proposer.requestFullAudit() }
-
-// CanDeferCommitIndex reports whether the followers can learn the commit index from the next entry. Deferring saves
-// messages, which pays only while entries are small: followers need milliseconds to apply and replay a large one.
-// Where outputs wait for a follower's confirmation, it would delay each of them by up to a batch interval.
-func (l *Leader) CanDeferCommitIndex() bool {
-	return !l.outputs.IsEnabled() && l.proposals.expectsSmallEntry()
-}
-
-// GetCommitDelay returns the time since the proposal of the oldest entry that HandleApplied has not been given.
-func (l *Leader) GetCommitDelay() time.Duration { return l.proposals.getCommitDelay() }
-
-// GetBacklog returns the two counts that Settings.MaxBacklog limits: the unfinished writes, and the transactions
-// that wait for a step or a decision.
-func (l *Leader) GetBacklog() (writeCount, transactionCount int) {
-	return l.admission.getBacklog().writeCount, l.load.getBusyTransactionCount()
+func (l *Leader) RequestFullAudit() {
+	l.postToScheduler(func(s *scheduler) { s.proposer.requestFullAudit() })
 }
 
 // SetConfiguration replicates agreed, which a majority of the group has in its topology files. Under an earlier
 // format version it is kept for the entry that raises the version. The caller must not modify it.
 func (l *Leader) SetConfiguration(agreed *enginepb.Configuration) {
-	l.configuration.setConfiguration(agreed)
+	l.postToScheduler(func(s *scheduler) { s.configuration.setConfiguration(agreed) })
 }
 
 // RaiseFormatVersion writes version into every further entry. done gets true once the first of them is applied,
 // or false if the term ends first.
 func (l *Leader) RaiseFormatVersion(version uint32, done func(isApplied bool)) {
-	l.term.raiseFormatVersion(version)
-	l.proposals.reserveEntryWithCallback(0, done)
+	callScheduler(l, func(s *scheduler, answer func(bool)) {
+		s.term.raiseFormatVersion(version)
+		s.proposals.reserveEntryWithCallback(0, answer)
+	}, done)
 }
 
 // BeginBackup cuts for epoch, unless the group has reached it. done gets true once the cut is applied, or false
 // if the term ends first.
 func (l *Leader) BeginBackup(epoch uint64, done func(isApplied bool)) {
-	l.backups.beginBackup(epoch, done)
+	l.UpdateGroupStatus()
+	callScheduler(l, func(s *scheduler, answer func(bool)) { s.backups.beginBackup(epoch, answer) }, done)
 }
 
 // ResumeRestore proposes resumption. done gets true once it is applied, or false if the term ends first.
 func (l *Leader) ResumeRestore(resumption *enginepb.Resumption, done func(isApplied bool)) {
-	l.backups.resumeRestore(resumption, done)
-}
-
-// ChangeDeployment proposes change. done gets true once it is applied, or false if the term ends first.
-func (l *Leader) ChangeDeployment(change *enginepb.DeploymentChange, done func(isApplied bool)) {
-	l.deployments.proposeChange(change, done)
-}
-
-// NewRemoval returns the change that removes an unused deployment, or nil while work that was admitted for it is
-// in flight. Only an activation can give it new work, and that voids the change through its revision.
-func (l *Leader) NewRemoval(deployment *enginepb.Deployment) *enginepb.DeploymentChange {
-	return l.deployments.newRemoval(deployment)
+	callScheduler(l, func(s *scheduler, answer func(bool)) { s.backups.resumeRestore(resumption, answer) }, done)
 }
 
 // MigrateTransactions moves the next chunk of open transactions to target or, in a dry run, only replays them.
 func (l *Leader) MigrateTransactions(
 	target *enginepb.Deployment, migration MigrationRequest, done func(*MigrationResult, *request.Error),
 ) {
-	l.migrator.migrateTransactions(target, migration, done)
+	chunk := l.migrator.addChunk(target, migration, done)
+	if chunk == nil {
+		return
+	}
+	otherChunkCount := l.migrator.getChunkCount() - 1
+	callScheduler(l, func(s *scheduler, answer func(*request.Error)) {
+		answer(s.checkMigration(migration.Cursor == "", otherChunkCount))
+	}, func(refusal *request.Error) {
+		if !l.isClosed {
+			l.migrator.runChunk(chunk, refusal)
+		}
+	})
+}
+
+func (s *scheduler) checkMigration(beginsScan bool, otherChunkCount int) *request.Error {
+	// The scan would miss a start that was admitted before the activation and is applied after the scan began.
+	hasOldRoute := func(start *enginepb.Start) bool {
+		return start.Deployment != 0 &&
+			start.Deployment != s.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
+	}
+	if beginsScan && s.admission.hasStart(hasOldRoute) {
+		return request.NewError(request.Unavailable,
+			"group %d still has starts in flight for the previous deployment", s.self.Group)
+	}
+	return s.load.checkMigrationLoad(otherChunkCount)
+}
+
+func (l *Leader) proposeMigration(migration *enginepb.Migration, handleApplied func()) {
+	callScheduler(l, func(s *scheduler, answer func(bool)) {
+		entry := s.proposals.reserveEntryWithCallback(0, answer)
+		entry.Migrations = append(entry.Migrations, migration)
+	}, func(isApplied bool) {
+		if isApplied && !l.isClosed {
+			handleApplied()
+		}
+	})
 }
 
 // DrainFetches stops claiming requests for the rest of the term, which the caller must end. It reports whether the
 // reply to every claimed request is in the log, so that the next leader records no OUTCOME_UNKNOWN. Call it
 // repeatedly.
-func (l *Leader) DrainFetches() (isDrained bool) { return l.fetches.drainFetches() }
-
-// HasClaimedFetchWithin reports whether a request to an endpoint that is not idempotent is in progress, or has
-// ended less than period ago.
-func (l *Leader) HasClaimedFetchWithin(period time.Duration) bool {
-	return l.fetches.hasClaimedFetchWithin(period)
-}
-
-// GetFetchProgress returns the progress of a pending fetch of the transaction with the given number.
-func (l *Leader) GetFetchProgress(transaction uint64, operation *enginepb.PendingOperation) FetchProgress {
-	return l.fetches.getProgress(transaction, operation)
-}
-
-// DescribeEndpointFaults returns one text for each endpoint that has the fault at present.
-func (l *Leader) DescribeEndpointFaults(fault EndpointFault) []string {
-	return l.fetches.describeFaults(fault)
+func (l *Leader) DrainFetches() (isDrained bool) {
+	if !l.isDraining {
+		l.isDraining = true
+		beginDrain := func(s *scheduler, answer func(bool)) { s.fetches.beginDrain(answer) }
+		callScheduler(l, beginDrain, func(bool) { l.isDrained = true })
+	}
+	return l.isDrained
 }

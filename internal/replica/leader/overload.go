@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // The limits at which a group refuses starts. Messages and cancellations resume or end transactions, so
@@ -44,7 +44,7 @@ type gauge struct {
 type loadConfig struct {
 	group, maxBacklog, maxOpenTransactions int
 
-	state      *engine.State
+	state      *stateview.Summary
 	proposals  *proposalQueue
 	congestion *congestionControl
 	steps      *stepScheduler
@@ -60,7 +60,7 @@ type loadMeter struct{ loadConfig }
 func newLoadMeter(config loadConfig) *loadMeter { return &loadMeter{config} }
 
 func (m *loadMeter) measureLoad(backlog writeBacklog) overloadStatus {
-	usage, commitDelayMs := m.state.GetUsage(), int(m.proposals.getCommitDelay().Milliseconds())
+	usage, commitDelayMs := m.state.Usage, int(m.proposals.getCommitDelay().Milliseconds())
 	queues := []gauge{
 		{"unfinished writes", backlog.writeCount, m.maxBacklog},
 		{"bytes of unfinished writes", backlog.byteCount, maxUnfinishedBytes},

@@ -17,7 +17,6 @@ const (
 	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
 	commandOverheadBytes = 64
 	maxUnappliedEntries  = 8
-	largeEntryBytes      = 32 << 10
 	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
 	entryBurstCount = 16
 )
@@ -32,8 +31,6 @@ type proposalQueue struct {
 	sealed, unapplied fifo.Queue[*proposal]
 	// queuedBytes covers open, sealed and unapplied.
 	queuedBytes int
-	// lastByteCount is the byteCount of the last proposed entry.
-	lastByteCount int
 }
 
 type proposal struct {
@@ -99,19 +96,19 @@ func (q *proposalQueue) flushEntries(tryPropose func(entry *enginepb.Entry, comm
 		if !tryPropose(&next.entry, next.commandCount, now) {
 			return
 		}
-		next.proposeTime, q.lastByteCount = now, next.byteCount
+		next.proposeTime = now
 		q.unapplied.Push(q.sealed.Pop())
 	}
 }
 
 // handleApplied runs the callbacks of the oldest proposed entry, and returns that entry as reserveEntry returned it.
-// applied is the decoded copy.
-func (q *proposalQueue) handleApplied(applied *enginepb.Entry) (proposed *enginepb.Entry) {
+// appliedSeed is the RandomSeed of the entry that was applied.
+func (q *proposalQueue) handleApplied(appliedSeed []byte) (proposed *enginepb.Entry) {
 	oldest := q.unapplied.Pop()
 	// The random seed identifies an entry. A wrong pairing would acknowledge writes that are not in the log.
-	if !bytes.Equal(applied.RandomSeed, oldest.entry.RandomSeed) {
-		panic(fmt.Sprintf("leader: the applied entry has time %d and seed %x, but the oldest proposal has %d and %x",
-			applied.Time, applied.RandomSeed, oldest.entry.Time, oldest.entry.RandomSeed))
+	if !bytes.Equal(appliedSeed, oldest.entry.RandomSeed) {
+		panic(fmt.Sprintf("leader: the applied entry has the seed %x, but the oldest proposal, of time %d, has %x",
+			appliedSeed, oldest.entry.Time, oldest.entry.RandomSeed))
 	}
 	q.queuedBytes -= oldest.byteCount
 	for _, callback := range oldest.callbacks {
@@ -137,11 +134,6 @@ func (q *proposalQueue) failProposals() {
 func (q *proposalQueue) isEmpty() bool { return q.open == nil && q.sealed.Len()+q.unapplied.Len() == 0 }
 
 func (q *proposalQueue) hasUnappliedEntries() bool { return q.unapplied.Len() > 0 }
-
-// expectsSmallEntry reports whether an entry is open, and the previous one was below largeEntryBytes.
-func (q *proposalQueue) expectsSmallEntry() bool {
-	return q.open != nil && q.lastByteCount < largeEntryBytes
-}
 
 func (q *proposalQueue) getQueuedBytes() int { return q.queuedBytes }
 

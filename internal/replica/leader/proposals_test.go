@@ -40,7 +40,7 @@ func TestQueueLimitsUnappliedEntriesAndReportsEachResult(t *testing.T) {
 		t.Fatalf("%d entries are unapplied for %v, expected %d for 1s",
 			len(entries), q.getCommitDelay(), maxUnappliedEntries)
 	}
-	q.handleApplied(entries[0])
+	q.handleApplied(entries[0].RandomSeed)
 	q.failProposals()
 	expected := make([]bool, maxUnappliedEntries+2)
 	expected[0] = true
@@ -70,5 +70,5 @@ func TestQueuePanicsForEntryThatItHasNotProposed(t *testing.T) {
 			t.Error("an entry with another seed was accepted, expected a panic")
 		}
 	}()
-	q.handleApplied(&enginepb.Entry{RandomSeed: []byte("other")})
+	q.handleApplied([]byte("other"))
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -23,7 +23,7 @@ type proposerConfig struct {
 	loop          platform.Loop
 	log           Log
 	clock         *groupclock.Clock
-	state         *engine.State
+	state         *stateview.Summary
 	proposals     *proposalQueue
 	background    *backgroundBudget
 	configuration *configurationWriter
@@ -67,14 +67,14 @@ func (p *proposer) handleTick(now time.Duration) {
 
 // requestBackgroundEntry makes sure that due timers and wake-ups get an entry even without commands.
 func (p *proposer) requestBackgroundEntry() {
-	if p.proposals.isEmpty() && (p.state.HasWakeUps() || p.hasDueTimer()) {
+	if p.proposals.isEmpty() && (p.state.HasWakeUps || p.hasDueTimer()) {
 		p.proposals.requestEntry()
 	}
 }
 
 // hasDueTimer reports whether an entry that is proposed now would fire a timer.
 func (p *proposer) hasDueTimer() bool {
-	return p.state.HasDueTimer(p.clock.GetTime()) || p.state.HasDueMonotonicTimer(p.getElapsedTime(p.loop.Now()))
+	return p.state.HasDueTimer(p.clock.GetTime(), p.getElapsedTime(p.loop.Now()))
 }
 
 // getElapsedTime returns Entry.ElapsedTime for an entry that is proposed at now. The intervals of successive leaders
@@ -115,12 +115,12 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	return true
 }
 
-// handleApplied returns the proposed entry of which applied is the decoded copy.
-func (p *proposer) handleApplied(applied *enginepb.Entry) (proposed *enginepb.Entry) {
-	hasBacklog := p.state.HasDueTimer(p.state.GetTime()) || p.state.HasDueMonotonicTimer(0) || p.hasFetchBacklog()
+// handleApplied returns the proposed entry that has been applied.
+func (p *proposer) handleApplied(applied *stateview.AppliedEntry) (proposed *enginepb.Entry) {
+	hasBacklog := p.state.HasDueTimer(p.state.Time, 0) || p.hasFetchBacklog()
 	// The commit delay is that of the applied entry only while the queue still has it.
-	p.background.adaptToDelay(p.loop.Now(), p.proposals.getCommitDelay(), p.state.HasWakeUps(), hasBacklog)
-	proposed = p.proposals.handleApplied(applied)
+	p.background.adaptToDelay(p.loop.Now(), p.proposals.getCommitDelay(), p.state.HasWakeUps, hasBacklog)
+	proposed = p.proposals.handleApplied(applied.RandomSeed)
 	p.requestBackgroundEntry()
 	return proposed
 }

@@ -2,10 +2,6 @@ package leader
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -14,12 +10,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/history"
 )
 
 // This file has the stages of admission.go in which a start differs from a message, in the same order.
 
-// admitStart runs the history look-up and the first step concurrently. The step validates the input.
+// admitStart runs the look-up and the first step concurrently. The step validates the input.
 func (a *admission) admitStart(w *write) {
 	start := w.start
 	if earlier := a.starts[start.Id]; earlier != nil {
@@ -28,34 +23,17 @@ func (a *admission) admitStart(w *write) {
 	}
 	a.starts[start.Id], w.ownsID = w, true
 	w.checkCount = 1
-	if original := cmp.Or(w.original, a.findOpenOriginal(start.Id)); original != nil {
-		a.state.IncludeInFullAudit(start.Id)
+	if w.original != nil {
 		w.needsAudit = a.outputs.IsEnabled()
-		a.handleDuplicateStart(w, original)
+		a.handleDuplicateStart(w, w.original)
 		return
 	}
 	a.transactionLookups = append(a.transactionLookups, w)
-	if !engine.HasReservation(start) {
-		a.checkReservation(w)
+	w.hasReservation = engine.HasReservation(start)
+	if !w.hasReservation {
 		start.Deployment = a.state.FindRoute(programpb.TaskKind_TASK_KIND_STEP, start.Program)
 	}
-	if w.refusal == nil {
-		a.executeFirstStep(w)
-	}
-}
-
-// findOpenOriginal returns nil unless a transaction with the given id is open.
-func (a *admission) findOpenOriginal(id string) *originalWrite {
-	number, isOpen := a.state.FindTransactionNumber(id)
-	if !isOpen {
-		return nil
-	}
-	t := a.state.FindTransaction(number)
-	if t == nil || t.Id != id {
-		panic(fmt.Sprintf("leader: the open ID %q has the number %d, whose transaction is %v", id, number, t))
-	}
-	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
-	return &originalWrite{start: start}
+	a.executeFirstStep(w)
 }
 
 // handleDuplicateStart compares w with the start that has taken its ID, and completes one check of w.
@@ -89,61 +67,13 @@ func (a *admission) compareStart(w *write, known deduplication.Original) {
 	})
 }
 
-func listTransactionIDs(writes []*write) []string {
-	ids := make([]string, len(writes))
-	for i, w := range writes {
-		ids[i] = w.getTransactionID()
-	}
-	return ids
-}
-
-// completeTransactionLookups reads the outcomes of the finished IDs in a second query, which new IDs do not wait for.
-func (a *admission) completeTransactionLookups(writes []*write, exists []bool) {
-	var finished []*write
-	for i, w := range writes {
-		if exists[i] {
-			finished = append(finished, w)
-		} else {
-			a.completeCheck(w)
-		}
-	}
-	if len(finished) == 0 {
-		return
-	}
-	includeAudit := slices.ContainsFunc(finished, func(w *write) bool { return w.start != nil })
-	a.history.FindOutcomes(listTransactionIDs(finished), includeAudit, func(entries []history.Entry, err error) {
-		switch {
-		case a.term.hasEnded():
-		case err != nil:
-			a.failLookups(finished, err)
-		default:
-			for i, w := range finished {
-				a.compareWithOutcome(w, entries[i])
-			}
-		}
-	})
-}
-
-// compareWithOutcome completes the look-up of a start or a cancellation whose transaction has finished.
-func (a *admission) compareWithOutcome(w *write, entry history.Entry) {
-	switch {
-	case entry.Outcome == nil:
-		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
-	case w.start != nil:
-		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
-		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
-	default:
-		a.handleLateCancellation(w, entry.Outcome.ErrorCode != "")
-	}
-}
-
 func (a *admission) executeFirstStep(w *write) {
 	start := w.start
 	if start.Deployment == 0 {
 		w.rejectArgument("program: no active deployment has a program named %q", start.Program)
 		return
 	}
-	if w.request != nil && a.state.IsPaused(start.Deployment) {
+	if w.request != nil && a.state.GetDeployment(start.Deployment).IsPaused {
 		w.rejection = a.newPausedError(start)
 		return
 	}
@@ -162,7 +92,7 @@ func (a *admission) executeFirstStep(w *write) {
 }
 
 func (a *admission) newPausedError(start *enginepb.Start) *request.Error {
-	if restoration := a.state.GetRestoration(); restoration.GetIsPaused() {
+	if restoration := a.state.Restoration; restoration.GetIsPaused() {
 		return request.NewError(request.FailedPrecondition,
 			"group %d is paused after the restore of backup %s; 'reprise restore resume' ends the pause",
 			a.self.Group, restoration.BackupId)
@@ -175,10 +105,8 @@ func (a *admission) newPausedError(start *enginepb.Start) *request.Error {
 // proposeStart is called once w has no check left. It finishes a start that must not enter the log.
 func (a *admission) proposeStart(w *write) {
 	switch {
-	case w.conflict != nil && w.needsAudit:
-		// A damaged input must not turn a retry into a conflict, which is final.
-		w.needsAudit, w.checkCount = false, 1
-		a.runAfterFullAudit(func() { a.completeCheck(w) })
+	case w.conflict != nil && w.needsAudit && !w.isAudited:
+		a.auditConflict(w)
 	case w.checkSequence != 0 && w.refusal == nil:
 		a.proposeStartCheck(w)
 	case w.isDuplicate, w.refusal != nil, w.rejection != nil && w.request != nil:
@@ -194,15 +122,20 @@ func (a *admission) proposeStart(w *write) {
 	}
 }
 
-// runAfterFullAudit calls done once a peer has confirmed a hash that covers the open transactions, unless the term
-// ends first.
-func (a *admission) runAfterFullAudit(done func()) {
-	entry := a.proposals.reserveEntryWithCallback(0, func(isApplied bool) {
+// auditConflict keeps a damaged input from turning a retry into a conflict, which is final. It waits until a peer has
+// confirmed a hash that covers the original, and then compares w again, because the damaged copy may have gone by then.
+func (a *admission) auditConflict(w *write) {
+	w.isAudited, w.checkCount = true, 1
+	repeatLookup := func() {
+		w.conflict = nil
+		a.transactionLookups = append(a.transactionLookups, w)
+	}
+	entry := a.proposals.reserveEntryWithCallback(w.byteCount+len(w.original.start.Input), func(isApplied bool) {
 		if isApplied {
-			a.outputs.RunIfConfirmed(done)
+			a.outputs.RunIfConfirmed(repeatLookup)
 		}
 	})
-	entry.FullAudit = true
+	entry.AuditedIds = append(entry.AuditedIds, w.start.Id)
 }
 
 // hasStart reports whether an admitted start that is not yet applied satisfies matches.

@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
-	"github.com/gendry-freight/reprise/internal/replica/numbermap"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
@@ -18,12 +18,17 @@ const (
 	maxQueuedTaskBytes = 32 << 20
 )
 
-// blockedChecksPerTick is the number of blocked transactions that one tick checks.
-const blockedChecksPerTick = 256
+const (
+	// blockedChecksPerTick is the number of blocked transactions that one tick checks.
+	blockedChecksPerTick = 256
+	// maxLoadedTransactions is the number of deferred transactions that one query copies.
+	maxLoadedTransactions = 1024
+)
 
 type stepConfig struct {
 	term       *term
-	state      *engine.State
+	state      *stateview.Summary
+	link       stateLink
 	tasks      *taskqueue.Queue
 	proposals  *proposalQueue
 	congestion *congestionControl
@@ -38,13 +43,17 @@ type stepConfig struct {
 type stepScheduler struct {
 	stepConfig
 	// runs holds, by transaction, the latest step that is executing or proposed.
-	runs     numbermap.Map[stepRun]
-	deferred fifo.Queue[uint64]
-	// blockingGroups holds, for each transaction in blocked, the congested group that it waits for.
+	runs map[uint64]*stepRun
+	// deferred holds the transactions that may be runnable, and loadingCount counts those that a query is copying.
+	deferred     fifo.Queue[uint64]
+	loadingCount int
+	// blockingGroups holds, for each blocked transaction, the congested group that it waits for.
 	blocked        fifo.Queue[uint64]
 	blockingGroups map[uint64]int
-	newRuns        allocator.Values[stepRun]
-	records        allocator.Bytes
+	// selectingRuns and chunkContents wait for the next call of flushQueries.
+	selectingRuns []*stepRun
+	chunkContents [][]byte
+	newRuns       allocator.Values[stepRun]
 }
 
 type stepRun struct {
@@ -55,100 +64,150 @@ type stepRun struct {
 	predecessorHash uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
 	isConfirmed bool
-	// record is set if a select may follow, which is worth a copy of the record after an answer only.
-	record []byte
+	// source is what the run executes. It is kept only if a select may follow.
+	source *stateview.Transaction
 	// step is valid once hasEnded is set.
 	hasEnded bool
 	step     enginepb.Step
 }
 
 func newStepScheduler(config stepConfig) *stepScheduler {
-	return &stepScheduler{stepConfig: config, blockingGroups: map[uint64]int{}}
+	return &stepScheduler{stepConfig: config, runs: map[uint64]*stepRun{}, blockingGroups: map[uint64]int{}}
 }
 
-func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() }
+func (s *stepScheduler) getBacklog() int { return len(s.runs) + s.deferred.Len() + s.loadingCount }
 
 func (s *stepScheduler) hasCapacity() bool {
 	taskCount, byteCount := s.tasks.GetBacklog()
 	return taskCount < maxQueuedTasks && byteCount < maxQueuedTaskBytes
 }
 
-// scheduleStep makes sure that a step runs on the present record of t, if t is runnable. t may be nil.
-func (s *stepScheduler) scheduleStep(t *engine.Transaction) {
-	if t == nil || !t.IsRunnable() || s.isBlocked(t.Number) || s.state.IsPaused(t.Deployment) {
+// scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
+func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
+	if s.isBlocked(t.Number) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return
 	}
-	if run := s.runs.Get(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment {
-		if hash := t.HashRecord(t.Record); hash == run.recordHash || hash == run.predecessorHash {
+	if run := s.runs[t.Number]; run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
+		if hash := t.HashRecord(); hash == run.recordHash || hash == run.predecessorHash {
 			return
 		}
 	}
-	if s.hasCapacity() {
-		s.executeStep(t, t.NewTask(t.Record), true).record = t.Record
+	if s.hasCapacity() && !t.IsPartial {
+		s.executeStep(t, true).source = t
 	} else {
-		s.deferred.Push(t.Number)
+		s.deferStep(t.Number)
 	}
 }
 
-// predictStep runs a step on a record that t is expected to get, and returns nil if it does not.
+// deferStep has scheduleStep called for the transaction with the given number, if that is runnable by then.
+func (s *stepScheduler) deferStep(number uint64) { s.deferred.Push(number) }
+
+// predictStep runs a step on t, which has a predicted record, and returns nil if it does not.
 // An unconfirmed run must be passed to confirmRun or discardRun.
-func (s *stepScheduler) predictStep(t *engine.Transaction, record []byte, isConfirmed bool) *stepRun {
-	if !t.IsSuspended() || s.runs.Get(t.Number) != nil || !s.hasCapacity() || s.state.IsPaused(t.Deployment) {
+func (s *stepScheduler) predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
+	if t.IsPartial || s.runs[t.Number] != nil || !s.hasCapacity() || s.state.GetDeployment(t.Deployment).IsPaused {
 		return nil
 	}
-	return s.executeStep(t, t.NewTask(record), isConfirmed)
-}
-
-// predictMatch returns the transaction that will probably receive content, and the unconfirmed run of its next step.
-// Either may be nil.
-func (s *stepScheduler) predictMatch(content *enginepb.MessageContent) (*engine.Transaction, *stepRun) {
-	receiver, record := s.state.PredictMatch(content)
-	if receiver == nil {
-		return nil, nil
-	}
-	return receiver, s.predictStep(receiver, record, false)
-}
-
-// predictReply is called for a reply to a fetch operation of t that is queued for the log.
-func (s *stepScheduler) predictReply(
-	t *engine.Transaction, operation *enginepb.PendingOperation, reply *programpb.Choice,
-) {
-	s.predictStep(t, s.state.PredictRecord(t, operation, reply), true)
+	return s.executeStep(t, isConfirmed)
 }
 
 // predictAnswers is called for a chunk that is queued for the log.
 func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
-	s.state.PredictAnswers(chunk.Content, func(t *engine.Transaction, record []byte) {
-		if run := s.predictStep(t, record, true); run != nil {
-			run.record = s.records.Clone(record)
+	s.chunkContents = append(s.chunkContents, chunk.Content)
+}
+
+// flushQueries asks the state for the records of the deferred and the predicted steps.
+func (s *stepScheduler) flushQueries() {
+	if s.deferred.Len() > 0 && s.loadingCount == 0 && s.hasCapacity() {
+		s.loadDeferred()
+	}
+	if len(s.chunkContents) > 0 {
+		s.queryAnswers()
+	}
+	if len(s.selectingRuns) > 0 {
+		s.querySelects()
+	}
+}
+
+func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
+	numbers := make([]uint64, min(queue.Len(), maxCount))
+	for i := range numbers {
+		numbers[i] = queue.Pop()
+	}
+	return numbers
+}
+
+func (s *stepScheduler) loadDeferred() {
+	taskCount, _ := s.tasks.GetBacklog()
+	numbers := popNumbers(&s.deferred, min(maxLoadedTransactions, maxQueuedTasks-taskCount))
+	s.loadingCount = len(numbers)
+	queryState(s.link, func(copier *stateview.Copier) []stateview.Transaction {
+		return copier.CopyRunnable(numbers)
+	}, func(runnable []stateview.Transaction) {
+		s.loadingCount = 0
+		s.scheduleSteps(runnable)
+	})
+}
+
+func (s *stepScheduler) scheduleSteps(runnable []stateview.Transaction) {
+	for i := range runnable {
+		s.scheduleStep(&runnable[i])
+	}
+}
+
+func (s *stepScheduler) queryAnswers() {
+	contents := s.chunkContents
+	s.chunkContents = nil
+	queryState(s.link, func(copier *stateview.Copier) []stateview.Transaction {
+		return copier.PredictAnswers(contents)
+	}, func(resumed []stateview.Transaction) {
+		for i := range resumed {
+			if run := s.predictStep(&resumed[i], true); run != nil {
+				run.source = &resumed[i]
+			}
 		}
 	})
 }
 
-// predictSelect replaces a run that is queued for the log by its successor, if its select is answered at once.
-func (s *stepScheduler) predictSelect(run *stepRun) {
-	if run.record == nil || !s.hasCapacity() {
-		return
-	}
-	record := s.state.PredictSelect(run.record, run.step.Progress)
-	if record == nil {
-		return
-	}
-	if t := s.state.FindTransaction(run.transaction); t != nil && t.Deployment == run.deployment {
-		task := t.NewTask(record)
-		task.KnownOperationCount++
-		s.executeStep(t, task, true).predecessorHash = run.recordHash
+// querySelects finds the runs whose step, which is queued for the log, has a select that is answered at once.
+func (s *stepScheduler) querySelects() {
+	runs := s.selectingRuns
+	s.selectingRuns = make([]*stepRun, 0, len(runs))
+	queryState(s.link, func(copier *stateview.Copier) [][]byte {
+		records := make([][]byte, len(runs))
+		for i, run := range runs {
+			records[i] = copier.PredictSelect(run.source.Record, run.step.Progress)
+		}
+		return records
+	}, func(records [][]byte) {
+		for i, run := range runs {
+			if records[i] != nil {
+				s.predictSelect(run, records[i])
+			}
+			run.source = nil
+		}
+	})
+}
+
+// predictSelect replaces run, unless it has been applied or replaced, by its successor on the given record.
+func (s *stepScheduler) predictSelect(run *stepRun, record []byte) {
+	if s.runs[run.transaction] == run && s.hasCapacity() {
+		t := *run.source
+		t.Record = record
+		t.OperationCount++
+		s.executeStep(&t, true).predecessorHash = run.recordHash
 	}
 }
 
-func (s *stepScheduler) executeStep(t *engine.Transaction, task *programpb.Task, isConfirmed bool) *stepRun {
+func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
+	task := t.NewTask()
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
 	run.recordHash = engine.HashTask(task)
 	if s.term.getFormatVersion() >= formatversion.Confirmations {
 		run.step.InputHash = t.HashInput()
 	}
-	s.runs.Put(t.Number, run)
+	s.runs[t.Number] = run
 	s.tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)
 		run.hasEnded = true
@@ -182,42 +241,36 @@ func (s *stepScheduler) confirmRun(run *stepRun) {
 
 // discardRun reports that the command on which a prediction rests was dropped. run may be nil.
 func (s *stepScheduler) discardRun(run *stepRun) {
-	if run != nil && s.runs.Get(run.transaction) == run {
-		s.runs.Delete(run.transaction)
-		s.scheduleStep(s.state.FindTransaction(run.transaction))
+	if run != nil && s.runs[run.transaction] == run {
+		delete(s.runs, run.transaction)
+		s.deferStep(run.transaction)
 	}
 }
 
 func (s *stepScheduler) proposeIfReady(run *stepRun) {
-	if !run.isConfirmed || !run.hasEnded || s.runs.Get(run.transaction) != run {
+	if !run.isConfirmed || !run.hasEnded || s.runs[run.transaction] != run {
 		return
 	}
 	if group, exists := s.congestion.findCongestedGroup(&run.step); exists {
 		s.blockTransaction(run.transaction, group)
-		s.runs.Delete(run.transaction)
+		delete(s.runs, run.transaction)
 		return
 	}
 	entry := s.proposals.reserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
-	s.predictSelect(run)
+	if run.source != nil {
+		s.selectingRuns = append(s.selectingRuns, run)
+	}
 }
 
-func (s *stepScheduler) handleApplied(entry *enginepb.Entry, result *engine.Result) {
+// handleApplied ends the runs of the steps of entry. It precedes scheduleSteps, which repeats those that were void.
+func (s *stepScheduler) handleApplied(entry *enginepb.Entry) {
 	for _, step := range entry.Steps {
-		if run := s.runs.Get(step.Transaction); run != nil && run.recordHash == step.RecordHash {
-			s.runs.Delete(step.Transaction)
+		if run := s.runs[step.Transaction]; run != nil && run.recordHash == step.RecordHash {
+			delete(s.runs, step.Transaction)
 		} else if run != nil && run.predecessorHash == step.RecordHash {
 			run.predecessorHash = 0
 		}
-	}
-	for _, t := range result.Runnable {
-		s.scheduleStep(t)
-	}
-}
-
-func (s *stepScheduler) scheduleDeferredSteps() {
-	for s.deferred.Len() > 0 && s.hasCapacity() {
-		s.scheduleStep(s.state.FindTransaction(s.deferred.Pop()))
 	}
 }
 
@@ -235,13 +288,24 @@ func (s *stepScheduler) isBlocked(transaction uint64) bool {
 
 // handleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.
 func (s *stepScheduler) handleTick() {
-	for range min(s.blocked.Len(), blockedChecksPerTick) {
-		number := s.blocked.Pop()
-		if t := s.state.FindTransaction(number); t != nil && s.congestion.isCongested(s.blockingGroups[number]) {
-			s.blocked.Push(number)
-		} else {
-			delete(s.blockingGroups, number)
-			s.scheduleStep(t)
-		}
+	numbers := popNumbers(&s.blocked, blockedChecksPerTick)
+	if len(numbers) == 0 {
+		return
 	}
+	queryState(s.link, func(copier *stateview.Copier) []bool {
+		isOpen := make([]bool, len(numbers))
+		for i, number := range numbers {
+			_, isOpen[i] = copier.GetReader().FindTransaction(number)
+		}
+		return isOpen
+	}, func(isOpen []bool) {
+		for i, number := range numbers {
+			if isOpen[i] && s.congestion.isCongested(s.blockingGroups[number]) {
+				s.blocked.Push(number)
+			} else {
+				delete(s.blockingGroups, number)
+				s.deferStep(number)
+			}
+		}
+	})
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
-	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 const (
@@ -24,7 +24,8 @@ const (
 type streamConfig struct {
 	groupCount int
 	loop       platform.Loop
-	state      *engine.State
+	state      *stateview.Summary
+	link       stateLink
 	peers      *peers.Directory
 	outputs    *attestation.OutputGate
 	proposals  *proposalQueue
@@ -45,14 +46,16 @@ type streamManager struct {
 	isPeerRecovering bool
 }
 
-// streamPosition is the last chunk that Apply has sealed for a group, and the last that it has applied from it.
-type streamPosition struct{ lastSealed, lastReceived uint64 }
-
 type stream struct {
 	// confirmed is the position in the latest state that a peer has confirmed. Nothing beyond it is sent.
-	confirmed streamPosition
+	confirmed stateview.StreamPosition
 	// lastAcknowledged <= lastSent. lastTrimmed is the acknowledgment that was last proposed.
 	lastSent, lastAcknowledged, lastTrimmed uint64
+	// unsent holds the chunks that follow lastSent, up to about streamWindowBytes. Others are copied from the outbox
+	// when it is their turn, while isLoading is set.
+	unsent      fifo.Queue[*enginepb.Chunk]
+	unsentBytes int
+	isLoading   bool
 	// sentSizes holds the sizes of the chunks between lastAcknowledged and lastSent.
 	sentSizes     fifo.Queue[int]
 	bytesInFlight int
@@ -69,7 +72,7 @@ type stream struct {
 func newStreamManager(config streamConfig) *streamManager {
 	m := &streamManager{streamConfig: config, streams: make([]stream, config.groupCount), hasWork: true}
 	for group := range m.streams {
-		position, now := m.state.GetStream(group), m.loop.Now()
+		position, now := m.state.Streams[group], m.loop.Now()
 		acknowledged := position.LastAcknowledged
 		m.streams[group] = stream{
 			lastSent: acknowledged, lastAcknowledged: acknowledged, lastTrimmed: acknowledged,
@@ -82,17 +85,47 @@ func newStreamManager(config streamConfig) *streamManager {
 
 func (m *streamManager) hasRecoveringPeer() bool { return m.isPeerRecovering }
 
-func (m *streamManager) handleApplied() {
-	positions := make([]streamPosition, len(m.streams))
-	for group := range positions {
-		position := m.state.GetStream(group)
-		positions[group] = streamPosition{position.LastSent, position.LastReceived}
-	}
+func (m *streamManager) handleApplied(applied *stateview.AppliedEntry) {
+	m.queueChunks(applied.Chunks)
+	positions := applied.Summary.Streams
 	m.outputs.RunIfConfirmed(func() {
 		for group, position := range positions {
 			m.streams[group].confirmed = position
 		}
 		m.hasWork = true
+	})
+}
+
+// queueChunks drops the chunks that do not continue their stream's unsent ones.
+func (m *streamManager) queueChunks(chunks []*enginepb.Chunk) {
+	for _, chunk := range chunks {
+		s := &m.streams[chunk.Group]
+		if chunk.Sequence == s.lastSent+uint64(s.unsent.Len())+1 && s.unsentBytes < streamWindowBytes {
+			s.unsent.Push(chunk)
+			s.unsentBytes += len(chunk.Content)
+		}
+	}
+}
+
+// setLastSent makes the chunk that follows sequence the next one to send.
+func (s *stream) setLastSent(sequence uint64) {
+	if sequence != s.lastSent {
+		s.lastSent, s.unsent, s.unsentBytes = sequence, fifo.Queue[*enginepb.Chunk]{}, 0
+	}
+}
+
+func (m *streamManager) loadChunks(group int) {
+	s := &m.streams[group]
+	if s.isLoading {
+		return
+	}
+	s.isLoading = true
+	firstSequence := s.lastSent + 1
+	queryState(m.link, func(copier *stateview.Copier) []*enginepb.Chunk {
+		return copier.CopyChunks(group, firstSequence, streamWindowBytes)
+	}, func(chunks []*enginepb.Chunk) {
+		s.isLoading, m.hasWork = false, true
+		m.queueChunks(chunks)
 	})
 }
 
@@ -103,8 +136,12 @@ func (m *streamManager) flushStreams() {
 	m.hasWork = false
 	for group := range m.streams {
 		s := &m.streams[group]
-		for s.lastSent < s.confirmed.lastSealed && s.bytesInFlight < streamWindowBytes {
-			chunk := &enginepb.Chunk{Sequence: s.lastSent + 1, Content: m.state.GetChunk(group, s.lastSent+1)}
+		for s.lastSent < s.confirmed.LastSent && s.bytesInFlight < streamWindowBytes {
+			if s.unsent.Len() == 0 {
+				m.loadChunks(group)
+				break
+			}
+			chunk := s.unsent.Peek()
 			if !m.sendFrame(group, chunk) {
 				break
 			}
@@ -112,6 +149,7 @@ func (m *streamManager) flushStreams() {
 				s.progressTime = m.loop.Now()
 			}
 			s.lastSent++
+			s.unsentBytes -= len(s.unsent.Pop().Content)
 			s.sentSizes.Push(len(chunk.Content))
 			s.bytesInFlight += len(chunk.Content)
 		}
@@ -119,25 +157,26 @@ func (m *streamManager) flushStreams() {
 }
 
 func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
-	s, lastReceived := &m.streams[group], m.streams[group].confirmed.lastReceived
+	s, lastReceived := &m.streams[group], m.streams[group].confirmed.LastReceived
 	s.lastReported, s.reportTime = lastReceived, m.loop.Now()
 	return m.peers.SendToLeader(group, &peerpb.Frame{
-		Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.state.GetBackupCut().GetEpoch(),
+		Chunks: chunks, AcknowledgedSequence: lastReceived, BackupEpoch: m.state.BackupEpoch,
 	})
 }
 
 func (m *streamManager) rewindStream(s *stream) {
-	s.lastSent, s.sentSizes, s.bytesInFlight, s.progressTime = s.lastAcknowledged, fifo.Queue[int]{}, 0, m.loop.Now()
+	s.setLastSent(s.lastAcknowledged)
+	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.loop.Now()
 	m.hasWork = true
 }
 
 func (m *streamManager) handleTick(now time.Duration) {
 	m.isPeerRecovering = false
 	for group := range m.streams {
-		s, position := &m.streams[group], m.state.GetStream(group)
+		s, position := &m.streams[group], m.state.Streams[group]
 		s.recovery.handleTick(now, s.lastAcknowledged, position.LastSent)
 		m.isPeerRecovering = m.isPeerRecovering || s.recovery.isActive
-		if s.lastReported < s.confirmed.lastReceived && now-s.reportTime >= acknowledgmentDelay {
+		if s.lastReported < s.confirmed.LastReceived && now-s.reportTime >= acknowledgmentDelay {
 			m.sendFrame(group)
 		}
 		if s.lastAcknowledged >= position.LastSent {
@@ -150,13 +189,14 @@ func (m *streamManager) handleTick(now time.Duration) {
 }
 
 func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, leaderChanged bool) {
-	s, position := &m.streams[from.Group], m.state.GetStream(from.Group)
+	s, position := &m.streams[from.Group], m.state.Streams[from.Group]
 	// The previous leader may have sent chunks that this one has only just applied.
 	if acknowledged := min(frame.AcknowledgedSequence, position.LastSent); acknowledged > s.lastAcknowledged {
 		for ; s.lastAcknowledged < acknowledged && s.sentSizes.Len() > 0; s.lastAcknowledged++ {
 			s.bytesInFlight -= s.sentSizes.Pop()
 		}
-		s.lastAcknowledged, s.lastSent, s.progressTime = acknowledged, max(s.lastSent, acknowledged), m.loop.Now()
+		s.setLastSent(max(s.lastSent, acknowledged))
+		s.lastAcknowledged, s.progressTime = acknowledged, m.loop.Now()
 		m.hasWork = true
 	}
 	// A leader probes when it starts to lead and when it misses acknowledgments.

@@ -44,11 +44,18 @@ type write struct {
 	digest        messageDigest
 	contentDigest uint64
 	prediction    *stepRun
+	// route is the deployment that validates the message, or zero.
+	route uint32
+	// refusalWithoutWaiter becomes the refusal if the look-up finds no waiter for the key.
+	refusalWithoutWaiter *request.Error
 
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
-	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed.
-	needsAudit bool
+	// needsAudit is set while a conflict would rest on a copy of the original that no peer has confirmed, unless
+	// isAudited is set too.
+	needsAudit, isAudited bool
+	// hasReservation is set for a scheduled start whose own parent has reserved the ID.
+	hasReservation bool
 	// byteCount is the size at admission.
 	byteCount int
 	// ownsID is set while admission lists the write under its ID.

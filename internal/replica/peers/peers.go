@@ -7,49 +7,84 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// flushBytes is the size at which a frame leaves before the end of the loop's batch.
-const flushBytes = 1 << 20
+const (
+	// flushBytes is the size at which a frame leaves before the end of the loop's batch.
+	flushBytes = 1 << 20
+	// maxHeaderBytes covers the fields that Flush adds.
+	maxHeaderBytes = 32
+)
 
-// Directory sends at most one frame per node and loop batch. Concatenated encodings of a protobuf
+// Directory sends at most one frame per node, stage and loop batch. Concatenated encodings of a protobuf
 // message decode as their merge, so each part is encoded at once and may then be modified.
 type Directory struct {
-	self    platform.NodeID
-	network platform.Network
-	// deliverLocally receives the frames that the node sends to itself.
-	deliverLocally func(payload []byte)
-	groups         []group
-	// destinations lists the nodes with a pending frame.
-	destinations   []platform.NodeID
+	self  platform.NodeID
+	stage platform.Stage
+	// receive gets the frames that the node sends to itself, on the stage of their channel.
+	receive func(from platform.NodeID, channel platform.Channel, payload []byte)
+	groups  []group
+	// pending lists the frames that the next Flush sends.
+	pending        []*pendingFrame
 	shardMapDigest uint64
 }
 
 type group struct {
-	term       uint64
-	leaderSlot int
-	frames     [platform.GroupSize][]byte
-	isPending  [platform.GroupSize]bool
+	term                          uint64
+	leaderSlot                    int
+	stateFrames, schedulingFrames [platform.GroupSize]pendingFrame
+}
+
+type pendingFrame struct {
+	isPending bool
+	to        platform.NodeID
+	channel   platform.Channel
+	encoded   []byte
 }
 
 // New returns a directory that knows no leader.
-func New(self platform.NodeID, groupCount int, network platform.Network, deliverLocally func(payload []byte)) *Directory {
-	d := &Directory{self: self, network: network, deliverLocally: deliverLocally, groups: make([]group, groupCount)}
+func New(
+	self platform.NodeID, groupCount int, stage platform.Stage, receive func(platform.NodeID, platform.Channel, []byte),
+) *Directory {
+	d := &Directory{self: self, stage: stage, receive: receive, groups: make([]group, groupCount)}
 	for i := range d.groups {
 		d.groups[i].leaderSlot = platform.NoSlot
 	}
 	return d
 }
 
-// Send adds part to the next frame for a node. An empty part tells the node who leads this group.
-func (d *Directory) Send(to platform.NodeID, part *peerpb.Frame) {
-	g := &d.groups[to.Group]
-	if !g.isPending[to.Slot] {
-		g.isPending[to.Slot] = true
-		d.destinations = append(d.destinations, to)
+// Clone returns a directory for another stage, which knows the same leaders and has no pending frame.
+func (d *Directory) Clone(stage platform.Stage) *Directory {
+	clone := New(d.self, len(d.groups), stage, d.receive)
+	clone.shardMapDigest = d.shardMapDigest
+	for i := range d.groups {
+		clone.groups[i].term, clone.groups[i].leaderSlot = d.groups[i].term, d.groups[i].leaderSlot
 	}
-	g.frames[to.Slot] = wire.Append(g.frames[to.Slot], part)
-	if len(g.frames[to.Slot]) >= flushBytes {
+	return clone
+}
+
+// Send adds part to the next frame for the state stage of a node. An empty part tells it who leads this group.
+func (d *Directory) Send(to platform.NodeID, part *peerpb.Frame) {
+	d.addPart(&d.groups[to.Group].stateFrames[to.Slot], to, platform.ChannelReplica, part)
+}
+
+func (d *Directory) addPart(frame *pendingFrame, to platform.NodeID, channel platform.Channel, part *peerpb.Frame) {
+	if !frame.isPending {
+		*frame = pendingFrame{true, to, channel, make([]byte, 0, part.SizeVT()+maxHeaderBytes)}
+		d.pending = append(d.pending, frame)
+	}
+	frame.encoded = wire.Append(frame.encoded, part)
+	if len(frame.encoded) >= flushBytes {
 		d.Flush()
 	}
+}
+
+// SendToScheduler is SendToLeader for the leader's scheduling stage.
+func (d *Directory) SendToScheduler(group int, part *peerpb.Frame) bool {
+	g := &d.groups[group]
+	if g.leaderSlot != platform.NoSlot {
+		to := platform.NodeID{Group: group, Slot: g.leaderSlot}
+		d.addPart(&g.schedulingFrames[to.Slot], to, platform.ChannelScheduling, part)
+	}
+	return g.leaderSlot != platform.NoSlot
 }
 
 // SendToLeader sends part to the presumed leader of a group, and reports whether there is one.
@@ -76,6 +111,9 @@ func (d *Directory) ProbeGroup(group int) {
 // SetShardMapDigest sets the digest that every further frame carries.
 func (d *Directory) SetShardMapDigest(digest uint64) { d.shardMapDigest = digest }
 
+// GetShardMapDigest returns the argument of SetShardMapDigest, or zero.
+func (d *Directory) GetShardMapDigest() uint64 { return d.shardMapDigest }
+
 // SetOwnLeader records the term and the leader of this node's group.
 func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
 	g := &d.groups[d.self.Group]
@@ -95,7 +133,7 @@ func (d *Directory) LearnLeader(from platform.NodeID, frame *peerpb.Frame) bool 
 
 // Flush sends the pending frames.
 func (d *Directory) Flush() {
-	if len(d.destinations) == 0 {
+	if len(d.pending) == 0 {
 		return
 	}
 	own := &d.groups[d.self.Group]
@@ -103,15 +141,14 @@ func (d *Directory) Flush() {
 	if own.leaderSlot != platform.NoSlot {
 		header.LeaderSlot = new(uint32(own.leaderSlot))
 	}
-	for _, to := range d.destinations {
-		g := &d.groups[to.Group]
-		payload := wire.Append(g.frames[to.Slot], header)
-		g.frames[to.Slot], g.isPending[to.Slot] = nil, false
-		if to == d.self {
-			d.deliverLocally(payload)
+	for _, frame := range d.pending {
+		channel, payload := frame.channel, wire.Append(frame.encoded, header)
+		if frame.to == d.self {
+			d.stage.PostTo(channel.GetStage(), func() { d.receive(d.self, channel, payload) })
 		} else {
-			d.network.Send(to, platform.ChannelReplica, payload)
+			d.stage.Send(frame.to, channel, payload)
 		}
+		*frame = pendingFrame{}
 	}
-	d.destinations = d.destinations[:0]
+	d.pending = d.pending[:0]
 }

@@ -37,9 +37,15 @@ type AppliedEntry struct {
 	Chunks []*enginepb.Chunk
 
 	// The remaining fields are those of engine.Result. No transaction of Replays is partial.
-	Cancellations                []engine.CancelStatus
+	Cancellations                []Cancellation
 	ClaimedFetches, EndedFetches []FetchKey
 	Replays                      []Transaction
+}
+
+// Cancellation is the result of a cancellation, and whether its transaction is open after the entry.
+type Cancellation struct {
+	Status engine.CancelStatus
+	IsOpen bool
 }
 
 // Copier copies parts of the state for the scheduling stage, during one term.
@@ -63,6 +69,9 @@ func NewCopier(state *engine.State, groupCount int) *Copier {
 
 // GetState returns the state, for queries whose answers share no memory with it.
 func (c *Copier) GetState() *engine.State { return c.state }
+
+// GetReader is like GetState.
+func (c *Copier) GetReader() Reader { return c.reader }
 
 // GetSummary returns the summary of the present state.
 func (c *Copier) GetSummary() Summary { return c.summary }
@@ -95,7 +104,10 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 		RandomSeed: c.buffers.Clone(entry.RandomSeed), Replays: make([]Transaction, len(result.Replays)),
 		ClaimedFetches: ListFetchKeys(result.Claimed), EndedFetches: ListFetchKeys(result.EndedFetches),
 	}
-	applied.Cancellations = append(applied.Cancellations, result.Cancellations...)
+	for i, status := range result.Cancellations {
+		_, isOpen := c.state.FindTransactionNumber(entry.Cancellations[i])
+		applied.Cancellations = append(applied.Cancellations, Cancellation{status, isOpen})
+	}
 	for position, t := range c.reader.ViewReplays(result) {
 		c.detachTransaction(&t)
 		applied.Replays[position] = t
@@ -157,15 +169,16 @@ func (c *Copier) CopyInheritedWork() (work Work) {
 	return work
 }
 
-// CopyRunnable returns complete copies of the runnable transactions among the first visitedCount of numbers.
-func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction, visitedCount int) {
-	for budget := maxCopiedBytes; budget > 0 && visitedCount < len(numbers); visitedCount++ {
-		if t, _ := c.reader.FindTransaction(numbers[visitedCount]); t.Status == Runnable {
+// CopyRunnable returns the runnable transactions among numbers. At least the first copy is complete.
+func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction) {
+	budget := maxCopiedBytes
+	for _, number := range numbers {
+		if t, _ := c.reader.FindTransaction(number); t.Status == Runnable {
 			c.detachWithinBudget(&t, &budget)
 			runnable = append(runnable, t)
 		}
 	}
-	return runnable, visitedCount
+	return runnable
 }
 
 // PredictMatches returns, for each of messages, the suspended transaction that it would resume if it were applied now,

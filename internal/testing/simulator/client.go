@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
 )
@@ -91,6 +92,14 @@ type replicaCall[T any] func(r *replica.Replica, reply func(T, *reprisev1.Error)
 func callNode[T any](
 	c *Cluster, node *Node, timeout time.Duration, start replicaCall[T], done func(T, *reprisev1.Error),
 ) {
+	callStage(c, node, platform.StageState, timeout, start, done)
+}
+
+// callStage is callNode for any stage.
+func callStage[T any](
+	c *Cluster, node *Node, stage platform.StageID, timeout time.Duration, start replicaCall[T],
+	done func(T, *reprisev1.Error),
+) {
 	isDone := false
 	finish := func(value T, err *reprisev1.Error) {
 		if !isDone {
@@ -104,7 +113,7 @@ func callNode[T any](
 		return
 	}
 	c.World.After(timeout, func() { finish(zero, errNoReply) })
-	node.Post(c.drawLatency(), func() {
+	node.PostOn(stage, c.drawLatency(), func() {
 		running := node.GetReplica()
 		start(running, func(value T, err *reprisev1.Error) {
 			if node.GetReplica() == running && !c.drawChance(c.clients.replyLossProbability) {

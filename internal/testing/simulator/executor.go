@@ -83,14 +83,15 @@ func (s *runtimeSet) executeReference(digest []byte, task *programpb.Task) *prog
 // executor implements platform.Executor for one process.
 type executor struct {
 	node       *Node
+	stage      platform.StageID
 	loop       platform.Loop
 	fileSystem platform.FileSystem
 	// versions holds the executables that have a running worker.
 	versions map[string]int
 }
 
-func newExecutor(node *Node, loop platform.Loop, fileSystem platform.FileSystem) *executor {
-	return &executor{node, loop, fileSystem, map[string]int{}}
+func newExecutor(node *Node, stage platform.StageID, fileSystem platform.FileSystem) *executor {
+	return &executor{node, stage, node.GetStages()[stage], fileSystem, map[string]int{}}
 }
 
 func (e *executor) startWorker(path string) (version int, err error) {
@@ -188,7 +189,9 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 			result = altered
 		}
 	}
-	c.Checker.ObserveExecution(node.ID, task, fault, node.GetReplica().IsLeading() || node.loss.alteration != notAltered)
+	// The scheduling stage learns of the end of a term later than the state stage.
+	isLeading := e.stage == platform.StageScheduling || node.GetReplica().IsLeading()
+	c.Checker.ObserveExecution(node.ID, task, fault, isLeading || node.loss.alteration != notAltered)
 	return result
 }
 

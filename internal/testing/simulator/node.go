@@ -60,7 +60,7 @@ func (n *Node) initializeAndStart() {
 	}
 }
 
-func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simulation.Process, error) {
+func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulation.Process, error) {
 	c := n.cluster
 	n.state, n.data, n.history, n.clock.hasAppliedRecentEntry = nil, nil, nil, false
 	n.endAlteration()
@@ -71,9 +71,10 @@ func (n *Node) openReplica(loop platform.Loop, network platform.Network) (simula
 	}
 	opened, err := replica.Open(replica.Config{
 		ClusterID: clusterID, Self: n.ID, GroupCount: len(c.groups), Settings: c.options.Settings,
-		Stages: stages, Loop: stages[platform.StageState], Network: network, Fetcher: fetcher{n, loop},
-		Executor:           newExecutor(n, loop, fileSystem),
-		SchedulingExecutor: newExecutor(n, stages[platform.StageScheduling], fileSystem),
+		Stages: stages, Loop: stages[platform.StageState], Network: network,
+		Fetcher:            fetcher{n, stages[platform.StageScheduling]},
+		Executor:           newExecutor(n, platform.StageState, fileSystem),
+		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),
 		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),

@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/rpc"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -124,7 +125,7 @@ func (c *Cluster) sendBatch(group int) {
 func (c *Cluster) SubmitAt(
 	node *Node, message *reprisev1.SubmitRequest, done func(*reprisev1.SubmitResponse, *reprisev1.Error),
 ) {
-	callNode(c, node, requestTimeout, func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
+	submit := func(r *replica.Replica, reply func(*reprisev1.SubmitResponse, *reprisev1.Error)) {
 		checkReply := c.Checker.BeginSubmit(node.ID.Group, message)
 		batch := rpc.FromSubmitRequest(message)
 		replicaapi.PrepareWrites(batch)(r, func(results []request.WriteResult, err *reprisev1.Error) {
@@ -135,5 +136,6 @@ func (c *Cluster) SubmitAt(
 			checkReply(response, err)
 			reply(response, err)
 		})
-	}, done)
+	}
+	callStage(c, node, platform.StageScheduling, requestTimeout, submit, done)
 }

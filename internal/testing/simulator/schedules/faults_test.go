@@ -95,7 +95,7 @@ func hasDecision(entry *enginepb.Entry) bool { return len(entry.Decisions) > 0 }
 // decodeFrame returns an empty frame for the messages of other channels.
 func decodeFrame(message simulation.Message) *peerpb.Frame {
 	frame := &peerpb.Frame{}
-	if message.Channel == platform.ChannelReplica {
+	if message.Channel == platform.ChannelReplica || message.Channel == platform.ChannelScheduling {
 		if err := frame.UnmarshalVT(message.Payload); err != nil {
 			panic(err)
 		}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Receive handles a message from another node. It is called on the stage of channel.
+func (r *Replica) Receive(from platform.NodeID, channel platform.Channel, payload []byte) {
+	switch {
+	case channel == platform.ChannelReplica:
+		r.receiveStateFrame(from, payload)
+	case channel == platform.ChannelScheduling:
+		r.receiveSchedulingFrame(from, payload)
+	case channel.GetStage() == platform.StageLog:
+		r.consensus.Receive(from, channel, payload)
+	case from.Group != r.config.Self.Group:
+	case channel == platform.ChannelTransfer:
+		r.transfer.Receive(from, payload)
+	case channel == platform.ChannelHistory:
+		r.history.Receive(from, payload)
+	}
+}
+
+// decodeFrame returns nil if payload does not decode.
+func (r *Replica) decodeFrame(from platform.NodeID, payload []byte) *peerpb.Frame {
+	frame := &peerpb.Frame{}
+	if err := frame.UnmarshalVTUnsafe(payload); err != nil {
+		r.config.Logger.Warn("dropping a frame that does not decode", "from", from, "error", err)
+		return nil
+	}
+	return frame
+}
+
+// receiveSchedulingFrame runs on the scheduling stage.
+func (r *Replica) receiveSchedulingFrame(from platform.NodeID, payload []byte) {
+	frame := r.decodeFrame(from, payload)
+	if frame == nil {
+		return
+	}
+	isForeign := r.shardMap.isForeign(frame)
+	if !isForeign {
+		r.scheduling.Receive(from, frame)
+	}
+	if isForeign || from.Group != r.config.Self.Group {
+		r.config.Stages[platform.StageScheduling].PostTo(platform.StageState, func() { r.acceptHeader(from, frame) })
+	}
+}
+
+func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
+	frame := r.decodeFrame(from, payload)
+	if frame == nil {
+		return
+	}
+	isAccepted, leaderChanged := r.acceptHeader(from, frame)
+	if !isAccepted {
+		return
+	}
+	frame.ReadRequests = r.shardMap.refuseReads(from, frame.ReadRequests, r.IsLeading())
+	if frame.Status != nil && from.Group == r.config.Self.Group {
+		r.receiveStatus(from.Slot, frame.Status)
+	}
+	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group {
+		r.replayer.ReplayRequestedFetches(r.appliedIndex, frame.FetchReplayRequests)
+	}
+	for _, reply := range frame.ReadReplies {
+		r.readCoordinator.ReceiveReply(from.Group, reply)
+	}
+	// The Leader comes last, because the calls above can start or stop it.
+	if r.IsLeading() {
+		r.leadership.leader.Receive(from, frame, leaderChanged)
+	}
+}
+
+// acceptHeader handles what a frame for either stage says about its sender. No part of the frame may take effect
+// unless isAccepted is set.
+func (r *Replica) acceptHeader(from platform.NodeID, frame *peerpb.Frame) (isAccepted, leaderChanged bool) {
+	mayUnblockLeader, err := r.shardMap.checkFrame(from, frame)
+	if err != nil {
+		r.alarms.raiseAlarm(alarmShardMap, statusTimeout, err.Error())
+		return false, false
+	}
+	if mayUnblockLeader {
+		r.updateLeadership()
+	}
+	leaderChanged = r.peers.LearnLeader(from, frame)
+	if frame.Probe || (!r.IsLeading() && len(frame.Chunks) > 0) {
+		r.peers.Send(from, r.lostState.newProbeReply(from.Group, !r.isStopped && !r.divergence.isDiverged))
+	}
+	r.lostState.observeFrame(from, frame)
+	return true, leaderChanged
+}

@@ -1,0 +1,208 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the predicted steps
+// start, and a later one from the history, which completes the write's check.
+
+// lookupBatch holds the writes of one look-up.
+type lookupBatch struct {
+	transactions, messages []*write
+	// usages is parallel to transactions, and set by the answer from the state.
+	usages []idUsage
+}
+
+// lookupQuery is what the state stage reads of a lookupBatch. Each list is parallel to one of the batch's.
+type lookupQuery struct {
+	ids          []string
+	messages     []*enginepb.Message
+	digests      []messageDigest
+	needsWaiters bool
+}
+
+// stateAnswer has the lists of a lookupQuery. hasWaiter is nil unless the query needs it.
+type stateAnswer struct {
+	usages    []idUsage
+	receivers []stateview.Transaction
+	hasWaiter []bool
+}
+
+// idUsage is the open transaction that has an ID, or else its reservation. Both may be nil.
+type idUsage struct {
+	original    *originalWrite
+	reservation *enginepb.IDReservation
+}
+
+// flushLookups looks up the IDs of the writes that were admitted since the last call, in one query.
+func (a *admission) flushLookups() {
+	if len(a.transactionLookups)+len(a.messageLookups) == 0 {
+		return
+	}
+	batch := &lookupBatch{transactions: a.transactionLookups, messages: a.messageLookups}
+	a.transactionLookups = make([]*write, 0, len(batch.transactions))
+	a.messageLookups = make([]*write, 0, len(batch.messages))
+	query, link, store := batch.newQuery(), a.link, a.history
+	link.postToState(func(copier *stateview.Copier) {
+		// The history and the state are read in one event, so no transaction moves from one to the other in between.
+		state := copier.GetState()
+		now := min(state.GetTime(), state.GetDeduplicationTimeLimit())
+		answer := query.readState(copier)
+		link.postToScheduling(func() { a.handleStateAnswer(batch, answer) })
+		store.Lookup(query.ids, query.digests, now, func(exists []bool, receipts []history.Receipt, err error) {
+			link.postToScheduling(func() { a.handleHistoryAnswer(batch, exists, receipts, err) })
+		})
+	})
+}
+
+func (b *lookupBatch) newQuery() *lookupQuery {
+	query := &lookupQuery{
+		ids:      listTransactionIDs(b.transactions),
+		messages: make([]*enginepb.Message, len(b.messages)), digests: make([]messageDigest, len(b.messages)),
+	}
+	for i, w := range b.messages {
+		query.messages[i], query.digests[i] = w.message, w.digest
+		query.needsWaiters = query.needsWaiters || w.refusalWithoutWaiter != nil
+	}
+	return query
+}
+
+func listTransactionIDs(writes []*write) []string {
+	ids := make([]string, len(writes))
+	for i, w := range writes {
+		ids[i] = w.getTransactionID()
+	}
+	return ids
+}
+
+// readState runs on the state stage.
+func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
+	state := copier.GetState()
+	answer := &stateAnswer{usages: make([]idUsage, len(q.ids)), receivers: copier.PredictMatches(q.messages)}
+	for i, id := range q.ids {
+		if i%engine.PrefetchBatchSize == 0 {
+			state.PrefetchIDs(q.ids[i:min(len(q.ids), i+engine.PrefetchBatchSize)])
+		}
+		answer.usages[i] = findIDUsage(copier, id)
+	}
+	for i := 0; i < len(q.messages) && q.needsWaiters; i++ {
+		answer.hasWaiter = append(answer.hasWaiter, state.HasWaiter(q.messages[i].Content.Address))
+	}
+	return answer
+}
+
+func findIDUsage(copier *stateview.Copier, id string) idUsage {
+	number, isOpen := copier.GetState().FindTransactionNumber(id)
+	if !isOpen {
+		return idUsage{reservation: copier.GetState().FindIDReservation(id)}
+	}
+	t, _ := copier.GetReader().FindTransaction(number)
+	if t.ID != id {
+		panic(fmt.Sprintf("leader: the open ID %q has the number %d, whose transaction has the ID %q", id, number, t.ID))
+	}
+	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
+	return idUsage{original: &originalWrite{start: start}}
+}
+
+func (a *admission) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
+	batch.usages = answer.usages
+	for i, w := range batch.messages {
+		if w.refusalWithoutWaiter != nil && !answer.hasWaiter[i] {
+			w.refusal = w.refusalWithoutWaiter
+		} else if receiver := &answer.receivers[i]; receiver.Number != 0 && w.route != 0 {
+			a.predictReceiver(w, receiver)
+		}
+	}
+}
+
+func (a *admission) handleHistoryAnswer(batch *lookupBatch, exists []bool, receipts []history.Receipt, err error) {
+	if err != nil {
+		a.failLookups(slices.Concat(batch.transactions, batch.messages), err)
+		return
+	}
+	a.completeTransactionLookups(batch, exists)
+	for i, w := range batch.messages {
+		if receipts[i].Exists {
+			a.handleDuplicateMessage(w, &originalWrite{contentDigest: receipts[i].ContentDigest})
+		} else {
+			a.completeCheck(w)
+		}
+	}
+}
+
+func (a *admission) completeTransactionLookups(batch *lookupBatch, exists []bool) {
+	var finished []*write
+	for i, w := range batch.transactions {
+		usage := batch.usages[i]
+		if w.start == nil {
+			w.checkCancelledID(usage)
+		} else {
+			a.checkReservation(w, usage.reservation)
+		}
+		switch {
+		case w.start != nil && usage.original != nil:
+			w.needsAudit = a.outputs.IsEnabled()
+			a.handleDuplicateStart(w, usage.original)
+		case exists[i]:
+			finished = append(finished, w)
+		default:
+			a.completeCheck(w)
+		}
+	}
+	if len(finished) > 0 {
+		a.lookUpOutcomes(finished)
+	}
+}
+
+// lookUpOutcomes reads the outcomes of finished IDs in a second query, which new IDs do not wait for.
+func (a *admission) lookUpOutcomes(finished []*write) {
+	handleAnswer := func(entries []history.Entry, err error) {
+		if err != nil {
+			a.failLookups(finished, err)
+			return
+		}
+		for i, w := range finished {
+			a.compareWithOutcome(w, entries[i])
+		}
+	}
+	ids, link, store := listTransactionIDs(finished), a.link, a.history
+	includeAudit := slices.ContainsFunc(finished, func(w *write) bool { return w.start != nil })
+	link.postToState(func(*stateview.Copier) {
+		store.FindOutcomes(ids, includeAudit, func(entries []history.Entry, err error) {
+			link.postToScheduling(func() { handleAnswer(entries, err) })
+		})
+	})
+}
+
+// compareWithOutcome completes the look-up of a start or a cancellation whose transaction has finished.
+func (a *admission) compareWithOutcome(w *write, entry history.Entry) {
+	switch {
+	case entry.Outcome == nil:
+		panic(fmt.Sprintf("leader: the history has the ID %q, but no outcome for it", w.getTransactionID()))
+	case w.start != nil:
+		start := deduplication.Original{Program: entry.Audit.GetProgram(), Input: entry.Audit.GetInput()}
+		a.handleDuplicateStart(w, &originalWrite{start: start, isExpired: entry.Audit == nil})
+	default:
+		a.handleLateCancellation(w, entry.Outcome.ErrorCode != "")
+	}
+}
+
+func (a *admission) failLookups(writes []*write, err error) {
+	refusal := request.NewError(request.Unavailable,
+		"group %d cannot read its history: %v", a.self.Group, err)
+	for _, w := range writes {
+		// A repeated look-up has left open whether the duplicate conflicts.
+		w.refusal, w.isDuplicate = refusal, false
+		a.completeCheck(w)
+	}
+}

@@ -1,0 +1,59 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// ExecutorFailureTimeout is how long workers may fail before that is reported.
+const ExecutorFailureTimeout = 2 * time.Second
+
+// Report is the status of the scheduler.
+type Report struct {
+	// Settings.MaxBacklog limits both: the unfinished writes, and the transactions that wait for a step or a decision.
+	WriteBacklog, TransactionBacklog int
+	SkippedReplicas                  []attestation.SkippedReplica
+	// EndpointFaults has, for each fault, one text for each endpoint that has it.
+	EndpointFaults [EndpointFaultCount][]string
+	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
+	ExecutorFailure error
+	lastClaimTime   time.Duration
+}
+
+func (s *scheduler) newReport() Report {
+	report := Report{
+		WriteBacklog: s.admission.getBacklog().writeCount, TransactionBacklog: s.load.getBusyTransactionCount(),
+		SkippedReplicas: s.collector.ListSkippedReplicas(), ExecutorFailure: s.tasks.GetFailure(ExecutorFailureTimeout),
+		lastClaimTime: s.fetches.getLastClaimTime(),
+	}
+	for fault := range EndpointFaultCount {
+		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)
+	}
+	return report
+}
+
+// GetReport returns the scheduler's answer to the last call of UpdateGroupStatus.
+func (l *Leader) GetReport() Report { return l.report }
+
+// HasClaimedFetchWithin reports whether, by the last Report, a request to an endpoint that is not idempotent was in
+// progress less than period ago.
+func (l *Leader) HasClaimedFetchWithin(period time.Duration) bool {
+	return l.report.lastClaimTime != 0 && l.config.Stage.Now()-l.report.lastClaimTime < period
+}
+
+// Inspector reads the scheduler's knowledge of single transactions.
+type Inspector struct {
+	Attestations *attestation.Collector
+	// GetFetchProgress returns the progress of a pending fetch.
+	GetFetchProgress func(stateview.FetchKey) FetchProgress
+}
+
+// InspectScheduler calls inspect on the scheduling stage, once that has handled the applied entries, and then done.
+func (l *Leader) InspectScheduler(inspect func(Inspector), done func()) {
+	callScheduler(l, func(s *scheduler, answer func(struct{})) {
+		inspect(Inspector{s.collector, s.fetches.getProgress})
+		answer(struct{}{})
+	}, func(struct{}) { done() })
+}

@@ -1,0 +1,280 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/groupclock"
+	"github.com/gendry-freight/reprise/internal/replica/peers"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// tickInterval is the precision of deadlines and timeouts on an idle group.
+const tickInterval = 10 * time.Millisecond
+
+// initialState is what the Leader hands to its scheduler.
+type initialState struct {
+	link stateLink
+	// history and confirmOutputs may be used only on the state stage.
+	history        historyReader
+	confirmOutputs func(index, stateHash uint64)
+
+	shardMap *keyspace.ShardMap
+	// unloggedShardMap is nil if the log has the shard map.
+	unloggedShardMap *enginepb.ShardMap
+	summary          stateview.Summary
+	work             stateview.Work
+	status           GroupStatus
+	clock            *groupclock.Clock
+	peers            *peers.Directory
+}
+
+// scheduler passes the events of a term to its components. It is confined to the scheduling stage.
+type scheduler struct {
+	self           platform.NodeID
+	stage          platform.Stage
+	link           stateLink
+	confirmOutputs func(index, stateHash uint64)
+	peers          *peers.Directory
+
+	// The state stage updates these. The components share state and clock.
+	state         *stateview.Summary
+	clock         *groupclock.Clock
+	status        GroupStatus
+	storeBacklog  int
+	acceptsWrites bool
+
+	// Each component depends only on components above it.
+	term          *term
+	tasks         *taskqueue.Queue
+	proposals     *proposalQueue
+	background    *backgroundBudget
+	outputs       *attestation.OutputGate
+	configuration *configurationWriter
+	backups       *backupManager
+	congestion    *congestionControl
+	steps         *stepScheduler
+	collector     *attestation.Collector
+	fetches       *fetchScheduler
+	streams       *streamManager
+	load          *loadMeter
+	admission     *admission
+	resumer       *resumer
+	proposer      *proposer
+}
+
+func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState) *scheduler {
+	s := &scheduler{
+		self: c.Self, stage: stage, link: initial.link, confirmOutputs: initial.confirmOutputs, peers: initial.peers,
+		state: new(initial.summary), clock: initial.clock, status: initial.status,
+		term: newTerm(stage, c.FormatVersion), background: newBackgroundBudget(stage.Now()),
+		proposals: newProposalQueue(stage, time.Duration(c.Settings.BatchInterval)),
+	}
+	s.tasks = taskqueue.New(taskqueue.Config{
+		Loop: stage, Executor: c.Executor, Interval: c.Settings.GetWorkerBatchInterval(),
+		IsRemoved: func(deployment uint32) bool { return s.state.GetDeployment(deployment).Number == 0 },
+		FindExecutable: func(deployment uint32) (string, bool) {
+			path, isStored := s.status.ExecutablePaths[deployment]
+			return path, isStored
+		},
+	})
+	// No output of this stage is derived from the data store.
+	hasConfirmations := c.FormatVersion >= formatversion.Confirmations
+	s.outputs = attestation.NewOutputGate(hasConfirmations, maxUnappliedEntries, func() uint64 { return 0 })
+	s.configuration = newConfigurationWriter(s.term, s.state, s.proposals, initial.unloggedShardMap)
+	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
+	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
+	s.createExecutionComponents(c)
+	s.createEntryComponents(c, initial.history)
+
+	s.startWork(&initial.work)
+	s.fetches.updateJobs(initial.work.PendingFetches)
+	s.handleTick()
+	return s
+}
+
+// createExecutionComponents creates the components that advance open transactions.
+func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
+	s.steps = newStepScheduler(stepConfig{
+		term: s.term, state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
+	})
+	s.collector = attestation.NewCollector(attestation.CollectorConfig{
+		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplays: s.requestReplays,
+		AttestationTimeout: s.status.AttestationTimeout, ReserveEntry: s.proposals.reserveEntry,
+		DescribeMember: func(slot int) attestation.Member { return s.status.Members[slot] },
+		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
+			return s.proposals.reserveEntryWithCallback(0, done)
+		},
+	})
+	s.fetches = newFetchScheduler(fetchConfig{
+		clusterID: c.ClusterID, term: s.term, loop: s.stage, logger: c.Logger, clock: s.clock, lease: c.Log.GetLease(),
+		fetcher: c.Fetcher, state: s.state, outputs: s.outputs, proposals: s.proposals,
+		getBacklogBudget: s.background.getFetchBudget, steps: s.steps,
+	}, attestation.FetchGateConfig[*fetchJob]{
+		IsEnabled: func() bool { return s.term.getFormatVersion() >= formatversion.FetchAttestations },
+		Collector: s.collector, Outputs: s.outputs, Peers: s.peers,
+	})
+	s.streams = newStreamManager(streamConfig{
+		groupCount: c.GroupCount, loop: s.stage, state: s.state, link: s.link, peers: s.peers, outputs: s.outputs,
+		proposals: s.proposals, predictAnswers: s.steps.predictAnswers,
+	})
+}
+
+// createEntryComponents creates the components that decide, by the load, what else enters the log.
+func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyReader) {
+	s.load = newLoadMeter(loadConfig{
+		group: c.Self.Group, state: s.state, proposals: s.proposals, congestion: s.congestion,
+		maxBacklog: c.Settings.MaxBacklog, maxOpenTransactions: c.Settings.MaxOpenTransactions,
+		steps: s.steps, getUndecidedCount: s.collector.GetUndecidedCount,
+		getStoreBacklog: func() int { return s.storeBacklog },
+	})
+	s.admission = newAdmission(admissionConfig{
+		self: c.Self, term: s.term, loop: s.stage, state: s.state, link: s.link, history: history, tasks: s.tasks,
+		outputs: s.outputs, proposals: s.proposals, steps: s.steps,
+		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
+	})
+	s.resumer = newResumer(s.link, s.steps, s.load.getBusyTransactionCount)
+	s.proposer = newProposer(proposerConfig{
+		term: s.term, loop: s.stage, log: c.Log, clock: s.clock, state: s.state, proposals: s.proposals,
+		background: s.background, configuration: s.configuration, backups: s.backups, streams: s.streams,
+		getBusyTransactionCount: s.load.getBusyTransactionCount, hasFetchBacklog: s.fetches.hasBacklog,
+		selectFetchAttester: s.fetches.getGate().SelectAttester,
+	})
+}
+
+// startWork passes all of work except the fetches to the components.
+func (s *scheduler) startWork(work *stateview.Work) {
+	s.admission.admitChildStarts(work.StartChecks, work.ScheduledStarts)
+	s.steps.scheduleSteps(work.Runnable)
+	if len(work.Undecided) > 0 {
+		s.requestReplays(work.Undecided)
+	}
+}
+
+// requestReplays implements attestation.CollectorConfig.RequestReplays. A request counts as much as its record towards
+// the size of the entry, which bounds the replays of one entry.
+func (s *scheduler) requestReplays(numbers []uint64) {
+	type undecided struct {
+		number    uint64
+		byteCount int
+	}
+	queryState(s.link, func(copier *stateview.Copier) (found []undecided) {
+		for _, number := range numbers {
+			if t, _ := copier.GetReader().FindTransaction(number); t.Status == stateview.Undecided {
+				found = append(found, undecided{number, t.GetByteCount()})
+			}
+		}
+		return found
+	}, func(found []undecided) {
+		for _, t := range found {
+			entry := s.proposals.reserveEntry(t.byteCount)
+			entry.ReplayRequests = append(entry.ReplayRequests, t.number)
+		}
+	})
+}
+
+func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *request.Error)) {
+	s.admission.admitRequest(r, func(results []request.WriteResult) {
+		s.outputs.AwaitConfirmation(func(isConfirmed bool) {
+			if isConfirmed {
+				done(results, nil)
+			} else {
+				done(nil, NewUnconfirmedError(request.OutcomeUnknown, s.self))
+			}
+		})
+	})
+}
+
+// NewUnconfirmedError replaces an answer that was still waiting for its confirmation when the term of node ended.
+func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error {
+	return request.NewError(code, "node %v stopped leading its group before a peer had confirmed the answer", node)
+}
+
+// flushOutputs sends what the last batch of events has produced.
+func (s *scheduler) flushOutputs() {
+	s.admission.flushLookups()
+	s.steps.flushQueries()
+	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
+	s.fetches.startQueuedFetches()
+	s.tasks.Flush()
+	s.streams.flushStreams()
+	s.proposer.proposeEntries()
+	s.peers.Flush()
+}
+
+func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
+	index, stateHash := applied.Index, applied.StateHash
+	*s.state = applied.Summary
+	s.clock.ObserveEntry(s.state.Time)
+	// The fetches are revoked before any answer can tell that they have ended.
+	s.fetches.endOperations(applied.EndedFetches)
+	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
+	s.outputs.HandleApplied(index, stateHash, s.proposals.unapplied.Peek().entry.FormatVersion >= formatversion.Confirmations)
+	s.outputs.RunIfConfirmed(func() {
+		s.link.postToState(func(*stateview.Copier) { s.confirmOutputs(index, stateHash) })
+	})
+	// The outboxes are measured before the entry's callbacks and admission, which may propose a step.
+	s.congestion.handleApplied()
+	// The proposer verifies that the entry is the oldest proposal before admission acknowledges its writes. It also
+	// adapts the background budget, from which fetches renews its credit.
+	entry := s.proposer.handleApplied(applied)
+	s.admission.handleApplied(entry, applied)
+	s.steps.handleApplied(entry)
+	// Any order of the remaining calls is correct. It affects only which commands are queued first.
+	s.startWork(&applied.Work)
+	s.resumer.handleApplied(entry)
+	s.fetches.handleApplied(entry, applied)
+	s.collector.HandleApplied(entry, applied)
+	s.streams.handleApplied(applied)
+}
+
+func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
+	if from.Group != s.self.Group {
+		// The entry that gets the frame's chunks or acknowledgment must cut for the frame's epoch; see backupManager.
+		s.backups.observeEpoch(frame.BackupEpoch)
+		s.streams.receiveFrame(from, frame, s.peers.LearnLeader(from, frame))
+		return
+	}
+	if frame.Confirmation != nil && from != s.self {
+		s.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
+	}
+	for _, received := range frame.FetchAttestations {
+		s.fetches.getGate().ReceiveAttestation(from.Slot, received)
+	}
+	for _, received := range frame.Attestations {
+		s.collector.ReceiveAttestation(from.Slot, received)
+	}
+}
+
+// handleTick runs the timeouts of the components. Any order is correct.
+func (s *scheduler) handleTick() {
+	now := s.stage.Now()
+	s.proposer.handleTick(now)
+	if s.proposer.getIdleTime(now) >= tickInterval {
+		s.fetches.renewCredit()
+	}
+	s.collector.HandleTick(now)
+	s.fetches.getGate().HandleTick(now)
+	s.fetches.continueDrain()
+	s.streams.handleTick(now)
+	s.steps.handleTick()
+	s.resumer.handleTick()
+	s.term.scheduleCallback(tickInterval, s.handleTick)
+}
+
+func (s *scheduler) endTerm() {
+	s.term.markEnded()
+	s.fetches.revokeAttempts()
+	// The gate is closed before the answers below pass it, because no further confirmation arrives.
+	s.outputs.Close()
+	s.tasks.Close()
+	s.admission.failRequests()
+	s.proposals.failProposals()
+}

@@ -1,0 +1,21 @@
+package replica
+
+import "github.com/gendry-freight/reprise/internal/replica/stateview"
+
+// replayedState implements attestation.State.
+type replayedState struct {
+	machine *stateMachine
+	// isIntact returns false once an entry may have been applied in part.
+	isIntact func() bool
+}
+
+func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, isPending bool) {
+	if s.machine.state == nil || !s.isIntact() {
+		return view, false
+	}
+	return stateview.NewReader(s.machine.state).FindFetch(key)
+}
+
+func (s replayedState) GetDeploymentDigest(number uint32) []byte {
+	return s.machine.state.GetDeployment(number).GetDigest()
+}
