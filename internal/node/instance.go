@@ -66,9 +66,10 @@ func (n *node) runInstance(ctx context.Context) error {
 			loop.Post(func() { loop.Restart(errors.New("another machine has replaced this one")) })
 		}
 	})
-	workers, schedulingWorkers := n.newWorkerPool(loop), n.newWorkerPool(scheduling)
+	workers := workerpool.New(workerpool.Config{
+		Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart,
+	})
 	defer workers.Close()
-	defer schedulingWorkers.Close()
 
 	stages := n.connectStages(loop)
 	opened, err := replica.Open(replica.Config{
@@ -77,7 +78,8 @@ func (n *node) runInstance(ctx context.Context) error {
 		InlineSecretsHash: topology.HashInlineSecrets(configured.endpoints),
 		StoreShardMap:     n.getShardMapWriter(), ListTopologyConflicts: n.transport.ListTopologyConflicts,
 		Stages: stages, Loop: loop, Network: loop, Logger: config.Logger,
-		Executor: workers, SchedulingExecutor: schedulingWorkers, Fetcher: n.metrics.MeasureFetcher(fetcher),
+		Executor: workers, SchedulingExecutor: workers.BindTo(scheduling.Post),
+		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
 		DataCacheBytes: getDataCacheBytes(configured.settings.DataCacheBytes),
@@ -92,12 +94,6 @@ func (n *node) runInstance(ctx context.Context) error {
 	err = loop.Run(ctx, opened.Flush)
 	n.instance.Store(nil)
 	return errors.Join(err, opened.Close())
-}
-
-func (n *node) newWorkerPool(stage *eventloop.Loop) *workerpool.Pool {
-	return workerpool.New(workerpool.Config{
-		Post: stage.Post, Logger: n.config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart,
-	})
 }
 
 // connectStages gives the transport to the stages of loop, which replace those of the previous instance.

@@ -114,12 +114,13 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) openConsensus() (err error) {
-	config := &r.config
+	config, values := &r.config, newValueLoader(r.machine)
 	r.consensus, err = consensus.Open(consensus.Config{
 		ClusterID: config.ClusterID, Self: config.Self, Stages: config.Stages,
 		FileSystem: config.FileSystem, Directory: config.Directory,
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
 		Application: r, Logger: config.Logger,
+		NeedsPreload: values.needsPreload, Preload: values.preloadEntry, PrepareEntry: values.prepareEntry,
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})
 	return err
