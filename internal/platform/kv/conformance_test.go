@@ -79,6 +79,39 @@ func (f *fixture) writeBatches(database kv.Database, model map[string]string, ba
 	}
 }
 
+// sortingDatabase implements Write with WriteSorted.
+type sortingDatabase struct{ kv.Database }
+
+func (d sortingDatabase) Write(batch []kv.Mutation) error {
+	values := map[string][]byte{}
+	for _, mutation := range batch {
+		values[string(mutation.Key)] = mutation.Value
+	}
+	return d.WriteSorted(func(yield func(key, value []byte) bool) {
+		for _, key := range slices.Sorted(maps.Keys(values)) {
+			if !yield([]byte(key), values[key]) {
+				return
+			}
+		}
+	})
+}
+
+func TestWriteSortedIsOrderedWithOtherWrites(t *testing.T) {
+	runWithEachEngine(t, func(f *fixture) {
+		database, model := f.openDatabase("source"), map[string]string{}
+		for range 5 {
+			f.writeBatches(database, model, 3)
+			f.writeBatches(sortingDatabase{database}, model, 5)
+			f.checkContents(database, model)
+		}
+		f.checkError(errors.Join(database.Checkpoint(f.getPath("checkpoint")), database.Close()))
+		restored, err := f.engine.Restore(f.getPath("checkpoint"), f.getPath("restored"), f.profile)
+		f.checkError(err)
+		f.checkContents(restored, model)
+		f.checkError(restored.Close())
+	})
+}
+
 func readItems(database kv.Database) (map[string]string, error) {
 	items := map[string]string{}
 	return items, database.Scan(nil, nil, func(key, value []byte) bool {

@@ -51,6 +51,10 @@ func writeKey(database kv.Database, key string) error {
 	return database.Write([]kv.Mutation{{Key: []byte(key), Value: []byte(key)}})
 }
 
+func writeSortedKey(database kv.Database, key string) error {
+	return database.WriteSorted(func(yield func(key, value []byte) bool) { yield([]byte(key), []byte(key)) })
+}
+
 func checkKeys(t *testing.T, database kv.Database, keys ...string) {
 	t.Helper()
 	for _, key := range keys {
@@ -76,7 +80,35 @@ func TestCompactionsRunWithoutPeriodicScheduler(t *testing.T) {
 		testkit.RequireNoError(t, writeKey(opened, "key"))
 		testkit.RequireNoError(t, opened.Flush())
 	}
-	waitUntil(t, "level 0 is compacted", func() bool { return opened.(*database).db.Metrics().Levels[0].Sublevels < 4 })
+	waitUntil(t, "level 0 is compacted", func() bool {
+		return opened.(*database).db.Metrics().Levels[0].Sublevels < randomWritesPerCompaction
+	})
+}
+
+func TestWriteSortedSurvivesAFullDisk(t *testing.T) {
+	for _, pathPart := range []string{tableSuffix, "MANIFEST"} {
+		e := newFaultyEngine(syscall.ENOSPC, func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, pathPart)
+		})
+		database := openDatabase(t, e, t.TempDir())
+		testkit.RequireNoError(t, writeSortedKey(database, "before"))
+		e.isFailing.Store(true)
+		result := make(chan error, 1)
+		go func() { result <- writeSortedKey(database, "during") }()
+		if pathPart == tableSuffix {
+			if err := <-result; !errors.Is(err, syscall.ENOSPC) || kv.IsPermanent(err) {
+				t.Fatalf("WriteSorted returned %v, expected a transient ENOSPC", err)
+			}
+			close(result)
+		} else {
+			time.Sleep(2 * fullDiskRetryDelay) // A write of the manifest waits for space.
+		}
+		checkKeys(t, database, "before")
+		e.isFailing.Store(false)
+		testkit.RequireNoError(t, errors.Join(<-result, writeSortedKey(database, "after")))
+		checkKeys(t, database, "before", "after")
+		testkit.RequireNoError(t, database.Close())
+	}
 }
 
 func TestFullDiskGivesErrorsAndRecovers(t *testing.T) {

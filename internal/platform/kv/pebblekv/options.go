@@ -9,6 +9,8 @@ import (
 
 const (
 	memtableBytes = 8 << 20
+	// randomWritesPerCompaction is the number of overlapping tables in level 0 at which ProfileRandom compacts.
+	randomWritesPerCompaction = 8
 	// unreachableThreshold disables one of Pebble's write stalls, from which a write cannot return an error.
 	unreachableThreshold = 1000
 )
@@ -35,9 +37,9 @@ func newOptions(profile kv.Profile) *pebble.Options {
 	switch profile {
 	case kv.ProfileRandom:
 		options.CacheSize = 64 << 20
-		// Each write spans all keys, so a compaction rewrites the whole next level. It therefore waits for eight
+		// Each write spans all keys, so a compaction rewrites the whole next level. It therefore waits for several
 		// writes, and up to a gigabyte has only one further level (journal/committed-data-cache.md).
-		options.L0CompactionThreshold = 16
+		options.L0CompactionThreshold = 2 * randomWritesPerCompaction // Pebble counts each sublevel twice.
 		options.LBaseMaxBytes = 1 << 30
 		options.Experimental.ReadSamplingMultiplier = -1
 		// The table format removes common prefixes of keys, and counters are incompressible.

@@ -72,6 +72,10 @@ func runEachMethod(e kv.Engine, directory string) (durableKeys map[string][]stri
 		if writeError == nil {
 			durableKeys[directory] = append(durableKeys[directory], key)
 		}
+		sortedError := writeSortedKey(database, key+"-sorted")
+		if sortedError == nil {
+			durableKeys[directory] = append(durableKeys[directory], key+"-sorted")
+		}
 		value, getError := database.Get([]byte(key))
 		if writeError == nil && getError == nil && value == nil {
 			getError = fmt.Errorf("%w: Get omits %q", platform.ErrCorrupt, key)
@@ -81,7 +85,7 @@ func runEachMethod(e kv.Engine, directory string) (durableKeys map[string][]stri
 		if checkpointError == nil {
 			durableKeys[checkpointDirectory] = durableKeys[directory]
 		}
-		err = errors.Join(err, writeError, getError, checkpointError,
+		err = errors.Join(err, writeError, sortedError, getError, checkpointError,
 			database.DropRange([]byte("d"), []byte("e")),
 			database.Scan(nil, nil, func(_, _ []byte) bool { return true }),
 			database.Close())
