@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -122,13 +121,11 @@ func newFixture(t testing.TB) *fixture {
 			Peers:             fakePeers{f, index},
 			ReadIndex:         func(done func(error)) { done(nil) },
 			AwaitConfirmation: func(done func(bool)) { done(true) },
-			ReserveEntry: func(int) *enginepb.Entry {
-				entry := &enginepb.Entry{}
+			RaiseClock: func(timestamp int64) {
 				f.loop.After(messageDelay, func() {
-					g.clock = max(g.clock, entry.MinimumClock)
+					g.clock = max(g.clock, timestamp)
 					g.server.HandleApplied(nil)
 				})
-				return entry
 			},
 		})
 		g.commitChange(100, int64(10+10*index))

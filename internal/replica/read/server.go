@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
-	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
@@ -50,8 +49,6 @@ type ServerConfig struct {
 	ReadIndex func(done func(error))
 	// AwaitConfirmation calls done once a peer has confirmed the present state, or the term has ended.
 	AwaitConfirmation func(done func(isConfirmed bool))
-	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
-	ReserveEntry func(byteCount int) *enginepb.Entry
 	// RaiseClock has a later log entry raise the group's clock to at least timestamp.
 	RaiseClock func(timestamp int64)
 }
@@ -156,11 +153,8 @@ func (s *Server) beginCompletion(session *readSession, timestamp int64) {
 		s.failSession(session, "the read session is later than the read's timestamp")
 		return
 	}
-	if timestamp > s.config.State.GetClock() && s.config.RaiseClock != nil {
+	if timestamp > s.config.State.GetClock() {
 		s.config.RaiseClock(timestamp)
-	} else if timestamp > s.config.State.GetClock() {
-		entry := s.config.ReserveEntry(0)
-		entry.MinimumClock = max(entry.MinimumClock, timestamp)
 	}
 	s.beginWait(session, readCompleting, timestamp)
 }
