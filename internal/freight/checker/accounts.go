@@ -1,10 +1,9 @@
 package checker
 
 import (
-	"runtime"
+	"context"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -26,7 +25,6 @@ type accountRead struct {
 // posting is the effect of one commit on one account. The commit took place between earliestAt and
 // acknowledgedAt.
 type posting struct {
-	contract                   int32
 	amount, timestamp          int64
 	earliestAt, acknowledgedAt trace.Time
 }
@@ -38,38 +36,45 @@ type balanceBounds struct {
 	possibleCredits, possibleDebits         timeline
 }
 
-func (c *checker) checkAccounts() {
-	accounts := make([]account, len(c.balances))
-	for contractIndex := range int32(len(c.Contracts)) {
-		terms := c.index.Contracts.Get(int(contractIndex))
-		accounts[terms.Shipper].shipped = append(accounts[terms.Shipper].shipped, contractIndex)
-		if terms.Carrier != terms.Shipper {
-			accounts[terms.Carrier].carried = append(accounts[terms.Carrier].carried, contractIndex)
-		}
-	}
-	for readIndex := range c.Reads {
-		for position, balance := range c.Reads[readIndex].balances {
-			owner := &accounts[c.index.Reads.Get(readIndex).Accounts[position]]
-			owner.reads = append(owner.reads, accountRead{readIndex, balance})
-		}
-	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for accountIndex := range accounts {
-		account := &accounts[accountIndex]
+func (c *Checker) checkAccounts(ctx context.Context) {
+	accounts := c.listAccounts()
+	// The hottest accounts are neighbors, so a goroutine takes one at a time.
+	parallel.VisitIndexes(len(accounts), 1, func(accountIndex int) {
+		account := accounts[accountIndex]
 		account.name, account.final = c.index.AccountNames.Get(accountIndex), c.balances[accountIndex]
 		account.initial = newTotal(c.index.Balances[accountIndex])
-		group.Go(func() error {
-			if c.ctx.Err() == nil {
-				c.checkAccount(account)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
+		if ctx.Err() == nil {
+			c.checkAccount(&account)
+		}
+	})
 }
 
-func (c *checker) checkAccount(account *account) {
+// listAccounts returns the contracts and reads of each account.
+func (c *Checker) listAccounts() []account {
+	accounts := make([]account, len(c.balances))
+	parallel.RunTasks(func() {
+		for contractIndex := range c.Contracts {
+			shipper := &accounts[c.index.Contracts.Get(contractIndex).Shipper]
+			shipper.shipped = append(shipper.shipped, int32(contractIndex))
+		}
+	}, func() {
+		for contractIndex := range c.Contracts {
+			if terms := c.index.Contracts.Get(contractIndex); terms.Carrier != terms.Shipper {
+				accounts[terms.Carrier].carried = append(accounts[terms.Carrier].carried, int32(contractIndex))
+			}
+		}
+	})
+	for readIndex := range c.Reads {
+		scheduled := c.index.Reads.Get(readIndex)
+		for position := scheduled.Start; position < scheduled.End && c.Reads[readIndex].hasBalances; position++ {
+			owner := &accounts[c.index.ReadAccounts[position]]
+			owner.reads = append(owner.reads, accountRead{readIndex, c.readBalances[position]})
+		}
+	}
+	return accounts
+}
+
+func (c *Checker) checkAccount(account *account) {
 	postings, isComplete := c.listPostings(account)
 	if !isComplete {
 		return // The unfinished contract is reported, and any balance could follow from it.
@@ -89,9 +94,13 @@ func (c *checker) checkAccount(account *account) {
 }
 
 // listPostings returns the commits that change the account, or false if an outcome that could is unknown.
-func (c *checker) listPostings(account *account) (postings []posting, isComplete bool) {
-	for sign, contracts := range map[int64][]int32{-1: account.shipped, 1: account.carried} {
-		for _, contractIndex := range contracts {
+func (c *Checker) listPostings(account *account) (postings []posting, isComplete bool) {
+	postings = make([]posting, 0, len(account.shipped)+len(account.carried))
+	for _, side := range [...]struct {
+		sign      int64
+		contracts []int32
+	}{{-1, account.shipped}, {1, account.carried}} {
+		for _, contractIndex := range side.contracts {
 			terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
 			if !contract.Outcome.IsFinal() && terms.TriggerAt != trace.Never {
 				return nil, false
@@ -99,7 +108,8 @@ func (c *checker) listPostings(account *account) (postings []posting, isComplete
 			if contract.Outcome == OutcomeCommitted && contract.payout != 0 && terms.Shipper != terms.Carrier {
 				// The earliest time is capped so that a commit without a price is reported only once.
 				earliestAt := min(c.getEarliestCommitTime(terms, contract), contract.FinishedAt)
-				postings = append(postings, posting{contractIndex, sign * contract.payout, contract.timestamp, earliestAt, contract.FinishedAt})
+				postings = append(postings,
+					posting{side.sign * contract.payout, contract.timestamp, earliestAt, contract.FinishedAt})
 			}
 		}
 	}
@@ -107,7 +117,18 @@ func (c *checker) listPostings(account *account) (postings []posting, isComplete
 }
 
 func newBalanceBounds(initial int128, postings []posting) *balanceBounds {
-	bounds := &balanceBounds{initial: initial}
+	creditCount := 0
+	for index := range postings {
+		if postings[index].amount > 0 {
+			creditCount++
+		}
+	}
+	debitCount := len(postings) - creditCount
+	bounds := &balanceBounds{
+		initial:             initial,
+		acknowledgedCredits: make(timeline, 0, creditCount), possibleCredits: make(timeline, 0, creditCount),
+		acknowledgedDebits: make(timeline, 0, debitCount), possibleDebits: make(timeline, 0, debitCount),
+	}
 	for _, posting := range postings {
 		if posting.amount > 0 {
 			bounds.acknowledgedCredits.addAmount(posting.acknowledgedAt, posting.amount)
@@ -125,7 +146,7 @@ func newBalanceBounds(initial int128, postings []posting) *balanceBounds {
 
 // checkReservations checks that each refused reservation could have lacked funds, and that each
 // granted one could have had them.
-func (c *checker) checkReservations(account *account, bounds *balanceBounds) {
+func (c *Checker) checkReservations(account *account, bounds *balanceBounds) {
 	var suspendedEscrow int128
 	var refused []int
 	for _, contractIndex := range account.shipped {
@@ -166,7 +187,7 @@ func (c *checker) checkReservations(account *account, bounds *balanceBounds) {
 
 // listClaims returns each escrow from the earliest time that it could be held, and the part that
 // returned to the shipper from the time that a client knew it.
-func (c *checker) listClaims(account *account) (claims, releases timeline) {
+func (c *Checker) listClaims(account *account) (claims, releases timeline) {
 	for _, contractIndex := range account.shipped {
 		terms, contract := c.index.Contracts.Get(int(contractIndex)), &c.Contracts[contractIndex]
 		if contract.Outcome == OutcomeInsufficientFunds {

@@ -1,4 +1,4 @@
-// Package checker decides from a trace and a player's observation files whether every answer was
+// Package checker decides from a trace and a player's observations whether every answer was
 // right. It shares no logic with the engine or the settlement program.
 //
 // Every rule holds for any order of concurrent events and under any fault: the checker reports only
@@ -9,9 +9,11 @@ package checker
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -33,7 +35,11 @@ const (
 	RuleRead       Rule = "read"
 )
 
-const maxExamplesPerRule = 10
+const (
+	maxExamplesPerRule = 10
+	// contractsPerRange is the unit of parallel work.
+	contractsPerRange = 1 << 14
+)
 
 // Options describe how the observations were made.
 type Options struct {
@@ -94,50 +100,71 @@ type Result struct {
 	FinalBalances []int64
 }
 
-type checker struct {
+// Checker collects the observations of one trace, and then checks them. Its Add methods are safe for concurrent use,
+// accept lines in any order, and retain nothing of them. Result is valid after CheckObservations.
+type Checker struct {
 	Options
 	Result
-	ctx   context.Context
 	index *trace.Index
-	// balances has the indexes of the accounts.
-	balances []finalBalance
-	// decisionMutex guards Decision.
-	decisionMutex sync.Mutex
+	// balances has the indexes of the accounts, and readBalances those of the index's ReadAccounts.
+	balances     []finalBalance
+	readBalances []int64
+	// stripes[index%stripeCount] guards the contract, the read and the account with that index while lines are added.
+	stripes [stripeCount]stripe
+	// resultMutex guards Decision, OutcomeNames and OtherContractIDs. It is locked after a stripe.
+	resultMutex sync.Mutex
 }
 
-// Check loads the observation files in directories, one per player, and checks them against index.
-// It returns an error if a file cannot be read or parsed. Its time is O(n log n) in the trace's lines.
-func Check(ctx context.Context, index *trace.Index, directories []string, options Options) (*Result, error) {
-	c := &checker{Options: options, ctx: ctx, index: index}
-	c.Decision = Decision{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}}
-	c.AccountGroups = make([]uint16, index.AccountNames.Len())
-	c.FinalBalances = make([]int64, index.AccountNames.Len())
-	if err := c.loadDirectories(directories); err != nil {
-		return nil, err
+// New returns a Checker without observations.
+func New(index *trace.Index, options Options) *Checker {
+	accountCount := index.AccountNames.Len()
+	c := &Checker{
+		Options: options, index: index,
+		balances: make([]finalBalance, accountCount), readBalances: make([]int64, len(index.ReadAccounts)),
+		Result: Result{
+			Decision:      Decision{Passed: true, IsPartial: index.Shard.Count > 1, ViolationCounts: map[Rule]int{}},
+			Contracts:     make([]Contract, index.Contracts.Len()),
+			Reads:         slices.Repeat([]Read{{ReceivedAt: trace.Never}}, index.Reads.Len()),
+			OutcomeNames:  slices.Clone(outcomeNames[:]),
+			AccountGroups: make([]uint16, accountCount), FinalBalances: make([]int64, accountCount),
+		},
 	}
-	for contractIndex := range c.Contracts {
-		c.checkContract(contractIndex)
-	}
-	c.checkKeysAreDistinct()
+	parallel.VisitIndexes(len(c.Contracts), contractsPerRange, func(contractIndex int) {
+		c.Contracts[contractIndex] = Contract{
+			StartedAt: trace.Never, FinishedAt: trace.Never, cancelledAt: trace.Never,
+			firstRequestAt: trace.Never, firstPriceAt: trace.Never,
+		}
+	})
+	return c
+}
+
+// CheckObservations must be called once, after all lines have been added. It fails only if ctx ends.
+func (c *Checker) CheckObservations(ctx context.Context) (*Result, error) {
+	parallel.VisitIndexes(len(c.Contracts), contractsPerRange, c.checkContract)
 	c.checkLinesExist()
-	if !c.Decision.IsPartial {
-		c.checkAccounts()
+	for index := range c.stripes {
+		c.FeedRequestCount += c.stripes[index].feedRequestCount
 	}
+	parallel.RunTasks(c.checkKeysAreDistinct, func() {
+		if c.index.Shard.Count <= 1 {
+			c.checkAccounts(ctx)
+		}
+	})
 	return &c.Result, context.Cause(ctx)
 }
 
-func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
-	c.decisionMutex.Lock()
-	defer c.decisionMutex.Unlock()
+func (c *Checker) reportViolation(rule Rule, format string, arguments ...any) {
+	c.resultMutex.Lock()
+	defer c.resultMutex.Unlock()
 	c.Decision.AddViolation(rule, format, arguments...)
 }
 
-func (c *checker) reportContract(rule Rule, contractIndex int, format string, arguments ...any) {
+func (c *Checker) reportContract(rule Rule, contractIndex int, format string, arguments ...any) {
 	c.reportViolation(rule, "contract %q "+format, append([]any{c.index.ContractIDs.Get(contractIndex)}, arguments...)...)
 }
 
 // checkLinesExist covers reads and balances; checkContract covers outcomes.
-func (c *checker) checkLinesExist() {
+func (c *Checker) checkLinesExist() {
 	for readIndex := range c.Reads {
 		if !c.Reads[readIndex].hasLine && c.index.Shard.OwnsIndex(readIndex) {
 			c.reportViolation(RuleRecord, "read %d has no line", readIndex)

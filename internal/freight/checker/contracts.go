@@ -1,12 +1,10 @@
 package checker
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/gendry-freight/reprise/internal/freight/compact"
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -14,7 +12,7 @@ import (
 const deadlineSlack = 250 * trace.Millisecond
 
 // checkContract applies the rules that concern one contract alone.
-func (c *checker) checkContract(contractIndex int) {
+func (c *Checker) checkContract(contractIndex int) {
 	terms, contract := c.index.Contracts.Get(contractIndex), &c.Contracts[contractIndex]
 	report := func(rule Rule, format string, arguments ...any) {
 		c.reportContract(rule, contractIndex, "(%s) "+format, append([]any{c.OutcomeNames[contract.Outcome]}, arguments...)...)
@@ -79,7 +77,7 @@ func (c *checker) checkContract(contractIndex int) {
 }
 
 // findQuoteProblem returns why the contract cannot have finished by using its quote, or "".
-func (c *checker) findQuoteProblem(terms *trace.Contract, contract *Contract) string {
+func (c *Checker) findQuoteProblem(terms *trace.Contract, contract *Contract) string {
 	pricedAt := c.getEarliestCommitTime(terms, contract)
 	switch {
 	case terms.TriggerAt == trace.Never:
@@ -99,11 +97,11 @@ func (c *checker) findQuoteProblem(terms *trace.Contract, contract *Contract) st
 }
 
 // getEarliestCommitTime returns a time before which the contract cannot have committed.
-func (c *checker) getEarliestCommitTime(terms *trace.Contract, contract *Contract) trace.Time {
+func (c *Checker) getEarliestCommitTime(terms *trace.Contract, contract *Contract) trace.Time {
 	return max(terms.GetReadyAt(), contract.firstPriceAt-c.FeedTolerance)
 }
 
-func (c *checker) canOverflow() bool {
+func (c *Checker) canOverflow() bool {
 	var total int64
 	for _, balance := range c.index.Balances {
 		if balance > math.MaxInt64-total {
@@ -115,26 +113,29 @@ func (c *checker) canOverflow() bool {
 }
 
 // checkKeysAreDistinct reports contracts that share an idempotency key, and so a quote.
-func (c *checker) checkKeysAreDistinct() {
+func (c *Checker) checkKeysAreDistinct() {
 	type keyOwner struct {
-		hash     xxh3.Uint128
-		contract int
+		hash          int64
+		contractIndex int
 	}
-	// One pass per bucket bounds the memory of the sort.
+	// Each bucket scans all contracts, so their number trades memory bandwidth for parallel sorts.
 	const bucketCount = 8
-	var owners []keyOwner
-	for bucket := range uint64(bucketCount) {
-		owners = owners[:0]
+	parallel.VisitIndexes(bucketCount, 1, func(bucket int) {
+		owners := make([]keyOwner, 0, len(c.Contracts)/bucketCount)
 		for contractIndex := range c.Contracts {
-			if contract := &c.Contracts[contractIndex]; contract.firstRequestAt != trace.Never && contract.keyHash.Lo%bucketCount == bucket {
-				owners = append(owners, keyOwner{contract.keyHash, contractIndex})
+			contract := &c.Contracts[contractIndex]
+			if contract.firstRequestAt != trace.Never && int(contract.keyHash.Lo%bucketCount) == bucket {
+				owners = append(owners, keyOwner{int64(contract.keyHash.Hi), contractIndex})
 			}
 		}
-		slices.SortFunc(owners, func(a, b keyOwner) int { return cmp.Compare(a.hash.Hi, b.hash.Hi) })
+		compact.SortByKey(owners, func(owner *keyOwner) int64 { return owner.hash })
 		for position := 1; position < len(owners); position++ {
-			if previous := owners[position-1]; previous.hash == owners[position].hash {
-				c.reportContract(RuleFetch, owners[position].contract, "has the idempotency key of contract %q", c.index.ContractIDs.Get(previous.contract))
+			previous, current := owners[position-1], owners[position]
+			if previous.hash == current.hash &&
+				c.Contracts[previous.contractIndex].keyHash == c.Contracts[current.contractIndex].keyHash {
+				c.reportContract(RuleFetch, current.contractIndex, "has the idempotency key of contract %q",
+					c.index.ContractIDs.Get(previous.contractIndex))
 			}
 		}
-	}
+	})
 }

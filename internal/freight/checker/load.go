@@ -1,17 +1,13 @@
 package checker
 
 import (
-	"context"
-	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
@@ -65,11 +61,9 @@ type Contract struct {
 type Read struct {
 	sentAt trace.Time
 	// ReceivedAt is trace.Never unless the read returned balances.
-	ReceivedAt trace.Time
-	timestamp  int64
-	// balances has the indexes of the read's accounts.
-	balances []int64
-	hasLine  bool
+	ReceivedAt           trace.Time
+	timestamp            int64
+	hasLine, hasBalances bool
 }
 
 type finalBalance struct {
@@ -80,73 +74,45 @@ type finalBalance struct {
 // The range of the feed's prices.
 const minPrice, maxPrice = 100, 200
 
-// contractLine is a line together with the index of its contract, which is found in parallel.
-type contractLine[T any] struct {
-	line  T
-	index int
+const stripeCount = 1021
+
+// stripe is the lock of some contracts, reads and accounts.
+type stripe struct {
+	sync.Mutex
+	feedRequestCount int
+	_                [48]byte // Keeps neighbors out of this cache line.
 }
 
-func (c *checker) loadDirectories(directories []string) error {
-	c.OutcomeNames = slices.Clone(outcomeNames[:])
-	c.balances = make([]finalBalance, len(c.index.Balances))
-	c.Reads = slices.Repeat([]Read{{ReceivedAt: trace.Never}}, c.index.Reads.Len())
-	c.Contracts = slices.Repeat([]Contract{{
-		StartedAt: trace.Never, FinishedAt: trace.Never, cancelledAt: trace.Never,
-		firstRequestAt: trace.Never, firstPriceAt: trace.Never,
-	}}, c.index.Contracts.Len())
-	for _, directory := range directories {
-		err := loadContractFile(c, filepath.Join(directory, observation.OutcomesFile), func(l *observation.OutcomeLine) string { return l.ID }, c.addOutcome)
-		if err == nil {
-			err = loadContractFile(c, filepath.Join(directory, observation.FeedFile), func(l *observation.FeedLine) string { return l.Contract }, c.addFeedRequest)
-		}
-		if err == nil {
-			err = loadFile(c.ctx, filepath.Join(directory, observation.ReadsFile), unmarshalLine, c.addRead)
-		}
-		if err == nil {
-			err = loadFile(c.ctx, filepath.Join(directory, observation.BalancesFile), unmarshalLine, c.addBalance)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+func (c *Checker) lockStripe(index int) *stripe {
+	locked := &c.stripes[index%stripeCount]
+	locked.Lock()
+	return locked
 }
 
-func unmarshalLine[T any](text []byte, line *T) error { return json.Unmarshal(text, line) }
-
-func loadFile[T any](ctx context.Context, path string, parse func([]byte, *T) error, add func(*T)) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// getOutcome returns the Outcome with the given text, which it adds to OutcomeNames if it is unexpected.
+func (c *Checker) getOutcome(name string) Outcome {
+	if outcome := slices.Index(outcomeNames[:], name); outcome >= 0 {
+		return Outcome(outcome)
 	}
-	defer file.Close()
-	err = jsonl.Scan(file, parse, func(line *T) error {
-		add(line)
-		return ctx.Err()
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	c.resultMutex.Lock()
+	defer c.resultMutex.Unlock()
+	if outcome := slices.Index(c.OutcomeNames, name); outcome >= 0 {
+		return Outcome(outcome)
 	}
-	return nil
+	if len(c.OutcomeNames) <= math.MaxUint8 {
+		c.OutcomeNames = append(c.OutcomeNames, strings.Clone(name))
+	}
+	return Outcome(len(c.OutcomeNames) - 1)
 }
 
-func loadContractFile[T any](c *checker, path string, getID func(*T) string, add func(int, *T)) error {
-	parse := func(text []byte, record *contractLine[T]) error {
-		err := unmarshalLine(text, &record.line)
-		record.index, _ = c.index.ContractIDs.Find(getID(&record.line))
-		return err
-	}
-	// A former leader that resumes after a pause can repeat the request of a contract that an earlier trace settled.
-	allowsOtherContracts := c.index.IsContinuation && filepath.Base(path) == observation.FeedFile
-	return loadFile(c.ctx, path, parse, func(record *contractLine[T]) {
-		if record.index >= 0 {
-			add(record.index, &record.line)
-		} else if allowsOtherContracts {
-			c.OtherContractIDs = append(c.OtherContractIDs, getID(&record.line))
-		} else {
-			c.reportViolation(RuleRecord, "%s names contract %q, which is not in the trace", filepath.Base(path), getID(&record.line))
-		}
-	})
+func (c *Checker) getOutcomeName(outcome Outcome) string {
+	c.resultMutex.Lock()
+	defer c.resultMutex.Unlock()
+	return c.OutcomeNames[outcome]
+}
+
+func (c *Checker) reportUnknownContract(fileName, id string) {
+	c.reportViolation(RuleRecord, "%s names contract %q, which is not in the trace", fileName, id)
 }
 
 func getTime(at *trace.Time) trace.Time {
@@ -156,20 +122,21 @@ func getTime(at *trace.Time) trace.Time {
 	return *at
 }
 
-func (c *checker) addOutcome(contractIndex int, line *observation.OutcomeLine) {
-	contract := &c.Contracts[contractIndex]
-	if contract.Outcome != OutcomeMissing {
-		c.reportContract(RuleAgreement, contractIndex, "has more than one answer: %s, and %s", c.OutcomeNames[contract.Outcome], line.Outcome)
+// AddOutcome adds a line of observation.OutcomesFile.
+func (c *Checker) AddOutcome(line *observation.OutcomeLine) {
+	contractIndex, found := c.index.ContractIDs.Find(line.ID)
+	if !found {
+		c.reportUnknownContract(observation.OutcomesFile, line.ID)
 		return
 	}
-	outcome := slices.Index(c.OutcomeNames, line.Outcome)
-	if outcome < 0 {
-		if len(c.OutcomeNames) <= math.MaxUint8 {
-			c.OutcomeNames = append(c.OutcomeNames, line.Outcome)
-		}
-		outcome = len(c.OutcomeNames) - 1
+	defer c.lockStripe(contractIndex).Unlock()
+	contract := &c.Contracts[contractIndex]
+	if contract.Outcome != OutcomeMissing {
+		c.reportContract(RuleAgreement, contractIndex, "has more than one answer: %s, and %s",
+			c.getOutcomeName(contract.Outcome), line.Outcome)
+		return
 	}
-	contract.Outcome, contract.Group = Outcome(outcome), uint16(line.Group)
+	contract.Outcome, contract.Group = c.getOutcome(line.Outcome), uint16(line.Group)
 	contract.StartedAt, contract.FinishedAt, contract.cancelledAt = getTime(line.StartedAt), getTime(line.FinishedAt), getTime(line.CancelledAt)
 	contract.timestamp, contract.isReleasePending, contract.hasError = line.Timestamp, line.IsReleasePending, line.Error != ""
 	if line.Payout != nil {
@@ -183,8 +150,28 @@ func (c *checker) addOutcome(contractIndex int, line *observation.OutcomeLine) {
 	}
 }
 
-func (c *checker) addFeedRequest(contractIndex int, line *observation.FeedLine) {
-	c.FeedRequestCount++
+// addOtherContract records a feed request for a contract that is not in the trace.
+func (c *Checker) addOtherContract(id string) {
+	// A former leader that resumes after a pause can repeat the request of a contract that an earlier trace settled.
+	if !c.index.IsContinuation {
+		c.reportUnknownContract(observation.FeedFile, id)
+		return
+	}
+	c.resultMutex.Lock()
+	defer c.resultMutex.Unlock()
+	c.OtherContractIDs = append(c.OtherContractIDs, strings.Clone(id))
+}
+
+// AddFeedRequest adds a line of observation.FeedFile.
+func (c *Checker) AddFeedRequest(line *observation.FeedLine) {
+	contractIndex, found := c.index.ContractIDs.Find(line.Contract)
+	if !found {
+		c.addOtherContract(line.Contract)
+		return
+	}
+	locked := c.lockStripe(contractIndex)
+	defer locked.Unlock()
+	locked.feedRequestCount++
 	contract, keyHash := &c.Contracts[contractIndex], xxh3.HashString128(line.IdempotencyKey)
 	switch {
 	case contract.firstRequestAt == trace.Never:
@@ -207,7 +194,9 @@ func (c *checker) addFeedRequest(contractIndex int, line *observation.FeedLine) 
 	}
 }
 
-func (c *checker) addRead(line *observation.ReadLine) {
+// AddRead adds a line of observation.ReadsFile.
+func (c *Checker) AddRead(line *observation.ReadLine) {
+	defer c.lockStripe(max(line.Index, 0)).Unlock()
 	if line.Index < 0 || line.Index >= len(c.Reads) || c.Reads[line.Index].hasLine {
 		c.reportViolation(RuleRecord, "read %d is repeated or not in the trace", line.Index)
 		return
@@ -221,8 +210,8 @@ func (c *checker) addRead(line *observation.ReadLine) {
 	if line.SentAt < scheduled.At || line.ReceivedAt < line.SentAt {
 		c.reportViolation(RuleRecord, "read %d is scheduled at %v, but was sent at %v and received at %v", line.Index, scheduled.At, line.SentAt, line.ReceivedAt)
 	}
-	balances := make([]int64, len(scheduled.Accounts))
-	for position, account := range scheduled.Accounts {
+	balances := c.readBalances[scheduled.Start:scheduled.End]
+	for position, account := range c.index.GetReadAccounts(line.Index) {
 		var found bool
 		balances[position], found = line.Balances[c.index.AccountNames.Get(int(account))]
 		if !found {
@@ -230,11 +219,14 @@ func (c *checker) addRead(line *observation.ReadLine) {
 			return
 		}
 	}
-	read.sentAt, read.ReceivedAt, read.timestamp, read.balances = line.SentAt, line.ReceivedAt, line.Timestamp, balances
+	read.sentAt, read.ReceivedAt, read.timestamp = line.SentAt, line.ReceivedAt, line.Timestamp
+	read.hasBalances = true
 }
 
-func (c *checker) addBalance(line *observation.BalanceLine) {
+// AddBalance adds a line of observation.BalancesFile.
+func (c *Checker) AddBalance(line *observation.BalanceLine) {
 	account, found := c.index.AccountNames.Find(line.Account)
+	defer c.lockStripe(max(account, 0)).Unlock()
 	switch {
 	case !found || c.balances[account].hasLine:
 		c.reportViolation(RuleRecord, "account %q is repeated or not in the trace", line.Account)

@@ -1,14 +1,14 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
+	"github.com/gendry-freight/reprise/internal/freight/compact"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-func (c *checker) reportRead(account *account, observed accountRead, format string, arguments ...any) {
+func (c *Checker) reportRead(account *account, observed accountRead, format string, arguments ...any) {
 	read := &c.Reads[observed.index]
 	c.reportViolation(RuleRead, "read %d (sent at %v, received at %v) saw %d in account %q, "+format,
 		append([]any{observed.index, read.sentAt, read.ReceivedAt, observed.balance, account.name}, arguments...)...)
@@ -16,7 +16,7 @@ func (c *checker) reportRead(account *account, observed accountRead, format stri
 
 // checkReadBounds uses only the times that players and the feed observed. A read includes every commit
 // that was acknowledged before it was sent, and none that was impossible when it was received.
-func (c *checker) checkReadBounds(account *account, bounds *balanceBounds) {
+func (c *Checker) checkReadBounds(account *account, bounds *balanceBounds) {
 	for _, observed := range account.reads {
 		read := &c.Reads[observed.index]
 		sentAt, receivedAt := read.sentAt-c.PlayerTolerance, read.ReceivedAt+c.PlayerTolerance
@@ -41,11 +41,11 @@ type snapshot struct {
 // checkSnapshots checks that each read saw exactly the commits up to its timestamp, which makes it one
 // snapshot of all its accounts, and that this choice of commits agrees with observed times. It needs a
 // timestamp on every commit.
-func (c *checker) checkSnapshots(account *account, postings []posting) {
+func (c *Checker) checkSnapshots(account *account, postings []posting) {
 	if len(account.reads) == 0 || slices.ContainsFunc(postings, func(p posting) bool { return p.timestamp == 0 }) {
 		return
 	}
-	slices.SortFunc(postings, func(a, b posting) int { return cmp.Compare(a.timestamp, b.timestamp) })
+	compact.SortByKey(postings, func(p *posting) int64 { return p.timestamp })
 	getPrefixLength := func(read *Read) int {
 		return sort.Search(len(postings), func(index int) bool { return postings[index].timestamp > read.timestamp })
 	}

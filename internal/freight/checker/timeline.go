@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math/big"
 	"math/bits"
-	"slices"
 	"sort"
 
+	"github.com/gendry-freight/reprise/internal/freight/compact"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -51,7 +51,7 @@ func (t *timeline) addAmount(at trace.Time, amount int64) {
 }
 
 func (t timeline) accumulateAmounts() {
-	slices.SortFunc(t, func(a, b timelinePoint) int { return cmp.Compare(a.at, b.at) })
+	compact.SortByKey(t, func(point *timelinePoint) int64 { return int64(point.at) })
 	for index := 1; index < len(t); index++ {
 		t[index].amount = t[index].amount.addTotal(t[index-1].amount)
 	}

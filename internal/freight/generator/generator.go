@@ -27,9 +27,7 @@ const (
 
 // NewSource returns the trace that options describe. They must be valid.
 func NewSource(options Options) trace.Source {
-	return func(consume func(*trace.Event) error) error {
-		return newGenerator(options, checkpoint{}, consume).generateTrace()
-	}
+	return new(Sequence).NewSource(options)
 }
 
 type generator struct {

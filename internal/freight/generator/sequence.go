@@ -22,14 +22,14 @@ type checkpoint struct {
 // Calls of the source must not overlap.
 func (s *Sequence) NewSource(options Options) trace.Source {
 	start := s.start
-	return func(consume func(*trace.Event) error) error {
+	return trace.ReadAhead(func(consume func(*trace.Event) error) error {
 		g := newGenerator(options, start, consume)
 		err := g.generateTrace()
 		if err == nil {
 			s.end = g.checkpoint
 		}
 		return err
-	}
+	})
 }
 
 // FinishTrace makes later sources continue the latest one, which must have run to its end. finalBalances has the

@@ -42,7 +42,7 @@ func TestHotReadsHaveTheirOwnRate(t *testing.T) {
 			t.Errorf("rate %d gave %d reads in 2 s, half of them in %v", readRate, index.Reads.Len(), middle.At-first.At)
 		}
 		var names []string
-		for _, account := range middle.Accounts {
+		for _, account := range index.GetReadAccounts(readRate) {
 			names = append(names, index.AccountNames.Get(int(account)))
 		}
 		if !slices.Equal(names, []string{"carrier-1", "carrier-2", "shipper-1", "shipper-2"}) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -72,4 +73,34 @@ func (w *lockedWriter) Write(data []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.writer.Write(data)
+}
+
+// Writer writes lines of one type from several goroutines.
+type Writer[Line any] struct {
+	shared   lockedWriter
+	firstErr atomic.Pointer[error]
+}
+
+// NewWriter returns a Writer that writes to writer.
+func NewWriter[Line any](writer io.Writer) *Writer[Line] {
+	return &Writer[Line]{shared: lockedWriter{writer: writer}}
+}
+
+// WriteLines writes lines, which may be interleaved with those of concurrent calls.
+func (w *Writer[Line]) WriteLines(lines []Line) {
+	encoder := NewEncoder(&w.shared)
+	for index := range lines {
+		encoder.Encode(&lines[index])
+	}
+	if err := encoder.Flush(); err != nil {
+		w.firstErr.CompareAndSwap(nil, &err)
+	}
+}
+
+// GetError returns the first error of WriteLines.
+func (w *Writer[Line]) GetError() error {
+	if err := w.firstErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

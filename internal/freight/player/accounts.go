@@ -22,8 +22,12 @@ const (
 )
 
 // CreateAccounts deposits the initial balances of the shard's accounts, and verifies that the cluster
-// is in the state in which the trace begins. Repeating it has no second effect. A continuation needs no deposits.
+// is in the state in which the trace begins. Repeating it has no second effect. The accounts of a
+// continuation exist, and the previous trace has verified their balances.
 func (p *Player) CreateAccounts(ctx context.Context) error {
+	if p.Index.IsContinuation {
+		return p.checkTraceIsNew(ctx)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentQueries)
 	group.Go(func() error { return p.checkTraceIsNew(ctx) })
@@ -31,11 +35,8 @@ func (p *Player) CreateAccounts(ctx context.Context) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, p.QueryTimeout)
 			defer cancel()
-			if !p.Index.IsContinuation {
-				err := p.depositBalances(ctx, accounts)
-				if err != nil {
-					return err
-				}
+			if err := p.depositBalances(ctx, accounts); err != nil {
+				return err
 			}
 			return p.verifyBalances(ctx, accounts)
 		})

@@ -2,11 +2,10 @@ package player
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -63,25 +62,36 @@ func (p *Player) newDueTest(now trace.Time) func() bool {
 // areEscrowsCovered reports whether each shipper's balance covers its open contracts. If one does not,
 // an abort with insufficient_funds is still in flight, although no event has made it due.
 func (p *Player) areEscrowsCovered(ctx context.Context) bool {
-	escrows := map[int32]uint64{}
+	escrows, shippers := p.sumOpenEscrows()
+	ctx, cancel := context.WithTimeout(ctx, min(p.QueryTimeout, max(p.DrainTimeout, minSendTimeout)))
+	defer cancel()
+	parallel.VisitRanges(len(shippers), accountsPerQuery, concurrentQueries, func(start, end int) {
+		snapshot, err := p.readAccounts(ctx, shippers[start:end])
+		if err != nil {
+			cancel()
+		}
+		for position, value := range snapshot.Values {
+			if escrows[shippers[start+position]] > uint64(value.Amount) {
+				cancel()
+			}
+		}
+	})
+	return ctx.Err() == nil
+}
+
+// sumOpenEscrows returns the escrows of the open contracts by account, and the accounts whose sum is not 0.
+func (p *Player) sumOpenEscrows() (escrows []uint64, shippers []int32) {
+	escrows = make([]uint64, len(p.Index.Balances))
 	for contractIndex := range p.Index.Contracts.Len() {
 		if record, _ := p.records.getRecord(contractIndex); !record.isFinal() {
 			contract := p.Index.Contracts.Get(contractIndex)
 			escrows[contract.Shipper] = min(escrows[contract.Shipper]+uint64(contract.Escrow), math.MaxInt64+1)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(p.QueryTimeout, max(p.DrainTimeout, minSendTimeout)))
-	defer cancel()
-	for shippers := range slices.Chunk(slices.Collect(maps.Keys(escrows)), accountsPerQuery) {
-		snapshot, err := p.readAccounts(ctx, shippers)
-		if err != nil {
-			return false
-		}
-		for position, value := range snapshot.Values {
-			if escrows[shippers[position]] > uint64(value.Amount) {
-				return false
-			}
+	for account, escrow := range escrows {
+		if escrow > 0 {
+			shippers = append(shippers, int32(account))
 		}
 	}
-	return true
+	return escrows, shippers
 }

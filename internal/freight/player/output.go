@@ -2,20 +2,20 @@ package player
 
 import (
 	"context"
-	"io"
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
 const (
-	contractsPerPart = 8000
+	linesPerPart = 8000
 	// timeoutAfterFailure keeps a run that has failed already from waiting for every group in turn.
 	timeoutAfterFailure = 3 * time.Second
 )
@@ -39,19 +39,20 @@ func (p *Player) queryGroup(ctx context.Context, group int, query func(context.C
 	return err
 }
 
-// WriteOutcomes queries every contract again and writes observation.OutcomesFile.
-func (p *Player) WriteOutcomes(ctx context.Context, writer io.Writer) error {
-	count, groupCount := p.Index.Contracts.Len(), p.Cluster.GetGroupCount()
-	return jsonl.WriteConcurrently(writer, (count+contractsPerPart-1)/contractsPerPart, func(part int, encoder *jsonl.Encoder) {
+// ReportOutcomes queries every contract again, and passes the lines of observation.OutcomesFile to concurrent calls of
+// consume.
+func (p *Player) ReportOutcomes(ctx context.Context, consume func([]observation.OutcomeLine)) {
+	groupCount := p.Cluster.GetGroupCount()
+	parallel.VisitRanges(p.Index.Contracts.Len(), linesPerPart, concurrentQueries, func(start, end int) {
 		contractsByGroup := make([][]int, groupCount)
-		for contractIndex := part * contractsPerPart; contractIndex < min((part+1)*contractsPerPart, count) && ctx.Err() == nil; contractIndex++ {
+		for contractIndex := start; contractIndex < end && ctx.Err() == nil; contractIndex++ {
 			group := keyspace.GetHome(p.Index.ContractIDs.Get(contractIndex), groupCount)
 			contractsByGroup[group] = append(contractsByGroup[group], contractIndex)
 		}
 		for group, contracts := range contractsByGroup {
 			if len(contracts) > 0 {
-				err := p.queryGroup(ctx, group, func(ctx context.Context) error { return p.lookUpContracts(ctx, contracts) })
-				p.encodeOutcomes(encoder, group, contracts, err)
+				lookUp := func(ctx context.Context) error { return p.lookUpContracts(ctx, contracts) }
+				consume(p.listOutcomeLines(group, contracts, p.queryGroup(ctx, group, lookUp)))
 			}
 		}
 	})
@@ -71,27 +72,33 @@ func (p *Player) lookUpContracts(ctx context.Context, contracts []int) error {
 	return err
 }
 
-func (p *Player) encodeOutcomes(encoder *jsonl.Encoder, homeGroup int, contracts []int, queryErr error) {
-	names := p.records.getOutcomeNames()
-	var encoded record
-	var line observation.OutcomeLine
+// listOutcomeLines requires that Play has returned and that the contracts have been queried, so that their records no
+// longer change.
+func (p *Player) listOutcomeLines(homeGroup int, contracts []int, queryErr error) []observation.OutcomeLine {
+	names, lines := p.records.getOutcomeNames(), make([]observation.OutcomeLine, 0, len(contracts))
+	addLine := func(contractIndex int, source *record) {
+		line := observation.OutcomeLine{
+			ID: p.Index.ContractIDs.Get(contractIndex), Group: homeGroup, Outcome: names.Get(int(source.outcome)),
+			StartedAt: omitNever(&source.startedAt), FinishedAt: omitNever(&source.finishedAt),
+			CancelledAt: omitNever(&source.cancelledAt), Timestamp: source.timestamp,
+			IsReleasePending: source.isReleasePending,
+		}
+		if source.outcome == outcomeCommitted {
+			line.Payout = &source.payout
+		}
+		if queryErr != nil {
+			line.Error = queryErr.Error()
+		}
+		lines = append(lines, line)
+	}
 	for _, contractIndex := range contracts {
-		first, conflicts := p.records.getRecord(contractIndex)
-		for _, encoded = range append([]record{first}, conflicts...) {
-			line = observation.OutcomeLine{
-				ID: p.Index.ContractIDs.Get(contractIndex), Group: homeGroup, Outcome: names.Get(int(encoded.outcome)),
-				StartedAt: omitNever(&encoded.startedAt), FinishedAt: omitNever(&encoded.finishedAt), CancelledAt: omitNever(&encoded.cancelledAt),
-				Timestamp: encoded.timestamp, IsReleasePending: encoded.isReleasePending,
-			}
-			if encoded.outcome == outcomeCommitted {
-				line.Payout = &encoded.payout
-			}
-			if queryErr != nil {
-				line.Error = queryErr.Error()
-			}
-			encoder.Encode(&line)
+		addLine(contractIndex, &p.records.records[contractIndex])
+		_, conflicts := p.records.getRecord(contractIndex)
+		for index := range conflicts {
+			addLine(contractIndex, &conflicts[index])
 		}
 	}
+	return lines
 }
 
 func omitNever(at *trace.Time) *trace.Time {
@@ -101,51 +108,54 @@ func omitNever(at *trace.Time) *trace.Time {
 	return at
 }
 
-// WriteReads writes observation.ReadsFile.
-func (p *Player) WriteReads(writer io.Writer) error {
-	encoder := jsonl.NewEncoder(writer)
-	for readIndex, record := range p.reads.records {
-		if !p.Index.Shard.OwnsIndex(readIndex) {
-			continue
-		}
-		line := observation.ReadLine{Index: readIndex, SentAt: record.sentAt, ReceivedAt: record.receivedAt, Timestamp: record.timestamp}
-		if record.err != nil {
-			line.Error = record.err.Error()
-		} else {
-			line.Balances = map[string]int64{}
-			for position, account := range p.Index.Reads.Get(readIndex).Accounts {
-				line.Balances[p.Index.AccountNames.Get(int(account))] = record.balances[position]
+// ReportReads passes the lines of observation.ReadsFile to concurrent calls of consume.
+func (p *Player) ReportReads(consume func([]observation.ReadLine)) {
+	parallel.VisitRanges(p.Index.Reads.Len(), linesPerPart, runtime.GOMAXPROCS(0), func(start, end int) {
+		var lines []observation.ReadLine
+		for readIndex := start; readIndex < end; readIndex++ {
+			if p.Index.Shard.OwnsIndex(readIndex) {
+				lines = append(lines, p.reads.newLine(readIndex))
 			}
 		}
-		encoder.Encode(&line)
-	}
-	return encoder.Flush()
+		consume(lines)
+	})
 }
 
-// WriteBalances reads the shard's accounts and writes observation.BalancesFile.
-func (p *Player) WriteBalances(ctx context.Context, writer io.Writer) error {
-	accountsByGroup := make([][]int32, p.Cluster.GetGroupCount())
-	for _, account := range p.listOwnAccounts() {
-		address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, p.Index.AccountNames.Get(int(account)))
-		group := keyspace.GetOwner(address, len(accountsByGroup))
-		accountsByGroup[group] = append(accountsByGroup[group], account)
-	}
-	return jsonl.WriteConcurrently(writer, len(accountsByGroup), func(group int, encoder *jsonl.Encoder) {
-		for accounts := range slices.Chunk(accountsByGroup[group], accountsPerQuery) {
-			var snapshot client.Snapshot
-			err := p.queryGroup(ctx, group, func(ctx context.Context) (err error) {
-				snapshot, err = p.readAccounts(ctx, accounts)
-				return err
-			})
-			for position, account := range accounts {
-				line := observation.BalanceLine{Account: p.Index.AccountNames.Get(int(account)), Group: group}
-				if err != nil {
-					line.Error = err.Error()
-				} else {
-					line.Group, line.Balance = snapshot.Values[position].Group, &snapshot.Values[position].Amount
-				}
-				encoder.Encode(&line)
+// ReportBalances reads the shard's accounts, and passes the lines of observation.BalancesFile to concurrent calls of
+// consume.
+func (p *Player) ReportBalances(ctx context.Context, consume func([]observation.BalanceLine)) {
+	ownAccounts, groupCount := p.listOwnAccounts(), p.Cluster.GetGroupCount()
+	parallel.VisitRanges(len(ownAccounts), linesPerPart, concurrentQueries, func(start, end int) {
+		accountsByGroup := make([][]int32, groupCount)
+		for _, account := range ownAccounts[start:end] {
+			name := p.Index.AccountNames.Get(int(account))
+			address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, name)
+			group := keyspace.GetOwner(address, groupCount)
+			accountsByGroup[group] = append(accountsByGroup[group], account)
+		}
+		for group, accounts := range accountsByGroup {
+			for chunk := range slices.Chunk(accounts, accountsPerQuery) {
+				consume(p.readBalanceLines(ctx, group, chunk))
 			}
 		}
 	})
+}
+
+func (p *Player) readBalanceLines(ctx context.Context, group int, accounts []int32) []observation.BalanceLine {
+	var snapshot client.Snapshot
+	err := p.queryGroup(ctx, group, func(ctx context.Context) (err error) {
+		snapshot, err = p.readAccounts(ctx, accounts)
+		return err
+	})
+	lines := make([]observation.BalanceLine, len(accounts))
+	for position, account := range accounts {
+		line := &lines[position]
+		line.Account, line.Group = p.Index.AccountNames.Get(int(account)), group
+		if err != nil {
+			line.Error = err.Error()
+		} else {
+			line.Group, line.Balance = snapshot.Values[position].Group, &snapshot.Values[position].Amount
+		}
+	}
+	return lines
 }

@@ -41,7 +41,7 @@ type Config struct {
 	QuoteTimeout time.Duration
 }
 
-// Player plays one trace once: call CreateAccounts, Play, and then the Write methods.
+// Player plays one trace once: call CreateAccounts, Play, and then the Report methods.
 type Player struct {
 	Config
 	clock    trace.Clock

@@ -64,9 +64,9 @@ func playAndCheck(t *testing.T, cluster *fakeCluster, source trace.Source, shard
 	var directories []string
 	for _, player := range players {
 		var outcomes, reads, balances, feedLog bytes.Buffer
-		testkit.RequireNoError(t, player.WriteOutcomes(ctx, &outcomes))
-		testkit.RequireNoError(t, player.WriteReads(&reads))
-		testkit.RequireNoError(t, player.WriteBalances(ctx, &balances))
+		player.ReportOutcomes(ctx, jsonl.NewWriter[observation.OutcomeLine](&outcomes).WriteLines)
+		player.ReportReads(jsonl.NewWriter[observation.ReadLine](&reads).WriteLines)
+		player.ReportBalances(ctx, jsonl.NewWriter[observation.BalanceLine](&balances).WriteLines)
 		encoder := jsonl.NewEncoder(&feedLog)
 		cluster.runLocked(func() {
 			for _, line := range cluster.feedLines {

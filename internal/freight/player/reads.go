@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -29,24 +30,28 @@ var errReadNotSent = errors.New("the run ended before the read was sent")
 type readRecord struct {
 	sentAt, receivedAt trace.Time
 	timestamp          int64
-	balances           []int64
-	err                error
-	attemptCount       int
+	attemptCount       int32
+	isAnswered         bool
 }
 
 // reader sends the reads of a trace, and retries each one that times out.
 type reader struct {
 	*Player
-	// records[index] belongs to the read's one attempt in flight.
-	records      []readRecord
+	// A read's record and its range of balances belong to its one attempt in flight. balances has the indexes of
+	// Index.ReadAccounts.
+	records  []readRecord
+	balances []int64
+	// errorsByRead holds the error of each read's latest failed attempt, which keeps records free of pointers.
+	errorsByRead sync.Map
 	pendingCount atomic.Int64
 }
 
 func newReader(player *Player) *reader {
 	r := &reader{Player: player, records: make([]readRecord, player.Index.Reads.Len())}
+	r.balances = make([]int64, len(player.Index.ReadAccounts))
 	for readIndex := range r.records {
 		if at := player.Index.Reads.Get(readIndex).At; player.Index.Shard.OwnsIndex(readIndex) {
-			r.records[readIndex] = readRecord{sentAt: at, receivedAt: at, err: errReadNotSent}
+			r.records[readIndex] = readRecord{sentAt: at, receivedAt: at}
 			r.pendingCount.Add(1)
 		}
 	}
@@ -93,12 +98,33 @@ func (r *reader) attemptRead(ctx context.Context, readIndex int) (needsRetry boo
 	defer cancel()
 	record.attemptCount++
 	record.sentAt = r.clock.GetTime()
-	snapshot, err := r.readAccounts(ctx, r.Index.Reads.Get(readIndex).Accounts)
-	record.receivedAt, record.timestamp, record.err = r.clock.GetTime(), snapshot.Timestamp, err
-	for _, value := range snapshot.Values {
-		record.balances = append(record.balances, value.Amount)
+	snapshot, err := r.readAccounts(ctx, r.Index.GetReadAccounts(readIndex))
+	record.receivedAt, record.timestamp, record.isAnswered = r.clock.GetTime(), snapshot.Timestamp, err == nil
+	if err != nil {
+		r.errorsByRead.Store(readIndex, err)
+	}
+	for position, value := range snapshot.Values {
+		r.balances[r.Index.Reads.Get(readIndex).Start+position] = value.Amount
 	}
 	return err != nil && ctx.Err() != nil
+}
+
+// newLine requires that sendReads has returned.
+func (r *reader) newLine(readIndex int) observation.ReadLine {
+	record := &r.records[readIndex]
+	line := observation.ReadLine{
+		Index: readIndex, SentAt: record.sentAt, ReceivedAt: record.receivedAt, Timestamp: record.timestamp,
+	}
+	if !record.isAnswered {
+		err, _ := r.errorsByRead.LoadOrStore(readIndex, errReadNotSent)
+		line.Error = err.(error).Error()
+		return line
+	}
+	line.Balances = map[string]int64{}
+	for position, account := range r.Index.GetReadAccounts(readIndex) {
+		line.Balances[r.Index.AccountNames.Get(int(account))] = r.balances[r.Index.Reads.Get(readIndex).Start+position]
+	}
+	return line
 }
 
 func (p *Player) readAccounts(ctx context.Context, accounts []int32) (client.Snapshot, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/freight/compact"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -60,7 +61,8 @@ type stripe struct {
 
 func newRecordTable(index *trace.Index) *recordTable {
 	empty := record{startedAt: trace.Never, finishedAt: trace.Never, cancelledAt: trace.Never}
-	table := &recordTable{records: slices.Repeat([]record{empty}, index.Contracts.Len())}
+	table := &recordTable{records: make([]record, index.Contracts.Len())}
+	parallel.VisitIndexes(len(table.records), linesPerPart, func(index int) { table.records[index] = empty })
 	for _, name := range []string{observation.Unanswered, observation.NotFound, observation.Suspended, observation.Committed} {
 		table.outcomeNames.Insert(name)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/freight/checker"
 	"github.com/gendry-freight/reprise/internal/freight/faults"
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
@@ -36,7 +34,7 @@ type RunConfig struct {
 	// Index comes from Options.BuildIndex.
 	Index        *trace.Index
 	DrainTimeout time.Duration
-	// OutputDirectory comes from PrepareOutputDirectory. If it is empty, the output is temporary.
+	// OutputDirectory comes from PrepareOutputDirectory. If it is empty, no file is written.
 	OutputDirectory string
 	// Prefix, if not empty, starts each contract ID of the trace and none of another run on the feed.
 	Prefix           string
@@ -110,9 +108,7 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		}
 		stop(e.findUnexpectedExit())
 	}()
-	if config.Index.IsContinuation {
-		r.logProgress("verifying %d accounts", len(config.Index.Balances))
-	} else {
+	if !config.Index.IsContinuation {
 		r.logProgress("creating %d accounts", len(config.Index.Balances))
 	}
 	if err := r.player.CreateAccounts(playContext); err != nil {
@@ -218,74 +214,4 @@ func (r *Run) applyFaults(ctx context.Context, clock trace.Clock, cluster faults
 		r.logProgress("%6.1f s  %s", clock.GetTime().ToDuration().Seconds(), description)
 	}}
 	return injector.ApplyEvents(ctx, r.Index.Faults)
-}
-
-// Finish makes the final queries, writes the output files and checks them. A failed run or check is
-// reported in the summary; an error means that there is no summary.
-func (r *Run) Finish(ctx context.Context) (*summary.Summary, error) {
-	e, directory := r.environment, r.OutputDirectory
-	if directory == "" {
-		var err error
-		directory, err = os.MkdirTemp(e.directory, "output-")
-		if err != nil {
-			return nil, err
-		}
-		defer os.RemoveAll(directory)
-	}
-	r.logProgress("querying and checking %d contracts", r.Index.Contracts.Len())
-	writeErr := r.writeObservations(ctx, directory)
-	failure := cmp.Or(e.findUnexpectedExit(), r.failure, writeErr)
-	unansweredWriteCount := r.player.GetUnansweredWriteCount()
-	r.player = nil // Its records are in the files now.
-
-	result, err := checker.Check(ctx, r.Index, []string{directory}, checker.Options{
-		QuoteTimeout:        e.quoteTimeout,
-		IsFeedNonIdempotent: e.isFeedNonIdempotent, FeedTolerance: baseClockTolerance + trace.NewTime(r.clockUncertainty),
-	})
-	if err != nil {
-		return nil, errors.Join(failure, err)
-	}
-	failure = cmp.Or(failure, r.checkOtherContracts(ctx, result))
-	if unansweredWriteCount > 0 {
-		result.Decision.AddViolation(checker.RuleUnfinished, "%d writes were never acknowledged", unansweredWriteCount)
-	}
-	runSummary := summary.NewSummary(r.Index, result, r.samples)
-	runSummary.Restarts, runSummary.AttestedByAllPercent = r.restarts, r.attestations.getPercent()
-	if e.cluster != nil {
-		runSummary.DiskBytes = e.cluster.MeasureDiskUsage()
-	}
-	r.finalBalances = result.FinalBalances
-	if failure != nil {
-		runSummary.Passed, runSummary.Error = false, failure.Error()
-	}
-	return runSummary, runSummary.WriteFile(filepath.Join(directory, observation.SummaryFile))
-}
-
-// writeObservations writes every file, even after an error.
-func (r *Run) writeObservations(ctx context.Context, directory string) error {
-	e := r.environment
-	writeFile := func(name string, write func(io.Writer) error) error {
-		file, err := os.Create(filepath.Join(directory, name))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(write(file), file.Close()); err != nil {
-			return fmt.Errorf("write %s: %w", file.Name(), err)
-		}
-		return nil
-	}
-	// Balances are final only when no player has a due contract. A player that is gone must not block the others.
-	barrierContext, cancel := context.WithTimeout(ctx, r.DrainTimeout+startTimeout)
-	defer cancel()
-	_, barrierErr := e.waitForShards(barrierContext, "finished")
-	return errors.Join(
-		barrierErr,
-		writeFile(observation.ReadsFile, r.player.WriteReads),
-		writeFile(observation.OutcomesFile, func(writer io.Writer) error { return r.player.WriteOutcomes(ctx, writer) }),
-		writeFile(observation.BalancesFile, func(writer io.Writer) error { return r.player.WriteBalances(ctx, writer) }),
-		writeFile(observation.FeedFile, func(writer io.Writer) error {
-			r.feedLogEnd = r.feedClock.GetTime()
-			return e.feed.CopyLog(ctx, writer, r.logQuery)
-		}),
-	)
 }

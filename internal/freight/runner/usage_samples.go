@@ -82,5 +82,5 @@ func setGarbageAllowance() {
 	runtime.GC()
 	var statistics runtime.MemStats
 	runtime.ReadMemStats(&statistics)
-	debug.SetGCPercent(int(min(max(100*garbageAllowanceBytes/statistics.HeapAlloc, 15), 400)))
+	debug.SetGCPercent(int(min(max(100*garbageAllowanceBytes/statistics.HeapAlloc, 1), 400)))
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/gendry-freight/reprise/internal/freight/checker"
+	"github.com/gendry-freight/reprise/internal/freight/compact"
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
@@ -97,11 +99,14 @@ func NewSummary(index *trace.Index, result *checker.Result, samples []Sample) *S
 		ContractCount: len(result.Contracts), OutcomeCounts: map[string]int{}, FeedRequestCount: result.FeedRequestCount,
 	}
 	var firstReadyAt trace.Time
-	s.Steady, firstReadyAt = findSteadyPhase(index)
-	s.addCounts(index, result)
-	s.Bursts = findBursts(index, result)
-	s.addLatencies(index, result, firstReadyAt) // It reads s.Bursts.
-	s.Usage = newUsage(samples, s.Steady, result, firstReadyAt)
+	parallel.RunTasks(
+		func() { s.Steady, firstReadyAt = findSteadyPhase(index) },
+		func() { s.Bursts = findBursts(index, result) },
+	)
+	parallel.RunTasks(func() {
+		s.addCounts(index, result)
+		s.Usage = newUsage(samples, s.Steady, result, firstReadyAt)
+	}, func() { s.addLatencies(index, result, firstReadyAt) })
 	if index.IsContinuation {
 		s.Memory.BytesPerSuspended = 0 // The first sample already includes the inherited contracts.
 	}
@@ -121,7 +126,7 @@ func WriteJSONFile(path string, value any) error {
 }
 
 func findSteadyPhase(index *trace.Index) (phase SteadyPhase, firstReadyAt trace.Time) {
-	var readyTimes []trace.Time
+	readyTimes := make([]trace.Time, 0, index.Contracts.Len())
 	for contractIndex := range index.Contracts.Len() {
 		if readyAt := index.Contracts.Get(contractIndex).GetReadyAt(); readyAt != trace.Never {
 			readyTimes = append(readyTimes, readyAt)
@@ -130,7 +135,7 @@ func findSteadyPhase(index *trace.Index) (phase SteadyPhase, firstReadyAt trace.
 	if len(readyTimes) == 0 {
 		return SteadyPhase{}, trace.Never
 	}
-	slices.Sort(readyTimes)
+	sortTimes(readyTimes)
 	edge := len(readyTimes) / edgeDivisor
 	phase = SteadyPhase{StartAt: readyTimes[edge], EndAt: readyTimes[len(readyTimes)-1-edge]}
 	if lastAt := index.Contracts.Get(index.Contracts.Len() - 1).At; lastAt > readyTimes[len(readyTimes)/2] {
@@ -169,7 +174,7 @@ func (s *Summary) addCounts(index *trace.Index, result *checker.Result) {
 		steady.OfferedRate, steady.SettledRate = roundTenths(float64(offeredCount)/seconds), roundTenths(float64(steady.SettledCount)/seconds)
 	}
 	for _, times := range commitTimesByGroup {
-		slices.Sort(times)
+		sortTimes(times)
 		var longest trace.Time
 		for position := 1; position < len(times); position++ {
 			longest = max(longest, times[position]-times[position-1])
@@ -180,7 +185,8 @@ func (s *Summary) addCounts(index *trace.Index, result *checker.Result) {
 
 func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, firstReadyAt trace.Time) {
 	isUnaffected := newUnaffectedFilter(index, result)
-	var ordinary, unaffected, proofs, arrivals, loadStarts, starts, reads []trace.Time
+	var ordinary, unaffected, arrivals, loadStarts, reads []trace.Time
+	proofs, starts := make([]trace.Time, 0, len(result.Contracts)), make([]trace.Time, 0, len(result.Contracts))
 	var latenciesBySecond [][]trace.Time
 	getSecond := func(at trace.Time) int {
 		second := int(min(max(at/trace.Second, 0), maxSeriesLength))
@@ -225,14 +231,21 @@ func (s *Summary) addLatencies(index *trace.Index, result *checker.Result, first
 			reads = append(reads, getLatency(index.Reads.Get(readIndex).At, result.Reads[readIndex].ReceivedAt))
 		}
 	}
-	for second, latencies := range latenciesBySecond {
-		s.Series[second].P99 = NewPercentiles(latencies).P99
+	parallel.VisitIndexes(len(s.Series), 1, func(second int) {
+		s.Series[second].P99 = NewPercentiles(latenciesBySecond[second]).P99
+	})
+	all := &s.Latency
+	lists := []struct {
+		percentiles *Percentiles
+		latencies   []trace.Time
+	}{
+		{&all.Settlement, slices.Concat(proofs, arrivals)}, {&all.Proof, proofs}, {&all.Arrival, arrivals},
+		{&all.Ordinary, ordinary}, {&all.Unaffected, unaffected}, {&all.LoadStart, loadStarts}, {&all.Start, starts},
+		{&all.Read, reads},
 	}
-	s.Latency = Latencies{
-		Proof: NewPercentiles(proofs), Arrival: NewPercentiles(arrivals), Settlement: NewPercentiles(append(proofs, arrivals...)),
-		Unaffected: NewPercentiles(unaffected), LoadStart: NewPercentiles(loadStarts), Start: NewPercentiles(starts), Read: NewPercentiles(reads),
-		Ordinary: NewPercentiles(ordinary),
-	}
+	parallel.VisitIndexes(len(lists), 1, func(index int) {
+		*lists[index].percentiles = NewPercentiles(lists[index].latencies)
+	})
 }
 
 // hasSettlementLatency reports whether a contract became ready and did not abort.
@@ -253,10 +266,14 @@ func NewPercentiles(latencies []trace.Time) Percentiles {
 	if count == 0 {
 		return Percentiles{}
 	}
-	slices.Sort(latencies)
+	sortTimes(latencies)
 	answeredCount, _ := slices.BinarySearch(latencies, trace.Never)
 	getRank := func(perMille int) trace.Time { return latencies[(count*perMille+999)/1000-1] }
 	return Percentiles{count, count - answeredCount, getRank(500), getRank(900), getRank(990), getRank(999), getRank(1000)}
+}
+
+func sortTimes(times []trace.Time) {
+	compact.SortByKey(times, func(at *trace.Time) int64 { return int64(*at) })
 }
 
 func roundTenths(value float64) float64 { return math.Round(value*10) / 10 }

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 
 	"github.com/gendry-freight/reprise/internal/freight/compact"
+	"github.com/gendry-freight/reprise/internal/freight/parallel"
 )
 
 // Index is what a trace implies about each contract, account and read. It needs about 100 bytes and the ID per
@@ -22,6 +23,8 @@ type Index struct {
 	AccountNames compact.StringTable
 	Balances     []int64
 	Reads        compact.Vector[Read]
+	// ReadAccounts holds the account indexes of all reads.
+	ReadAccounts []int32
 	// FeedChanges and Faults are the events that do not go through the cluster's API.
 	FeedChanges, Faults []Event
 	// EndAt is the time of the last event.
@@ -70,8 +73,14 @@ func (c *Contract) GetPayout(price int64) (payout int64, isCovered bool) {
 // Read is a read event.
 type Read struct {
 	At Time
-	// Accounts are distinct account indexes.
-	Accounts []int32
+	// Start and End are the range of its distinct accounts in Index.ReadAccounts.
+	Start, End int
+}
+
+// GetReadAccounts returns the account indexes of a read.
+func (x *Index) GetReadAccounts(readIndex int) []int32 {
+	read := x.Reads.Get(readIndex)
+	return x.ReadAccounts[read.Start:read.End]
 }
 
 // IndexOptions select what BuildIndex accepts.
@@ -81,14 +90,30 @@ type IndexOptions struct {
 	ValidateFault func(*Fault) error
 }
 
-const noVoyage = -1
+const (
+	noVoyage = -1
+	// The contract of a proof is a random one, so finding it takes five cache misses. The builder therefore collects
+	// proofsPerRound proofs, and finds their contracts on all CPUs.
+	proofsPerRound = 1 << 16
+	proofsPerRange = 1 << 10
+)
 
 type carrierKey struct{ key, carrier string }
+
+// pendingProof is a proof that has not been applied to its contract yet.
+type pendingProof struct {
+	carrierKey
+	at Time
+	// matchProofs sets hasContract, and also matchingContract if that has the proof's carrier.
+	hasContract      bool
+	matchingContract *Contract
+}
 
 type indexBuilder struct {
 	*Index
 	validateFault func(*Fault) error
 	hasEvents     bool
+	pendingProofs []pendingProof
 	// earlyProofs and earlyCancels hold the first such events of contracts that have not occurred yet.
 	earlyProofs  map[carrierKey]Time
 	earlyCancels map[string]Time
@@ -116,6 +141,7 @@ func BuildIndex(ctx context.Context, source Source, options IndexOptions) (*Inde
 	if !builder.hasEvents && len(builder.Balances) == 0 {
 		return nil, errors.New("the trace is empty")
 	}
+	builder.matchProofs()
 	for index := range builder.Contracts.Len() {
 		if contract := builder.Contracts.Get(index); contract.voyage != noVoyage {
 			if arrivalAt := *builder.arrivalTimes.Get(int(contract.voyage)); arrivalAt < contract.TriggerAt {
@@ -145,11 +171,10 @@ func (b *indexBuilder) addEvent(event *Event) error {
 	case OperationCancel:
 		b.addCancel(event)
 	case OperationRead:
-		read := Read{At: event.At, Accounts: make([]int32, len(event.Accounts))}
-		for index, name := range event.Accounts {
-			read.Accounts[index] = b.insertAccount(name)
+		b.Reads.Append(Read{At: event.At, Start: len(b.ReadAccounts), End: len(b.ReadAccounts) + len(event.Accounts)})
+		for _, name := range event.Accounts {
+			b.ReadAccounts = append(b.ReadAccounts, b.insertAccount(name))
 		}
-		b.Reads.Append(read)
 	case OperationFeed:
 		b.FeedChanges = append(b.FeedChanges, *event)
 	case OperationFault:
@@ -215,13 +240,36 @@ func (b *indexBuilder) addContract(event *Event) {
 }
 
 func (b *indexBuilder) addProof(event *Event) {
-	if index, found := b.ContractIDs.Find(event.Contract); found {
-		if contract := b.Contracts.Get(index); b.AccountNames.Get(int(contract.Carrier)) == event.Carrier {
-			contract.TriggerAt = min(contract.TriggerAt, event.At)
-		}
-	} else if b.Shard.OwnsKey(event.Contract) {
-		insertFirstTime(b.earlyProofs, carrierKey{event.Contract, event.Carrier}, event.At)
+	if !b.Shard.OwnsKey(event.Contract) {
+		return
 	}
+	proof := pendingProof{carrierKey: carrierKey{event.Contract, event.Carrier}, at: event.At}
+	b.pendingProofs = append(b.pendingProofs, proof)
+	if len(b.pendingProofs) == proofsPerRound {
+		b.matchProofs()
+	}
+}
+
+// matchProofs applies the pending proofs. The delay changes nothing, because a proof has the same effect on the index
+// whether it precedes or follows its contract.
+func (b *indexBuilder) matchProofs() {
+	parallel.VisitIndexes(len(b.pendingProofs), proofsPerRange, func(proofIndex int) {
+		proof := &b.pendingProofs[proofIndex]
+		if index, found := b.ContractIDs.Find(proof.key); found {
+			proof.hasContract = true
+			if contract := b.Contracts.Get(index); b.AccountNames.Get(int(contract.Carrier)) == proof.carrier {
+				proof.matchingContract = contract
+			}
+		}
+	})
+	for _, proof := range b.pendingProofs {
+		if contract := proof.matchingContract; contract != nil {
+			contract.TriggerAt = min(contract.TriggerAt, proof.at)
+		} else if !proof.hasContract {
+			insertFirstTime(b.earlyProofs, proof.carrierKey, proof.at)
+		}
+	}
+	b.pendingProofs = b.pendingProofs[:0]
 }
 
 func (b *indexBuilder) addCancel(event *Event) {
