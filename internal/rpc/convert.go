@@ -42,14 +42,8 @@ func FromMessageRequest(kind request.WriteKind, message *reprisev1.MessageReques
 	}
 }
 
-// CountWrites returns the total length of the lists of batch.
-func CountWrites(batch *reprisev1.SubmitRequest) int {
-	return len(batch.Starts) + len(batch.Sends) + len(batch.Publications) + len(batch.Cancellations)
-}
-
 // FromSubmitRequest returns the writes of batch, in the order of their kinds.
-func FromSubmitRequest(batch *reprisev1.SubmitRequest) []request.Write {
-	writes := make([]request.Write, 0, CountWrites(batch))
+func FromSubmitRequest(batch *reprisev1.SubmitRequest) (writes []request.Write) {
 	for _, start := range batch.Starts {
 		writes = append(writes, FromStartRequest(start))
 	}
@@ -83,76 +77,11 @@ func newMessages[Message any](count int) []*Message {
 	return messages
 }
 
-// ToSubmitRequest returns the message for writes, which may be in any order. It keeps the order within each kind.
-func ToSubmitRequest(writes []request.Write) *reprisev1.SubmitRequest {
-	counts := countByKind(writes)
-	batch := &reprisev1.SubmitRequest{
-		Starts:        newMessages[reprisev1.StartRequest](counts[request.Start]),
-		Sends:         newMessages[reprisev1.MessageRequest](counts[request.Send]),
-		Publications:  newMessages[reprisev1.MessageRequest](counts[request.Publication]),
-		Cancellations: newMessages[reprisev1.CancelRequest](counts[request.Cancellation]),
-	}
-	payloads := make([]reprisev1.Payload, len(writes))
-	var nextIndexes [writeKindCount]int
-	for index := range writes {
-		write := &writes[index]
-		content := fillPayload(&payloads[index], write)
-		listIndex := nextIndexes[write.Kind]
-		nextIndexes[write.Kind]++
-		switch write.Kind {
-		case request.Start:
-			fillStartRequest(batch.Starts[listIndex], write).Input = content
-		case request.Send:
-			fillMessageRequest(batch.Sends[listIndex], write).Payload = content
-		case request.Publication:
-			fillMessageRequest(batch.Publications[listIndex], write).Payload = content
-		case request.Cancellation:
-			batch.Cancellations[listIndex].Id = write.ID
-		}
-	}
-	return batch
-}
-
-// fillPayload stores the payload of write in content and returns content, or returns nil if write has no payload.
-func fillPayload(content *reprisev1.Payload, write *request.Write) *reprisev1.Payload {
-	if parts := &write.Payload; parts.Encoding == 0 && len(parts.CBOR) == 0 && len(parts.JSON) == 0 {
-		return nil
-	}
-	apipayload.SetParts(content, write.Payload)
-	return content
-}
-
-// fillStartRequest and fillMessageRequest leave the payload to the caller. A pointer that they stored would escape to
-// the heap, which would make GetWriteSize allocate.
-func fillStartRequest(start *reprisev1.StartRequest, write *request.Write) *reprisev1.StartRequest {
-	start.Id, start.Program, start.DeadlineMs = write.ID, write.Name, write.DurationMs
-	return start
-}
-
-func fillMessageRequest(message *reprisev1.MessageRequest, write *request.Write) *reprisev1.MessageRequest {
-	message.Id, message.Name, message.Key, message.Sender = write.ID, write.Name, write.Key, write.Sender
-	message.Attributes, message.TtlMs, message.Consumers = write.Attributes, write.DurationMs, write.Consumers
-	return message
-}
-
-// maxFramingBytes bounds the tag and the length that precede a write in a SubmitRequest.
-const maxFramingBytes = 5
-
-// GetWriteSize returns an upper bound of the bytes that write adds to an encoded SubmitRequest.
-func GetWriteSize(write *request.Write) int {
-	content := fillPayload(new(reprisev1.Payload), write)
-	if write.IsMessage() {
-		return fillMessageRequest(&reprisev1.MessageRequest{Payload: content}, write).SizeVT() + maxFramingBytes
-	}
-	// A cancellation has the size of a start with only an ID.
-	return fillStartRequest(&reprisev1.StartRequest{Input: content}, write).SizeVT() + maxFramingBytes
-}
-
 func getResultsByKind(response *reprisev1.SubmitResponse) [writeKindCount][]*reprisev1.WriteResult {
 	return [...][]*reprisev1.WriteResult{response.Starts, response.Sends, response.Publications, response.Cancellations}
 }
 
-// ToSubmitResponse returns the answer to ToSubmitRequest(writes). results has one element per write.
+// ToSubmitResponse returns the answer to a batch of writes. results has one element per write.
 func ToSubmitResponse(writes []request.Write, results []request.WriteResult) *reprisev1.SubmitResponse {
 	counts := countByKind(writes)
 	response := &reprisev1.SubmitResponse{

@@ -5,21 +5,8 @@ import (
 	"testing"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/request"
 )
-
-// testWrites are in the order of their kinds.
-var testWrites = []request.Write{
-	{Kind: request.Start, ID: "a", Name: "settle", DurationMs: 5, Payload: payload.Parts{CBOR: []byte{1}}},
-	{
-		Kind: request.Send, ID: "b", Name: "proofs", DurationMs: 6, Key: []string{"k", "l"}, Sender: "carrier",
-		Payload:    payload.Parts{Encoding: payload.EncodingJSON, CBOR: []byte{2}, JSON: []byte("2.0")},
-		Attributes: map[string]string{"lane": "1"}, Consumers: 2,
-	},
-	{Kind: request.Publication, ID: "c", Name: "prices"},
-	{Kind: request.Cancellation, ID: "d"},
-}
 
 func TestErrorCodesEqualThoseOfTheAPI(t *testing.T) {
 	apiCodes := map[request.Code]reprisev1.ErrorCode{
@@ -39,12 +26,6 @@ func TestErrorCodesEqualThoseOfTheAPI(t *testing.T) {
 	}
 }
 
-func TestWritesRoundTripThroughSubmitRequest(t *testing.T) {
-	if actual := FromSubmitRequest(ToSubmitRequest(testWrites)); !reflect.DeepEqual(actual, testWrites) {
-		t.Errorf("got %+v, expected %+v", actual, testWrites)
-	}
-}
-
 func TestResultsKeepTheIndexesOfTheirWrites(t *testing.T) {
 	writes := []request.Write{{Kind: request.Send}, {Kind: request.Start}, {Kind: request.Send}}
 	expected := []request.WriteResult{
@@ -59,17 +40,5 @@ func TestResultsKeepTheIndexesOfTheirWrites(t *testing.T) {
 	_, err = FromSubmitResponse(writes, response)
 	if DecodeError(err).GetCode() != Internal {
 		t.Errorf("a response without the last result gives %v, expected INTERNAL", err)
-	}
-}
-
-func TestWriteSizeMatchesTheEncodingWithoutAllocating(t *testing.T) {
-	const shortFramingBytes = 2
-	for _, write := range testWrites {
-		expected := ToSubmitRequest([]request.Write{write}).SizeVT() - shortFramingBytes + maxFramingBytes
-		var actual int
-		allocationCount := testing.AllocsPerRun(10, func() { actual = GetWriteSize(&write) })
-		if actual != expected || allocationCount != 0 {
-			t.Errorf("%q has size %d after %v allocations, expected %d", write.ID, actual, allocationCount, expected)
-		}
 	}
 }

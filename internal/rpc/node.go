@@ -14,8 +14,9 @@ import (
 // Node calls one remote node, without retries and with forwarding disabled. It implements routing.Node.
 type Node struct {
 	reprisev1connect.RepriseServiceClient
-	admin reprisev1connect.AdminServiceClient
-	group uint32
+	admin     reprisev1connect.AdminServiceClient
+	submitter *connect.Client[WriteBatch, reprisev1.SubmitResponse]
+	group     uint32
 
 	httpClient connect.HTTPClient
 	baseURL    string
@@ -41,18 +42,20 @@ func newNode(client httpClient, baseURL string, group int) *Node {
 	return &Node{
 		RepriseServiceClient: reprisev1connect.NewRepriseServiceClient(client, baseURL, options),
 		admin:                reprisev1connect.NewAdminServiceClient(client, baseURL, options),
-		group:                uint32(group),
-		httpClient:           client, baseURL: baseURL, options: options,
+		submitter: connect.NewClient[WriteBatch, reprisev1.SubmitResponse](
+			client, baseURL+reprisev1connect.RepriseServiceSubmitProcedure, options),
+		group:      uint32(group),
+		httpClient: client, baseURL: baseURL, options: options,
 	}
 }
 
 // SubmitWrites sends writes as one SubmitRequest, and returns one result per write.
 func (n *Node) SubmitWrites(ctx context.Context, writes []request.Write) ([]request.WriteResult, error) {
-	response, err := n.Submit(ctx, ToSubmitRequest(writes))
+	response, err := n.submitter.CallUnary(ctx, connect.NewRequest((*WriteBatch)(&writes)))
 	if err != nil {
 		return nil, err
 	}
-	return FromSubmitResponse(writes, response)
+	return FromSubmitResponse(writes, response.Msg)
 }
 
 // FindName reports whether the node's group declares a counter or map, or has data under its name.

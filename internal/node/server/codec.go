@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -47,7 +48,13 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 	return append(output, '\n'), err
 }
 
-func (jsonCodec) Unmarshal(text []byte, message any) error {
+func (c jsonCodec) Unmarshal(text []byte, message any) error {
+	if batch, isBatch := message.(*rpc.WriteBatch); isBatch {
+		var decoded reprisev1.SubmitRequest
+		err := c.Unmarshal(text, &decoded)
+		*batch = rpc.FromSubmitRequest(&decoded)
+		return err
+	}
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil
 	}

@@ -49,11 +49,11 @@ func FuzzProtoCodec(f *testing.F) {
 	}).MarshalVT()
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		request := new(reprisev1.SubmitRequest)
+		request := new(rpc.WriteBatch)
 		if (protoCodec{}).Unmarshal(data, request) != nil {
 			return
 		}
-		for _, write := range rpc.FromSubmitRequest(request) {
+		for _, write := range *request {
 			if group := routing.GetGroup(&write, 3); validation.CheckWrite(&write) == nil && (group < 0 || group >= 3) {
 				t.Fatalf("got group %d", group)
 			}

@@ -82,7 +82,7 @@ func New(config Config) *Server {
 	routes.Local, routes.LocalOnly = nil, false
 	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
 	api.names = routing.NewNameChecker(table.Router)
-	table.Handle(reprisev1connect.NewRepriseServiceHandler(api, options))
+	table.Handle(api.newHandler(options))
 	table.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
 	if config.RegistryStore != nil {
 		server.registry = registry.New(registry.Config{

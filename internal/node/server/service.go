@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -19,12 +21,28 @@ import (
 // service implements the handlers of RepriseService and AdminService. proto/reprise/v1/api.proto
 // documents the methods.
 type service struct {
+	// The embedded Submit is never called; see newHandler.
+	reprisev1connect.UnimplementedRepriseServiceHandler
 	backend  routing.Node
 	topology *reprisev1.Topology
 	// localRouter serves requests that disable forwarding. Every forwarded request does, so a request is
 	// forwarded at most once.
 	localRouter, forwardingRouter *routing.Router
 	names                         *routing.NameChecker
+}
+
+// newHandler returns the path and the handler of RepriseService.
+func (s *service) newHandler(options connect.HandlerOption) (string, http.Handler) {
+	const submitPath = reprisev1connect.RepriseServiceSubmitProcedure
+	submitHandler := connect.NewUnaryHandlerSimple(submitPath, s.submitBatch, options)
+	path, generatedHandler := reprisev1connect.NewRepriseServiceHandler(s, options)
+	return path, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == submitPath {
+			submitHandler.ServeHTTP(response, request)
+		} else {
+			generatedHandler.ServeHTTP(response, request)
+		}
+	})
 }
 
 func (s *service) selectRouter(ctx context.Context) *routing.Router {

@@ -9,13 +9,13 @@ import (
 	"github.com/gendry-freight/reprise/internal/rpc/validation"
 )
 
-func (s *service) Submit(ctx context.Context, batch *reprisev1.SubmitRequest) (*reprisev1.SubmitResponse, error) {
+// submitBatch is the handler of Submit. It replaces the generated one, whose request has several allocations per write.
+func (s *service) submitBatch(ctx context.Context, batch *rpc.WriteBatch) (*reprisev1.SubmitResponse, error) {
 	const fields = "starts, sends, publications and cancellations"
-	if err := validation.CheckBatchSize(fields, rpc.CountWrites(batch)); err != nil {
+	if err := validation.CheckBatchSize(fields, len(*batch)); err != nil {
 		return nil, rpc.EncodeError(err)
 	}
-	writes := rpc.FromSubmitRequest(batch)
-	return rpc.ToSubmitResponse(writes, s.performWrites(ctx, writes)), nil
+	return rpc.ToSubmitResponse(*batch, s.performWrites(ctx, *batch)), nil
 }
 
 // performWrites authorizes, validates and routes writes, and returns one result per write. Each write fails alone.

@@ -1,6 +1,7 @@
 package servertest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -194,9 +195,9 @@ func (n *Node) SubmitWrites(ctx context.Context, writes []request.Write) ([]requ
 		return nil, err
 	}
 	if hook == nil {
-		return rpc.FromSubmitResponse(writes, n.group.applyWrites(rpc.ToSubmitRequest(writes)))
+		return rpc.FromSubmitResponse(writes, n.group.applyWrites(newSubmitRequest(writes)))
 	}
-	response, err := hook(ctx, rpc.ToSubmitRequest(writes), n.group.applyWrites)
+	response, err := hook(ctx, newSubmitRequest(writes), n.group.applyWrites)
 	if err != nil {
 		return nil, err
 	}
@@ -320,4 +321,13 @@ func (n *Node) GetNodeStatus(ctx context.Context) (*reprisev1.NodeStatus, error)
 	status := &reprisev1.NodeStatus{Group: uint32(n.id.Group), Slot: uint32(n.id.Slot), Role: "follower"}
 	_, _ = n.runAsLeader(ctx, func() { status.Role, status.Serving = "leader", true })
 	return status, ctx.Err()
+}
+
+func newSubmitRequest(writes rpc.WriteBatch) *reprisev1.SubmitRequest {
+	message := new(reprisev1.SubmitRequest)
+	encoded, err := rpc.ProtoCodec{}.Marshal(&writes)
+	if err := cmp.Or(err, message.UnmarshalVT(encoded)); err != nil {
+		panic(err)
+	}
+	return message
 }
