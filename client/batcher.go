@@ -15,14 +15,15 @@ import (
 // journal/client-batching.md explains these values.
 const (
 	maxBatchesInFlight = 8
-	// A queue with fullBatchSize writes is sent without waiting for the batch interval.
+	// A batch with fullBatchSize writes leaves regardless of inFlightRatio.
 	fullBatchSize = 1024
 	maxBatchSize  = min(4*fullBatchSize, limits.MaxBatchItems)
 	maxBatchBytes = min(2<<20, limits.MaxRequestBytes)
-	// While a batch is in flight, further ones are limited by a token bucket that gains one token per
-	// batchInterval and holds burstBatchCount. So light traffic is not delayed, and heavy traffic is batched.
-	batchInterval   = 5 * time.Millisecond
-	burstBatchCount = 3
+	// A batch leaves once it has one write per inFlightRatio writes in flight. So answers clock the batches: a round
+	// trip has about inFlightRatio+1 of equal size at any rate, and light traffic is not delayed.
+	inFlightRatio = 2
+	// maxBatchInterval bounds the delay that a large or slow batch causes for the next one.
+	maxBatchInterval = 5 * time.Millisecond
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
 	// Sweeps take at most one part in sweepDutyDivisor of the time.
@@ -42,11 +43,11 @@ type batcher struct {
 	settings config
 	wakeup   chan struct{}
 
-	mutex           sync.Mutex
-	starts, others  writeQueue
-	batchesInFlight []*batch
-	// tokenTime is the time from which the token bucket has a token.
-	tokenTime time.Time
+	mutex              sync.Mutex
+	starts, others     writeQueue
+	batchesInFlight    []*batch
+	inFlightWriteCount int
+	lastSendTime       time.Time
 }
 
 func startBatcher(client *Client, group int, settings config) *batcher {
@@ -105,8 +106,9 @@ func (b *batcher) enqueueWrite(write *pendingWrite) error {
 			return b.newQueueFullError(cause)
 		}
 	}
+	wasReady := b.isBatchReadyLocked()
 	queue.addWrite(write)
-	if len(queue.writes) == 1 || len(queue.writes) == fullBatchSize {
+	if len(queue.writes) == 1 || !wasReady && b.isBatchReadyLocked() {
 		b.wakeScheduler()
 	}
 	return nil
@@ -192,6 +194,22 @@ func (b *batcher) runScheduler() {
 	}
 }
 
+// isBackingOffLocked reports whether queue has been left out of every batch since its latest failure.
+func (b *batcher) isBackingOffLocked(queue *writeQueue) bool {
+	return queue.resumeTime.After(b.lastSendTime)
+}
+
+// isBatchReadyLocked reports whether enough writes are queued for a batch to leave before maxBatchInterval.
+func (b *batcher) isBatchReadyLocked() bool {
+	queuedCount := 0
+	for _, queue := range b.getQueues() {
+		if !b.isBackingOffLocked(queue) {
+			queuedCount += len(queue.writes)
+		}
+	}
+	return queuedCount >= fullBatchSize || inFlightRatio*queuedCount >= b.inFlightWriteCount
+}
+
 // getSendTimeLocked returns when the next batch is due, unless it has to wait for a write or an answer.
 func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
 	if len(b.batchesInFlight) >= maxBatchesInFlight {
@@ -199,8 +217,8 @@ func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
 	}
 	for _, queue := range b.getQueues() {
 		dueTime := queue.resumeTime
-		if len(b.batchesInFlight) > 0 && len(queue.writes) < fullBatchSize && b.tokenTime.After(dueTime) {
-			dueTime = b.tokenTime
+		if !b.isBatchReadyLocked() && !b.isBackingOffLocked(queue) {
+			dueTime = b.lastSendTime.Add(maxBatchInterval)
 		}
 		if len(queue.writes) > 0 && (!canSend || dueTime.Before(sendTime)) {
 			sendTime, canSend = dueTime, true
@@ -228,9 +246,8 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pe
 		expired = b.expireLocked(expired, write)
 	}
 	if len(next.writes) > 0 {
-		// A batch that needed no token takes one if it can, but the bucket never goes below empty.
-		credit := min(max(now.Sub(b.tokenTime), 0), (burstBatchCount-1)*batchInterval)
-		b.batchesInFlight, b.tokenTime = append(b.batchesInFlight, next), now.Add(batchInterval-credit)
+		b.batchesInFlight, b.lastSendTime = append(b.batchesInFlight, next), now
+		b.inFlightWriteCount += len(next.writes)
 		b.client.goroutines.Go(func() { b.submitBatch(next) })
 	}
 	return expired
@@ -252,6 +269,7 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult, s
 	defer b.mutex.Unlock()
 	now := time.Now()
 	b.batchesInFlight = slices.DeleteFunc(b.batchesInFlight, func(other *batch) bool { return other == current })
+	b.inFlightWriteCount -= len(current.writes)
 	finished := make([]*pendingWrite, 0, len(current.writes))
 	for _, queue := range b.getQueues() {
 		var retries []*pendingWrite
