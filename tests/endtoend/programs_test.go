@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/admin/clientflags"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/program/programbuild"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -32,7 +33,7 @@ func startProgramCluster(t testing.TB, programPath string, config localcluster.C
 	testkit.RequireNoError(t, err)
 	config.Binary, config.Directory = filepath.Join(binaryDirectory, "reprise"), t.TempDir()
 	c := &programCluster{TB: t, ctx: ctx, nodes: startNodes(ctx, t, config)}
-	c.client, err = client.New(ctx, c.nodes.GetClientAddresses())
+	c.client, err = client.New(ctx, c.nodes.GetClientAddresses(), clientflags.GetOptions(c.nodes.GetCredentials())...)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { _ = c.client.Close() })
 	_, err = c.client.Deploy(ctx, executable)

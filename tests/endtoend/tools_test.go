@@ -29,7 +29,7 @@ func requireCommand(t *testing.T, expectsSuccess bool, expectedText string, argu
 	return string(output)
 }
 
-func startQuoteFeed(t *testing.T) topology.Endpoint {
+func startQuoteFeed(t testing.TB) topology.Endpoint {
 	server, err := feed.NewServer(make([]byte, feed.SeedBytes), feed.Behavior{})
 	testkit.RequireNoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
