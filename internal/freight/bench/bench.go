@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/gendry-freight/reprise/internal/freight/generator"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
 	"github.com/gendry-freight/reprise/internal/freight/summary"
@@ -125,16 +127,39 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return best, nil
 }
 
+// generateTrial returns the trace of a trial. If there is no loaded cluster, it starts and loads one meanwhile.
+func (b *benchmark) generateTrial(ctx context.Context, rate int) (*runner.RunConfig, error) {
+	workload, trial := b.Workload, b.newRunConfig("")
+	workload.Rate, workload.Suspended = rate, 0 // The trial inherits its suspended contracts.
+	if b.IsSearch {
+		trial = b.newRunConfig(fmt.Sprintf("rate-%d", rate))
+	}
+	tasks, taskContext := errgroup.WithContext(ctx)
+	if b.environment == nil {
+		load := b.newRunConfig("load")
+		if err := b.startCluster(ctx); err != nil {
+			return nil, err
+		}
+		if err := b.sequence.GenerateTrace(ctx, b.Workload.GetLoadOptions(), load); err != nil {
+			return nil, err
+		}
+		tasks.Go(func() error { return b.loadCluster(taskContext, load) })
+	}
+	tasks.Go(func() error { return b.sequence.GenerateTrace(taskContext, workload, trial) })
+	return trial, tasks.Wait()
+}
+
 func (b *benchmark) startCluster(ctx context.Context) (err error) {
 	b.environment, err = runner.StartEnvironment(ctx, b.Environment)
 	if err != nil {
 		return err
 	}
-	if err := b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount); err != nil {
-		return err
-	}
 	b.sequence = b.environment.NewSequence()
-	loaded, err := b.runTrace(ctx, b.Workload.GetLoadOptions(), "load")
+	return b.environment.FillHistory(ctx, b.Workload.Prefix+"history-", b.HistoryCount)
+}
+
+func (b *benchmark) loadCluster(ctx context.Context, load *runner.RunConfig) error {
+	loaded, err := b.sequence.RunGeneratedTrace(ctx, *load)
 	if err != nil {
 		return err
 	}
@@ -153,19 +178,13 @@ func (b *benchmark) stopCluster() {
 }
 
 func (b *benchmark) runTrial(ctx context.Context, rate int) (Result, error) {
-	if b.environment == nil {
-		if err := b.startCluster(ctx); err != nil {
-			return Result{}, err
-		}
+	config, err := b.generateTrial(ctx, rate)
+	if err != nil {
+		return Result{}, err
 	}
 	b.trialCount++
 	b.Environment.Logf("trial %d: %d contracts/s for %v", b.trialCount, rate, b.Workload.Duration)
-	workload, subdirectory := b.Workload, ""
-	workload.Rate, workload.Suspended = rate, 0 // The trial inherits its suspended contracts.
-	if b.IsSearch {
-		subdirectory = fmt.Sprintf("rate-%d", rate)
-	}
-	trial, err := b.runTrace(ctx, workload, subdirectory)
+	trial, err := b.sequence.RunGeneratedTrace(ctx, *config)
 	if err != nil {
 		return Result{}, err
 	}
@@ -193,13 +212,10 @@ func (b *benchmark) newResult(rate int, trial *summary.Summary) Result {
 	}
 }
 
-func (b *benchmark) runTrace(
-	ctx context.Context, workload generator.Options, subdirectory string,
-) (*summary.Summary, error) {
-	config := runner.RunConfig{DrainTimeout: b.DrainTimeout, ProgressInterval: progressInterval}
+func (b *benchmark) newRunConfig(subdirectory string) *runner.RunConfig {
+	config := &runner.RunConfig{DrainTimeout: b.DrainTimeout, ProgressInterval: progressInterval}
 	if b.OutputDirectory != "" {
 		config.OutputDirectory = filepath.Join(b.OutputDirectory, subdirectory)
 	}
-	result, _, err := b.sequence.RunTrace(ctx, workload, config)
-	return result, err
+	return config
 }

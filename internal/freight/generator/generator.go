@@ -103,7 +103,7 @@ func (g *generator) generateTrace() error {
 }
 
 func (g *generator) emitAccounts() error {
-	account, accountIndex := trace.Event{Operation: trace.OperationAccount, IsInherited: g.balances != nil}, 0
+	account := trace.Event{Operation: trace.OperationAccount, IsInherited: g.hasAccounts}
 	for _, class := range []struct {
 		names      compact.StringList
 		getBalance func(rank int) int64
@@ -114,10 +114,6 @@ func (g *generator) emitAccounts() error {
 	} {
 		for rank := range class.names.Len() {
 			account.Account, account.Balance = class.names.Get(rank), class.getBalance(rank)
-			if account.IsInherited {
-				account.Balance = g.balances[accountIndex]
-			}
-			accountIndex++
 			err := g.consume(&account)
 			if err != nil {
 				return err

@@ -1,11 +1,18 @@
 package generator
 
-import "github.com/gendry-freight/reprise/internal/freight/trace"
+import (
+	"sync"
+
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+)
 
 // Sequence generates traces that share their accounts and suspended contracts: each inherits what the previous one
 // left. Their options must have the same Seed, Prefix, accounts and DocumentBytes. The zero value inherits nothing.
+//
+// The line of an inherited account has its first balance, because the present one depends on the feed's prices.
 type Sequence struct {
-	start, end checkpoint
+	// end is the checkpoint after the latest trace, or nil.
+	end *checkpoint
 }
 
 // checkpoint is the state between two traces.
@@ -13,28 +20,26 @@ type checkpoint struct {
 	// serial is the last serial number of a contract, message or voyage.
 	serial uint64
 	// suspended holds the serial numbers of the contracts that have no proof yet.
-	suspended []uint64
-	// balances has the order of the account events. It is nil before the first trace.
-	balances []int64
+	suspended   []uint64
+	hasAccounts bool
 }
 
-// NewSource returns the next trace. options must be valid, and its Suspended contracts join the inherited ones.
-// Calls of the source must not overlap.
+// NewSource returns the next trace. The previous source must have run to its end once. options must be valid, and its
+// Suspended contracts join the inherited ones.
 func (s *Sequence) NewSource(options Options) trace.Source {
-	start := s.start
+	var start, end checkpoint
+	if s.end != nil {
+		start = *s.end
+		start.hasAccounts = true
+	}
+	s.end = &end
+	var firstCompletion sync.Once
 	return trace.ReadAhead(func(consume func(*trace.Event) error) error {
 		g := newGenerator(options, start, consume)
 		err := g.generateTrace()
 		if err == nil {
-			s.end = g.checkpoint
+			firstCompletion.Do(func() { end = g.checkpoint })
 		}
 		return err
 	})
-}
-
-// FinishTrace makes later sources continue the latest one, which must have run to its end. finalBalances has the
-// order of its account events.
-func (s *Sequence) FinishTrace(finalBalances []int64) {
-	s.start = s.end
-	s.start.balances = finalBalances
 }

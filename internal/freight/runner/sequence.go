@@ -16,6 +16,8 @@ import (
 type Sequence struct {
 	environment *Environment
 	traces      generator.Sequence
+	// balances are the final ones of the latest trace.
+	balances []int64
 	// feedLogEnd is where the next trace continues the feed's log, so that it checks the requests between two traces.
 	feedLogEnd trace.Time
 	// isStateUnknown is set from the start of a trace until it has passed.
@@ -25,36 +27,47 @@ type Sequence struct {
 // NewSequence returns a sequence whose first trace creates the accounts.
 func (e *Environment) NewSequence() *Sequence { return &Sequence{environment: e} }
 
-// RunTrace generates, plays and checks the next trace. It sets the Source, Index and Prefix of config, and prepares
-// its OutputDirectory. generator.Sequence states the requirements for workload.
+// RunTrace is GenerateTrace followed by RunGeneratedTrace.
 func (s *Sequence) RunTrace(
 	ctx context.Context, workload generator.Options, config RunConfig,
-) (result *summary.Summary, index *trace.Index, err error) {
-	if s.isStateUnknown {
-		return nil, nil, errors.New("the previous trace did not pass, so its balances and contracts cannot be inherited")
-	}
-	if config.OutputDirectory != "" {
-		err = PrepareOutputDirectory(config.OutputDirectory)
-		if err != nil {
-			return nil, nil, err
-		}
-	}
-	config.Source, config.Prefix = s.traces.NewSource(workload), workload.Prefix+generator.ContractIDPrefix
-	config.Index, err = s.environment.BuildIndex(ctx, config.Source)
-	if err != nil {
+) (*summary.Summary, *trace.Index, error) {
+	if err := s.GenerateTrace(ctx, workload, &config); err != nil {
 		return nil, nil, err
 	}
+	result, err := s.RunGeneratedTrace(ctx, config)
+	return result, config.Index, err
+}
+
+// GenerateTrace sets the Source, Index and Prefix of config to those of the next trace. It may run concurrently with
+// RunGeneratedTrace. generator.Sequence states the requirements for workload.
+func (s *Sequence) GenerateTrace(ctx context.Context, workload generator.Options, config *RunConfig) (err error) {
+	config.Source, config.Prefix = s.traces.NewSource(workload), workload.Prefix+generator.ContractIDPrefix
+	config.Index, err = s.environment.BuildIndex(ctx, config.Source)
+	return err
+}
+
+// RunGeneratedTrace plays and checks the oldest generated trace that has not run. It stores the inherited balances in
+// the Index of config, and prepares its OutputDirectory.
+func (s *Sequence) RunGeneratedTrace(ctx context.Context, config RunConfig) (*summary.Summary, error) {
+	if s.isStateUnknown {
+		return nil, errors.New("the previous trace did not pass, so its balances and contracts cannot be inherited")
+	}
+	if config.OutputDirectory != "" {
+		if err := PrepareOutputDirectory(config.OutputDirectory); err != nil {
+			return nil, err
+		}
+	}
+	copy(config.Index.Balances, s.balances)
 	s.isStateUnknown, config.previousFeedLogEnd = true, s.feedLogEnd
 	run, err := s.environment.PlayTrace(ctx, config)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	result, err = run.Finish(ctx)
+	result, err := run.Finish(ctx)
 	if err == nil && result.Passed {
-		s.traces.FinishTrace(run.finalBalances)
-		s.isStateUnknown, s.feedLogEnd = false, run.feedLogEnd
+		s.isStateUnknown, s.feedLogEnd, s.balances = false, run.feedLogEnd, run.finalBalances
 	}
-	return result, config.Index, err
+	return result, err
 }
 
 // checkOtherContracts adds a violation to result for each of its OtherContractIDs that has not finished.
