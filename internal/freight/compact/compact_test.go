@@ -1,6 +1,8 @@
 package compact
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -45,6 +47,22 @@ func TestStringListStoresEmptyAndLongestStrings(t *testing.T) {
 	for index, text := range texts {
 		if list.Get(index) != text {
 			t.Errorf("string %d has %d bytes; expected %d", index, len(list.Get(index)), len(text))
+		}
+	}
+}
+
+func TestSortByKeyAgreesWithComparisonSort(t *testing.T) {
+	for _, length := range []int{0, 1, digitCount - 1, digitCount, 10_000} {
+		for _, shift := range []int{0, 20, 50, 63} {
+			actual := make([]int64, length)
+			for index := range actual {
+				actual[index] = int64(rand.Uint64()) >> shift << (shift / 2)
+			}
+			expected := slices.Sorted(slices.Values(actual))
+			SortByKey(actual, func(value *int64) int64 { return *value })
+			if !slices.Equal(actual, expected) {
+				t.Errorf("%d keys of %d bits are not sorted", length, 64-shift)
+			}
 		}
 	}
 }
