@@ -15,15 +15,8 @@ import (
 // journal/client-batching.md explains these values.
 const (
 	maxBatchesInFlight = 8
-	// A batch with fullBatchSize writes leaves regardless of inFlightRatio.
-	fullBatchSize = 1024
-	maxBatchSize  = min(4*fullBatchSize, limits.MaxBatchItems)
-	maxBatchBytes = min(2<<20, limits.MaxRequestBytes)
-	// A batch leaves once it has one write per inFlightRatio writes in flight. So answers clock the batches: a round
-	// trip has about inFlightRatio+1 of equal size at any rate, and light traffic is not delayed.
-	inFlightRatio = 2
-	// maxBatchInterval bounds the delay that a large or slow batch causes for the next one.
-	maxBatchInterval = 5 * time.Millisecond
+	maxBatchSize       = min(4*routing.FullBatchSize, limits.MaxBatchItems)
+	maxBatchBytes      = min(2<<20, limits.MaxRequestBytes)
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
 	// Sweeps take at most one part in sweepDutyDivisor of the time.
@@ -199,7 +192,7 @@ func (b *batcher) isBackingOffLocked(queue *writeQueue) bool {
 	return queue.resumeTime.After(b.lastSendTime)
 }
 
-// isBatchReadyLocked reports whether enough writes are queued for a batch to leave before maxBatchInterval.
+// isBatchReadyLocked reports whether enough writes are queued for a batch to leave before routing.MaxBatchDelay.
 func (b *batcher) isBatchReadyLocked() bool {
 	queuedCount := 0
 	for _, queue := range b.getQueues() {
@@ -207,7 +200,7 @@ func (b *batcher) isBatchReadyLocked() bool {
 			queuedCount += len(queue.writes)
 		}
 	}
-	return queuedCount >= fullBatchSize || inFlightRatio*queuedCount >= b.inFlightWriteCount
+	return routing.IsBatchReady(queuedCount, b.inFlightWriteCount)
 }
 
 // getSendTimeLocked returns when the next batch is due, unless it has to wait for a write or an answer.
@@ -218,7 +211,7 @@ func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
 	for _, queue := range b.getQueues() {
 		dueTime := queue.resumeTime
 		if !b.isBatchReadyLocked() && !b.isBackingOffLocked(queue) {
-			dueTime = b.lastSendTime.Add(maxBatchInterval)
+			dueTime = b.lastSendTime.Add(routing.MaxBatchDelay)
 		}
 		if len(queue.writes) > 0 && (!canSend || dueTime.Before(sendTime)) {
 			sendTime, canSend = dueTime, true
