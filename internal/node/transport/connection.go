@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,11 +17,13 @@ import (
 
 // connection is a TCP connection, with TLS if that is configured.
 type connection struct {
-	// stream is socket, or the TLS session on it.
+	// stream is output, or the TLS session on it.
 	stream net.Conn
+	output *outputBuffer
 	socket net.Conn
-	// raw is nil with TLS, whose writes cannot be made non-blocking.
-	raw syscall.RawConn
+	raw    syscall.RawConn
+	// header is scratch space of encodeFrames.
+	header [frameHeaderBytes]byte
 	// generation is the one in the peer's hello.
 	generation int64
 	// ctx ends when the connection or the transport is closed.
@@ -34,24 +37,65 @@ func (c *connection) closeSocket() {
 	c.socket.Close()
 }
 
-// writeWithoutBlocking returns the number of bytes that the kernel took. It leaves errors to the
-// blocking write of the remainder.
-func (c *connection) writeWithoutBlocking(buffer []byte) (writtenBytes int) {
-	_ = c.raw.Control(func(descriptor uintptr) { writtenBytes, _ = syscall.Write(int(descriptor), buffer) })
-	return max(writtenBytes, 0)
+// encodeFrames returns the bytes that carry messages, which must not be empty. They must be passed to the socket before
+// those of the next call.
+func (c *connection) encodeFrames(messages []message) (*bytes.Buffer, error) {
+	for _, m := range messages {
+		for _, part := range [...][]byte{appendFrameHeader(c.header[:0], m), m.payload} {
+			if _, err := c.stream.Write(part); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return c.output.takeBytes(), nil
+}
+
+// writeWithoutBlocking consumes the bytes of encoded that the kernel takes. It leaves errors to writeRemainder.
+func (c *connection) writeWithoutBlocking(encoded *bytes.Buffer) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		writtenBytes, _ := syscall.Write(int(descriptor), encoded.Bytes())
+		encoded.Next(max(writtenBytes, 0))
+	})
+}
+
+// writeRemainder blocks until it has written encoded, and recycles it.
+func (c *connection) writeRemainder(encoded *bytes.Buffer) error {
+	defer bufferPool.Put(encoded)
+	_, err := encoded.WriteTo(c.socket)
+	return err
+}
+
+// writeFrames blocks until it has written messages. It encodes only about maxDirectWriteBytes at a time.
+func (c *connection) writeFrames(messages []message) error {
+	for len(messages) > 0 {
+		count := 0
+		for byteCount := 0; count < len(messages) && byteCount < maxDirectWriteBytes; count++ {
+			byteCount += getAccountedBytes(messages[count])
+		}
+		encoded, err := c.encodeFrames(messages[:count])
+		if err == nil {
+			err = c.writeRemainder(encoded)
+		}
+		if err != nil {
+			return err
+		}
+		messages = messages[count:]
+	}
+	return nil
 }
 
 // openConnection configures socket, starts TLS on it if configured, and calls exchangeHellos.
 // It closes socket if that fails.
-func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, exchangeHellos func(net.Conn) (hello, error)) (*connection, error) {
-	c := &connection{stream: socket, socket: socket}
+func (t *Transport) openConnection(
+	socket net.Conn, startTLS func(net.Conn) *tls.Conn, exchangeHellos func(net.Conn) (hello, error),
+) (*connection, error) {
+	output := &outputBuffer{Conn: socket}
+	c := &connection{stream: output, output: output, socket: socket}
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	context.AfterFunc(c.ctx, c.closeSocket)
 	raw, err := configureSocket(socket)
-	if t.config.TLS == nil {
-		c.raw = raw
-	} else {
-		c.stream = startTLS()
+	if t.config.TLS != nil {
+		c.stream = startTLS(output)
 	}
 	if err == nil {
 		var remote hello
@@ -67,6 +111,7 @@ func (t *Transport) openConnection(socket net.Conn, startTLS func() *tls.Conn, e
 		c.closeSocket()
 		return nil, err
 	}
+	c.raw, output.isEnabled = raw, true
 	return c, nil
 }
 
@@ -115,12 +160,12 @@ func (t *Transport) dialPeer(peer platform.NodeID, isBulk bool) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	startTLS := func() *tls.Conn {
+	startTLS := func(output net.Conn) *tls.Conn {
 		config := t.config.TLS.Clone()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}
-		return tls.Client(socket, config)
+		return tls.Client(output, config)
 	}
 	return t.openConnection(socket, startTLS, func(stream net.Conn) (hello, error) {
 		local := t.newHello(peer, isBulk)
@@ -157,7 +202,7 @@ func (t *Transport) acceptConnections() {
 
 func (t *Transport) acceptConnection(socket net.Conn) error {
 	var remote hello
-	startTLS := func() *tls.Conn { return tls.Server(socket, t.config.TLS) }
+	startTLS := func(output net.Conn) *tls.Conn { return tls.Server(output, t.config.TLS) }
 	accepted, err := t.openConnection(socket, startTLS, func(stream net.Conn) (_ hello, err error) {
 		remote, err = readHello(stream)
 		// The answer precedes the checks, so that the peer can name the cause of a refusal too.

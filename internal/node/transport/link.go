@@ -45,16 +45,16 @@ func getAccountedBytes(messages ...message) (byteCount int) {
 	return byteCount
 }
 
-// flushMessages writes or queues messages. It writes them itself only if they fit in directBuffer.
-func (l *link) flushMessages(messages []message, directBuffer []byte) {
+// flushMessages writes or queues messages. It never blocks.
+func (l *link) flushMessages(messages []message, mayWriteDirectly bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return
 	}
 	current := l.getConnectionLocked()
-	if !l.isWriting && current != nil && current.raw != nil && getAccountedBytes(messages...) <= cap(directBuffer) {
-		l.writeDirectlyLocked(current, messages, directBuffer)
+	if mayWriteDirectly && !l.isWriting && current != nil && getAccountedBytes(messages...) <= maxDirectWriteBytes {
+		l.writeDirectlyLocked(current, messages)
 		return
 	}
 	for _, m := range messages {
@@ -67,18 +67,23 @@ func (l *link) flushMessages(messages []message, directBuffer []byte) {
 	l.processQueueLocked()
 }
 
-func (l *link) writeDirectlyLocked(current *connection, messages []message, buffer []byte) {
-	for _, m := range messages {
-		buffer = append(appendFrameHeader(buffer, m), m.payload...)
+func (l *link) writeDirectlyLocked(current *connection, messages []message) {
+	encoded, err := current.encodeFrames(messages)
+	if err == nil {
+		current.writeWithoutBlocking(encoded)
+		if encoded.Len() == 0 {
+			bufferPool.Put(encoded)
+			return
+		}
 	}
-	if writtenBytes := current.writeWithoutBlocking(buffer); writtenBytes < len(buffer) {
-		remainder := slices.Clone(buffer[writtenBytes:])
-		l.isWriting = true
-		l.transport.goroutines.Go(func() {
-			_, err := current.stream.Write(remainder)
+	l.isWriting = true
+	l.transport.goroutines.Go(func() {
+		if err != nil {
 			l.finishWrite(current, 0, err)
-		})
-	}
+		} else {
+			l.finishWrite(current, 0, current.writeRemainder(encoded))
+		}
+	})
 }
 
 func (l *link) getConnectionLocked() *connection {
@@ -96,26 +101,12 @@ func (l *link) processQueueLocked() {
 	if current := l.getConnectionLocked(); current != nil {
 		batch := l.queue
 		l.queue, l.isWriting = nil, true
-		l.transport.goroutines.Go(func() { l.finishWrite(current, getAccountedBytes(batch...), writeFrames(current, batch)) })
+		l.transport.goroutines.Go(func() { l.finishWrite(current, getAccountedBytes(batch...), current.writeFrames(batch)) })
 	} else if !l.isDialing {
 		l.isDialing = true
 		earlierMessageCount := len(l.queue)
 		l.transport.goroutines.Go(func() { l.establishConnection(earlierMessageCount) })
 	}
-}
-
-var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 2*maxDirectWriteBytes) }}
-
-func writeFrames(target *connection, batch []message) error {
-	writer := writerPool.Get().(*bufio.Writer)
-	defer writerPool.Put(writer)
-	writer.Reset(target.stream)
-	for _, m := range batch {
-		// The writer keeps its first error and returns it from Flush.
-		_, _ = writer.Write(appendFrameHeader(writer.AvailableBuffer(), m))
-		_, _ = writer.Write(m.payload)
-	}
-	return writer.Flush()
 }
 
 func (l *link) finishWrite(target *connection, byteCount int, err error) {

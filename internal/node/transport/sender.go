@@ -12,17 +12,13 @@ type Sender struct {
 	// unflushedMessages is indexed like Transport.links, and unflushedIndexes lists its elements that are not empty.
 	unflushedMessages [][]message
 	unflushedIndexes  []int
-	directBuffer      []byte
 }
 
 var _ platform.Network = (*Sender)(nil)
 
 // NewSender returns a Sender, which is not safe for concurrent use. Different ones may be used concurrently.
 func (t *Transport) NewSender() *Sender {
-	return &Sender{
-		transport: t, unflushedMessages: make([][]message, len(t.links)),
-		directBuffer: make([]byte, 0, maxDirectWriteBytes),
-	}
+	return &Sender{transport: t, unflushedMessages: make([][]message, len(t.links))}
 }
 
 // Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
@@ -44,13 +40,10 @@ func (s *Sender) Send(to platform.NodeID, channel platform.Channel, payload []by
 
 // Flush passes the messages since the last call to the network, with one write per peer. It never blocks.
 func (s *Sender) Flush() {
-	directBuffer := s.directBuffer
-	if len(s.unflushedIndexes) > maxDirectWriteCount {
-		directBuffer = nil
-	}
+	mayWriteDirectly := len(s.unflushedIndexes) <= maxDirectWriteCount
 	for _, index := range s.unflushedIndexes {
 		messages := s.unflushedMessages[index]
-		s.transport.links[index].flushMessages(messages, directBuffer)
+		s.transport.links[index].flushMessages(messages, mayWriteDirectly)
 		clear(messages)
 		s.unflushedMessages[index] = messages[:0]
 	}

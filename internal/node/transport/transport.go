@@ -28,7 +28,7 @@ const (
 	// Flush writes by itself if it has at most maxDirectWriteCount links, and then to those with at most
 	// maxDirectWriteBytes. That saves wake-ups, but occupies the loop (journal/scale-out.md).
 	maxDirectWriteCount = 64
-	maxDirectWriteBytes = 64 << 10
+	maxDirectWriteBytes = 256 << 10
 	bufferBytes         = 32 << 10
 	// maxConcurrentHandshakes limits accepted connections that have not identified themselves.
 	maxConcurrentHandshakes = 256
