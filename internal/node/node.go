@@ -149,6 +149,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetRegistry().Run,
 		n.watchCertificate,
 		tuneGarbageCollector,
+		n.relaxMonitorThread,
 		n.reportStealTime,
 	} {
 		group.Go(func() error {
