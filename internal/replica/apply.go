@@ -29,6 +29,9 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	}
 	// Applying takes milliseconds under load. The messages with the new commit index must not wait for it.
 	r.flushFrames()
+	if !r.prepareStateFor(index, data) {
+		return
+	}
 	entry := &r.entry
 	if err := decodeEntry(entry, index, data); err != nil {
 		r.stopForReplacement(err)
@@ -67,17 +70,20 @@ func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {
 // applyToState returns nil if State.Apply has panicked. The replica then applies and serves nothing, but keeps its
 // vote: only its peers can tell damaged state from a bug, which would stop them all and must not erase their data.
 func (r *Replica) applyToState(index uint64, entry *enginepb.Entry) *engine.Result {
-	defer func() {
-		failure := recover()
-		if err, isError := failure.(error); isError && errors.Is(err, platform.ErrDamagedMemory) {
-			r.stopForReplacement(err)
-		} else if failure != nil {
-			r.config.Logger.Error("Apply has panicked",
-				"index", index, "failure", failure, "stack", string(debug.Stack()))
-			r.divergence.recordApplyFailure(index, failure)
-		}
-	}()
+	defer r.recoverApplyFailure(index)
 	return r.machine.state.Apply(entry)
+}
+
+// recoverApplyFailure must be deferred directly.
+func (r *Replica) recoverApplyFailure(index uint64) {
+	failure := recover()
+	if err, isError := failure.(error); isError && errors.Is(err, platform.ErrDamagedMemory) {
+		r.stopForReplacement(err)
+	} else if failure != nil {
+		r.config.Logger.Error("Apply has panicked",
+			"index", index, "failure", failure, "stack", string(debug.Stack()))
+		r.divergence.recordApplyFailure(index, failure)
+	}
 }
 
 // handleOwnershipError deals with the Result.OwnershipError of the entry at index. It may stop the replica.

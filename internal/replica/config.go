@@ -38,8 +38,6 @@ type Config struct {
 	Observer Observer
 	// AddressHashBits is zero outside the simulator; see engine.State.SetAddressHashBits.
 	AddressHashBits int
-	// InitialFormatVersion, unless zero, limits the format version at which a new group starts. Upgrade tests set it.
-	InitialFormatVersion uint32
 	// Statistics may be nil.
 	Statistics *Statistics
 

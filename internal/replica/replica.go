@@ -136,6 +136,9 @@ func (r *Replica) checkStoredLog() error {
 	payloads, _ := r.consensus.ReadLogPrefix(checkedLogBytes)
 	state := engine.New(r.config.Self.Group, r.config.GroupCount)
 	for _, payload := range payloads {
+		if isVersion2Entry(payload) {
+			continue // Its replay checks it, and writes nothing.
+		}
 		entry := &enginepb.Entry{}
 		if err := entry.UnmarshalVTUnsafe(payload); err != nil {
 			break

@@ -45,6 +45,10 @@ func (r *Replica) updateLeadership() {
 	if len(r.shardMap.listAwaitedGroups()) > 0 {
 		return
 	}
+	if r.machine.version2 != nil {
+		r.proposeConversion(status)
+		return
+	}
 	isSampled, agrees := r.clock.GetQuality()
 	isClockReady := agrees || (isSampled && now-l.electedTime >= clockAgreementTimeout)
 	if status.Serving {
@@ -64,7 +68,7 @@ func (r *Replica) startLeading(term uint64) {
 	l.leader = leader.New(leader.Config{
 		SchedulerConfig: leader.SchedulerConfig{
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
-			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
+			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(),
 			Logger: config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher,
 		},

@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
-	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -23,19 +20,15 @@ func newUpgradeService(
 	return &UpgradeService{env, leadership, machine, statuses}
 }
 
-func getMaxFormatVersion(status *peerpb.Status) uint32 {
-	return max(status.MaxFormatVersion, formatversion.Min)
-}
-
 // selectFormatVersion returns the version of a new leader's entries. A group that has never applied an entry
-// starts at the highest version that its running nodes support, up to initialVersion unless that is zero.
-func (s *UpgradeService) selectFormatVersion(initialVersion uint32) uint32 {
+// starts at the highest version that its running nodes support.
+func (s *UpgradeService) selectFormatVersion() uint32 {
 	if !s.machine.isNewGroup() {
 		return s.machine.state.GetFormatVersion()
 	}
-	version := cmp.Or(initialVersion, formatversion.GetMax())
+	version := formatversion.GetMax()
 	for _, status := range s.statuses.listStatuses() {
-		version = min(version, getMaxFormatVersion(status))
+		version = min(version, status.MaxFormatVersion)
 	}
 	return version
 }
@@ -74,7 +67,7 @@ func (s *UpgradeService) RaiseFormatVersion(version uint32, done func(uint32, *r
 func (s *UpgradeService) checkFormatVersion(slot int, version uint32) *request.Error {
 	node, maxVersion := platform.NodeID{Group: s.self.Group, Slot: slot}, formatversion.GetMax()
 	if status := s.statuses.getStatus(slot); status != nil {
-		maxVersion = getMaxFormatVersion(status)
+		maxVersion = status.MaxFormatVersion
 	} else if node != s.self {
 		return request.NewError(request.Unavailable,
 			"node %v has not reported its format versions to its leader within %v", node, statusTimeout)

@@ -75,12 +75,17 @@ func (r *Replica) installState(loaded stateMachine) {
 		r.loader.closeStore(r.machine.data)
 	}
 	*r.machine = loaded
+	r.announceState()
+}
+
+// announceState informs the components of a state that no entry has led to.
+func (r *Replica) announceState() {
 	if r.config.Observer != nil {
-		r.config.Observer.ObserveState(loaded.state, loaded.data, r.history)
+		r.config.Observer.ObserveState(r.machine.state, r.machine.data, r.history)
 	}
 	// The configuration precedes the history, as in distributeResult.
 	r.configuration.propagateSettings()
-	r.history.SetPosition(loaded.state.GetHistoryPosition())
-	r.clock.ObserveEntry(loaded.state.GetTime())
+	r.history.SetPosition(r.machine.state.GetHistoryPosition())
+	r.clock.ObserveEntry(r.machine.state.GetTime())
 	r.replicator.requireExecutables()
 }

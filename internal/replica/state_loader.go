@@ -36,7 +36,8 @@ func newStateLoader(config Config) *stateLoader {
 		group: config.Self.Group, groupCount: config.GroupCount, addressHashBits: cmp.Or(config.AddressHashBits, 64),
 		storeConfig: datastore.Config{
 			Loop: config.Loop, FileSystem: config.FileSystem, Engine: config.Engine,
-			Directory: filepath.Join(config.Directory, "data"),
+			Directory:  filepath.Join(config.Directory, "data"),
+			CacheBytes: config.DataCacheBytes, IsResident: engine.HasReservations,
 		},
 		paceSnapshot: config.PaceSnapshot,
 	}
@@ -55,25 +56,26 @@ func (l *stateLoader) loadState(directory string) (stateMachine, error) {
 	state := engine.New(l.group, l.groupCount)
 	state.SetAddressHashBits(l.addressHashBits)
 	state.AttachData(data)
+	machine := stateMachine{state: state, data: data, group: l.group, groupCount: l.groupCount}
 	if directory != "" {
-		if err := l.loadMemory(state, directory); err != nil {
+		if err := l.loadMemory(&machine, directory); err != nil {
 			return stateMachine{}, errors.Join(err, data.Shutdown())
 		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.openStores = append(l.openStores, data)
-	return stateMachine{state, data, l.groupCount}, nil
+	return machine, nil
 }
 
-func (l *stateLoader) loadMemory(state *engine.State, directory string) error {
+func (l *stateLoader) loadMemory(machine *stateMachine, directory string) error {
 	file, err := l.storeConfig.FileSystem.OpenReadOnly(filepath.Join(directory, memoryFileName))
 	if err != nil {
 		return err
 	}
 	size, err := file.Size()
 	if err == nil {
-		err = state.Load(io.NewSectionReader(file, 0, size))
+		err = machine.loadDump(io.NewSectionReader(file, 0, size))
 	}
 	return errors.Join(err, file.Close())
 }
@@ -135,8 +137,12 @@ func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint { return c.machine.d
 
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
 func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
+	if c.machine.version2 != nil {
+		if err := c.machine.convertVersion2(); err != nil {
+			return err
+		}
+	}
 	state := c.machine.state
-	state.RaiseVersionForRestore()
 	state.MarkRestored(backupID)
 	frozen := state.Freeze()
 	defer frozen.Release()

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -138,7 +138,10 @@ func (c *runningCluster) listSnapshotIndexes(group int) (indexes [platform.Group
 // forceSnapshots fills a group's log with messages that expire at once, until every node has a new snapshot.
 func (c *runningCluster) forceSnapshots(group int) {
 	appliedIndex, messageCount := c.listReplicaStates(group)[0].AppliedIndex, 0
-	key, payload := findKey("filler", group, keyspace.Channel, "proofs"), strings.Repeat("x", limits.MaxPayloadBytes/2)
+	key, payload := findKey("filler", group, keyspace.Channel, "proofs"), ""
+	for len(payload) < limits.MaxPayloadBytes/2 {
+		payload += rand.Text() // The log is compressed.
+	}
 	c.pollUntilNoError(func() error {
 		indexes := c.listSnapshotIndexes(group)
 		if slices.Min(indexes[:]) > appliedIndex {

@@ -227,7 +227,7 @@ func encodeFrame(text string) []byte {
 }
 
 func TestInvalidStreamsAreRefusedWithTheirCause(t *testing.T) {
-	const frameOffset = 16 + len("test")
+	const frameOffset = 24 + len("test")
 	for _, test := range []struct {
 		expected     string
 		changeHello  func(*hello)
@@ -241,7 +241,8 @@ func TestInvalidStreamsAreRefusedWithTheirCause(t *testing.T) {
 		{expected: "peer is node 1/1", changeHello: func(h *hello) { h.from.Group = 1 }},
 		{expected: "connection starts with", changeStream: func(stream []byte) { copy(stream, "GET ") }},
 		{expected: "the peer uses TLS", changeStream: func(stream []byte) { copy(stream, "\x16\x03\x01\x05") }},
-		{expected: "protocol version 3", changeStream: func(stream []byte) { stream[5] = 3 }},
+		{expected: "protocol version 4", changeStream: func(stream []byte) { stream[5] = 4 }},
+		{expected: "release of format version 2", changeStream: func(stream []byte) { stream[5] = 1 }},
 		{expected: "limit is 67108864", changeStream: func(stream []byte) { stream[frameOffset] = 0xff }},
 		{expected: "channel 9", changeStream: func(stream []byte) { stream[frameOffset+4] = 9 }},
 		{expected: "has checksum", changeStream: func(stream []byte) { stream[frameOffset+4] = 0 }},

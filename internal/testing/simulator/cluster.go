@@ -37,9 +37,8 @@ type Options struct {
 	Settings   topology.Settings
 	// SegmentBytes is the size of a log segment.
 	SegmentBytes int64
-	// InitialFormatVersion and AddressHashBits are those of replica.Config.
-	InitialFormatVersion uint32
-	AddressHashBits      int
+	// AddressHashBits is that of replica.Config.
+	AddressHashBits int
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
 }

@@ -79,7 +79,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
-		InitialFormatVersion: c.options.InitialFormatVersion, AddressHashBits: c.options.AddressHashBits,
+		AddressHashBits: c.options.AddressHashBits,
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)

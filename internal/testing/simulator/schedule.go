@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -33,12 +32,8 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 			SnapshotLogBytes:   drawElement[int64](random, 0, 512, 512, 2<<10, 8<<10),
 		},
 	}
-	// Format version 2 overlooks some collisions of address hashes, so no seed has both.
-	switch seed % 7 {
-	case 0, 4:
+	if seed%7 == 0 || seed%7 == 4 {
 		options.AddressHashBits = 2
-	case 2, 5:
-		options.InitialFormatVersion = formatversion.Latest - 1
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
 	kinds := faultKinds

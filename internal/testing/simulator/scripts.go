@@ -76,7 +76,7 @@ func (w *workload) drawInstruction(depth int, hasDeadline bool) script.Instructi
 		if destination.Key != checker.OrderedTopic.Key && w.drawChance(0.2) {
 			instruction.Duration = w.drawDelay()
 		}
-		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawRejection(0.15)
+		instruction.IsUntyped = destination.Key != checker.OrderedTopic.Key && w.drawChance(0.15)
 	case script.KindFetch:
 		instruction.Key = drawElement(w.random, script.IdempotentEndpoint, script.OneShotEndpoint, script.OneShotEndpoint)
 		if w.drawChance(0.3) {
@@ -109,11 +109,6 @@ func (w *workload) drawNestedScripts(instruction *script.Instruction, depth int,
 	} else {
 		w.startedIDs = append(w.startedIDs, instruction.Key)
 	}
-}
-
-// drawRejection decides whether to send a message that receivers reject, which needs format version 3.
-func (w *workload) drawRejection(probability float64) bool {
-	return w.options.InitialFormatVersion == 0 && w.drawChance(probability)
 }
 
 // newChildDeadline returns a deadline that no client can state, which tells the checker who has started a transaction.

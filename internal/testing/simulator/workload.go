@@ -54,9 +54,6 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 	for _, account := range accounts[2:] {
 		w.startDeposit(account, initialBalance)
 	}
-	if c.options.InitialFormatVersion != 0 {
-		w.scheduleUpgrade(duration)
-	}
 	actions := drawSubset(c.random, 0.75, workloadActions)
 	maxBurstSize := drawElement(c.random, 1, 4, 12)
 	for actionCount > 0 {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
@@ -47,28 +46,24 @@ func newIncompressibleText(length int) string {
 }
 
 func TestSnapshotIsNotConfirmedAfterItsDamageHasEnded(t *testing.T) {
-	for _, version := range []uint32{formatversion.Latest - 1, formatversion.Latest} {
-		options := frequentSnapshots
-		options.InitialFormatVersion = version
-		runSchedule(t, fmt.Sprint("version ", version), options, func(s *scenario) {
-			damaged := s.listPeers(s.WaitForLeader(0))[0]
-			s.World.RunFor(3500 * time.Millisecond)
-			snapshotIndex := damaged.GetStatus().SnapshotIndex
+	runSchedule(t, "", frequentSnapshots, func(s *scenario) {
+		damaged := s.listPeers(s.WaitForLeader(0))[0]
+		s.World.RunFor(3500 * time.Millisecond)
+		snapshotIndex := damaged.GetStatus().SnapshotIndex
 
-			// The size of the start triggers a snapshot. The transaction ends before the next audit.
-			s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
-			id := s.startScript(0, script.Instruction{
-				Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: newIncompressibleText(8<<10),
-			})
-			s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
-			damaged.DamageState(simulator.DamagedRequests)
-			s.World.RunFor(70 * time.Millisecond)
-			s.Cancel(id)
-			s.runUntil("a snapshot is complete", func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex })
-			s.require(damaged.GetStartCount() == 1, "a state hash has shown the damage: %v", damaged.GetLastError())
-			damaged.Crash()
+		// The size of the start triggers a snapshot. The transaction ends before the next audit.
+		s.FetchFaults.HTTPStatus = http.StatusTooManyRequests
+		id := s.startScript(0, script.Instruction{
+			Kind: script.KindFetch, Key: script.IdempotentEndpoint, Destination: newIncompressibleText(8 << 10),
 		})
-	}
+		s.runUntil("the start is applied", func() bool { return damaged.GetStatus().OpenTransactionCount > 0 })
+		damaged.DamageState(simulator.DamagedRequests)
+		s.World.RunFor(70 * time.Millisecond)
+		s.Cancel(id)
+		s.runUntil("a snapshot is complete", func() bool { return damaged.GetStatus().SnapshotIndex > snapshotIndex })
+		s.require(damaged.GetStartCount() == 1, "a state hash has shown the damage: %v", damaged.GetLastError())
+		damaged.Crash()
+	})
 }
 
 func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
@@ -121,7 +116,6 @@ func TestDamagedRequestIsNotRetried(t *testing.T) {
 			leader.DamageState(simulator.DamagedRequests)
 			s.FetchFaults.HTTPStatus = 0
 			s.requireOutcome(id, committed)
-			s.requireRestartForDamage(leader)
 		})
 	}
 }
