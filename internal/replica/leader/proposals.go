@@ -87,7 +87,7 @@ func (q *proposalQueue) sealEntry() {
 func (q *proposalQueue) flushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
 	for q.unapplied.Len() < maxUnappliedEntries {
 		if q.sealed.Len() == 0 {
-			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount) {
+			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.hasUnappliedEntries()) {
 				return
 			}
 			q.sealEntry()

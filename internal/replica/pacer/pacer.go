@@ -18,8 +18,9 @@ type Pacer struct {
 	interval time.Duration
 	burst    time.Duration
 	// fullTime is when the bucket will be full again.
-	fullTime   time.Duration
-	timerIsSet bool
+	fullTime time.Duration
+	// wakeTime is when the earliest timer of TryAcquire fires.
+	wakeTime time.Duration
 }
 
 // New returns a pacer that allows one batch per interval, and up to burstCount more at once.
@@ -28,16 +29,23 @@ func New(loop platform.Loop, interval time.Duration, burstCount int) *Pacer {
 }
 
 // TryAcquire reports whether a batch of itemCount items may leave now. If not, it wakes the loop when one may.
-func (p *Pacer) TryAcquire(itemCount int) bool {
-	now := p.loop.Now()
-	delay := p.fullTime - p.burst - now
+//
+// A batch that would overlap an unfinished one costs two tokens. Under load the end of a batch therefore starts the
+// next, between one and two intervals after it began, and batches grow when their consumer is slow.
+func (p *Pacer) TryAcquire(itemCount int, overlaps bool) bool {
+	now, cost := p.loop.Now(), p.interval
+	if overlaps {
+		cost *= 2
+	}
+	delay := p.fullTime - p.burst - now + cost - p.interval
 	if delay <= 0 {
-		p.fullTime = max(p.fullTime, now) + p.interval*time.Duration(min(max(itemCount, 1), fullCostItemCount))/fullCostItemCount
+		share := time.Duration(min(max(itemCount, 1), fullCostItemCount))
+		p.fullTime = max(p.fullTime, now) + cost*share/fullCostItemCount
 		return true
 	}
-	if !p.timerIsSet {
-		p.timerIsSet = true
-		p.loop.After(delay, func() { p.timerIsSet = false })
+	if p.wakeTime <= now || now+delay < p.wakeTime {
+		p.wakeTime = now + delay
+		p.loop.After(delay, func() {})
 	}
 	return false
 }

@@ -172,7 +172,7 @@ func (q *Queue) Flush() {
 
 func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
 	if d.runningCount == 0 {
-		return d.pacer.TryAcquire(len(d.open.callbacks))
+		return d.pacer.TryAcquire(len(d.open.callbacks), false)
 	}
 	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
 	if delay > 0 && !d.timerIsSet {
