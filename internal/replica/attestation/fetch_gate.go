@@ -12,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -75,7 +76,7 @@ type FetchGate[Job FetchJob] struct {
 	startJob, endJob func(Job)
 	isEnabled        func() bool
 
-	held    map[stateview.FetchKey]*heldFetch[Job]
+	held    flatmap.Map[stateview.FetchKey, heldFetch[Job]]
 	newHeld allocator.Values[heldFetch[Job]]
 	// Each held fetch has a timer in one of these, before and after its first replay request.
 	firstTimers, repeatTimers fifo.Queue[fetchTimer[Job]]
@@ -124,7 +125,7 @@ func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 	return &FetchGate[Job]{
 		config: &config.Collector.config, exclusion: config.Collector.exclusion, outputs: config.Outputs,
 		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob, isEnabled: config.IsEnabled,
-		attesters: &config.Collector.attesters, held: map[stateview.FetchKey]*heldFetch[Job]{},
+		attesters: &config.Collector.attesters,
 	}
 }
 
@@ -173,14 +174,15 @@ func (g *FetchGate[Job]) holdFetch(job Job, dueTime time.Duration) *heldFetch[Jo
 		return held
 	}
 	held.job, held.isHeld = job, true
-	g.held[job.GetFetch().GetKey()] = held
+	key := job.GetFetch().GetKey()
+	g.held.Put(key.GetHash(), key, held)
 	g.firstTimers.Push(fetchTimer[Job]{held, dueTime})
 	return held
 }
 
 func (g *FetchGate[Job]) releaseFetch(held *heldFetch[Job]) Job {
-	job := held.job
-	delete(g.held, job.GetFetch().GetKey())
+	job, key := held.job, held.job.GetFetch().GetKey()
+	g.held.Delete(key.GetHash(), key)
 	*held = heldFetch[Job]{}
 	return job
 }
@@ -213,7 +215,7 @@ func (g *FetchGate[Job]) ReceiveAttestation(slot int, attestation *peerpb.FetchA
 
 // recordReplay counts only a replica's first answer, so that a nondeterministic program gets no further tries.
 func (g *FetchGate[Job]) recordReplay(slot int, key stateview.FetchKey, hash uint64) {
-	held := g.held[key]
+	held := g.held.Get(key.GetHash(), key)
 	if held == nil || (held.matching | held.mismatching).containsSlot(slot) {
 		return
 	}

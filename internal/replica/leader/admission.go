@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
@@ -70,8 +71,8 @@ type admissionConfig struct {
 // A write asks for the latter two only once it owns the ID, and the state stage answers for both at one log index.
 type admission struct {
 	admissionConfig
-	starts   map[string]*write
-	messages map[messageDigest]*write
+	starts   flatmap.Map[string, write]
+	messages flatmap.Map[messageDigest, write]
 	// requests holds the unanswered requests by their number.
 	requests    map[uint64]*Request
 	lastRequest uint64
@@ -91,14 +92,11 @@ type proposedWrites struct {
 }
 
 func newAdmission(config admissionConfig) *admission {
-	return &admission{
-		admissionConfig: config,
-		starts:          map[string]*write{}, messages: map[messageDigest]*write{}, requests: map[uint64]*Request{},
-	}
+	return &admission{admissionConfig: config, requests: map[uint64]*Request{}}
 }
 
 func (a *admission) getBacklog() writeBacklog {
-	return writeBacklog{writeCount: a.writeCount, byteCount: a.byteCount, startCount: len(a.starts)}
+	return writeBacklog{writeCount: a.writeCount, byteCount: a.byteCount, startCount: a.starts.Len()}
 }
 
 // Stage 1: ownership and load check.
@@ -185,11 +183,12 @@ func (a *admission) admitWrite(w *write) {
 
 // admitMessage lets w wait for an earlier write with the same ID, or makes it the ID's owner and begins its checks.
 func (a *admission) admitMessage(w *write) {
-	if earlier := a.messages[w.digest]; earlier != nil {
+	if earlier := a.messages.Get(w.idHash, w.digest); earlier != nil {
 		earlier.successors = append(earlier.successors, w)
 		return
 	}
-	a.messages[w.digest], w.ownsID = w, true
+	a.messages.Put(w.idHash, w.digest, w)
+	w.ownsID = true
 	w.checkCount = 1
 	if w.original != nil {
 		a.handleDuplicateMessage(w, w.original)
@@ -344,9 +343,9 @@ func (a *admission) finishWrite(w *write) {
 	}
 	w.isFinished = true
 	if w.ownsID && w.start != nil {
-		freeID(a.starts, w.start.Id, w)
+		freeID(&a.starts, w.start.Id, w)
 	} else if w.ownsID {
-		freeID(a.messages, w.digest, w)
+		freeID(&a.messages, w.digest, w)
 	}
 	if !w.isProposed {
 		a.steps.discardRun(w.prediction)
@@ -365,11 +364,10 @@ func (a *admission) finishWrite(w *write) {
 	}
 }
 
-func freeID[ID comparable](owners map[ID]*write, id ID, w *write) {
-	if owners[id] != w {
-		panic(fmt.Sprintf("leader: %v frees an ID that belongs to %v", w, owners[id]))
+func freeID[ID comparable](owners *flatmap.Map[ID, write], id ID, w *write) {
+	if owner := owners.Delete(w.idHash, id); owner != w {
+		panic(fmt.Sprintf("leader: %v frees an ID that belongs to %v", w, owner))
 	}
-	delete(owners, id)
 	w.ownsID = false
 }
 

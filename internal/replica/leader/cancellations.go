@@ -10,7 +10,7 @@ import (
 
 // admitCancellation lets w wait for an admitted start with the same ID, so that w cannot overtake that start.
 func (a *admission) admitCancellation(w *write) {
-	if start := a.starts[w.cancelledID]; start != nil {
+	if start := a.starts.Get(w.idHash, w.cancelledID); start != nil {
 		start.successors = append(start.successors, w)
 		return
 	}

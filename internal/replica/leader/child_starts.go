@@ -33,6 +33,7 @@ func (a *admission) admitChildStarts(checkSequences, scheduledSequences []uint64
 		a.outputs.RunIfConfirmed(func() {
 			for _, w := range writes {
 				w.start.Step = &enginepb.Step{}
+				w.setIDHash()
 				a.addWrite(w)
 			}
 		})

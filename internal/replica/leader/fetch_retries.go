@@ -49,7 +49,7 @@ type FetchProgress struct {
 }
 
 func (f *fetchScheduler) getProgress(key stateview.FetchKey) (progress FetchProgress) {
-	job := f.jobs[key]
+	job := f.findJob(key)
 	if job == nil {
 		return progress
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
@@ -55,7 +56,7 @@ type fetchScheduler struct {
 	newChoices allocator.Values[programpb.Choice]
 	records    allocator.Bytes
 	// jobs has the job of each pending fetch, even if that job has ended. recordByteCount is the sum of theirs.
-	jobs            map[stateview.FetchKey]*fetchJob
+	jobs            flatmap.Map[stateview.FetchKey, fetchJob]
 	recordByteCount int
 	// appliedIndex is that of the last entry, and configurationIndex that of the last change of configuration.
 	appliedIndex, configurationIndex uint64
@@ -116,7 +117,7 @@ type fetchJob struct {
 func newFetchScheduler(config fetchConfig, gate attestation.FetchGateConfig[*fetchJob]) *fetchScheduler {
 	f := &fetchScheduler{fetchConfig: config}
 	gate.StartJob, gate.EndJob = func(job *fetchJob) { job.queue.fresh.Push(job) }, f.endJob
-	f.gate, f.jobs = attestation.NewFetchGate(gate), map[stateview.FetchKey]*fetchJob{}
+	f.gate = attestation.NewFetchGate(gate)
 	f.updateConfiguration()
 	return f
 }
@@ -159,12 +160,17 @@ func (j *fetchJob) GetRequestHash() uint64 { return j.requestHash }
 // IsPending implements attestation.FetchJob.
 func (j *fetchJob) IsPending() bool { return !j.isOperationEnded }
 
+func (f *fetchScheduler) findJob(key stateview.FetchKey) *fetchJob {
+	return f.jobs.Get(key.GetHash(), key)
+}
+
 func (f *fetchScheduler) addJob(fetch *stateview.Fetch) *fetchJob {
 	job := &fetchJob{
 		Fetch: *fetch, index: f.appliedIndex, queue: f.ensureQueue(fetch.Endpoint), requestHash: fetch.HashRequest(),
 		recordByteCount: fetch.Transaction.GetByteCount(),
 	}
-	f.jobs[fetch.GetKey()], job.predicted = job, &job.Transaction
+	f.jobs.Put(job.GetKey().GetHash(), job.GetKey(), job)
+	job.predicted = &job.Transaction
 	f.recordByteCount += job.recordByteCount
 	if f.recordByteCount > maxFetchRecordBytes {
 		f.compactJob(job)
@@ -183,7 +189,7 @@ func (f *fetchScheduler) compactJob(job *fetchJob) {
 // updateJobs takes the present state of pending fetches. Those without a job are inherited from an earlier leader.
 func (f *fetchScheduler) updateJobs(fetches []stateview.Fetch) {
 	for _, fetch := range fetches {
-		if job := f.jobs[fetch.GetKey()]; job != nil {
+		if job := f.findJob(fetch.GetKey()); job != nil {
 			fetch.Transaction, fetch.Body = job.Transaction, job.Body
 			job.Fetch, job.index = fetch, f.appliedIndex
 		} else {
@@ -206,11 +212,10 @@ func (f *fetchScheduler) takeOverFetch(fetch *stateview.Fetch) {
 // endOperations also keeps the requests that still wait for their connection from being written.
 func (f *fetchScheduler) endOperations(keys []stateview.FetchKey) {
 	for _, key := range keys {
-		job := f.jobs[key]
+		job := f.jobs.Delete(key.GetHash(), key)
 		if job == nil {
 			continue // It has ended in the entry that issued it, or during the pause after a restore.
 		}
-		delete(f.jobs, key)
 		f.recordByteCount -= job.recordByteCount
 		job.isOperationEnded, job.recordByteCount = true, 0
 		if job.attempt != nil {

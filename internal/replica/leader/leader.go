@@ -41,7 +41,7 @@ import (
 
 // Log is the scheduling stage's side of consensus, for one term.
 type Log interface {
-	// Propose appends an entry. Accepted entries are applied in order and without gaps, or the term ends.
+	// Propose appends a copy of data. Accepted entries are applied in order and without gaps, or the term ends.
 	Propose(data []byte) error
 	// GetLease returns the lease of the term.
 	GetLease() *platform.Lease

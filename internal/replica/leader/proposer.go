@@ -40,6 +40,8 @@ type proposerConfig struct {
 type proposer struct {
 	proposerConfig
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
+	// encoded is reused for each entry.
+	encoded []byte
 }
 
 // newProposer requests the first entry of the term. That entry is a full audit, so that its confirmation covers the
@@ -101,7 +103,8 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	for len(entry.RandomSeed) < 32 {
 		entry.RandomSeed = binary.LittleEndian.AppendUint64(entry.RandomSeed, p.loop.Random().Uint64())
 	}
-	if err := p.log.Propose(wire.Encode(entry)); err != nil {
+	p.encoded = wire.Append(p.encoded[:0], entry)
+	if err := p.log.Propose(p.encoded); err != nil {
 		return false
 	}
 	p.configuration.handleProposed(entry)

@@ -17,11 +17,12 @@ import (
 // admitStart runs the look-up and the first step concurrently. The step validates the input.
 func (a *admission) admitStart(w *write) {
 	start := w.start
-	if earlier := a.starts[start.Id]; earlier != nil {
+	if earlier := a.starts.Get(w.idHash, start.Id); earlier != nil {
 		earlier.successors = append(earlier.successors, w)
 		return
 	}
-	a.starts[start.Id], w.ownsID = w, true
+	a.starts.Put(w.idHash, start.Id, w)
+	w.ownsID = true
 	w.checkCount = 1
 	if w.original != nil {
 		w.needsAudit = a.outputs.IsEnabled()
@@ -140,10 +141,5 @@ func (a *admission) auditConflict(w *write) {
 
 // hasStart reports whether an admitted start that is not yet applied satisfies matches.
 func (a *admission) hasStart(matches func(*enginepb.Start) bool) bool {
-	for _, w := range a.starts {
-		if matches(w.start) {
-			return true
-		}
-	}
-	return false
+	return a.starts.ContainsFunc(func(w *write) bool { return matches(w.start) })
 }

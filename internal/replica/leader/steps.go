@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
@@ -43,7 +44,7 @@ type stepConfig struct {
 type stepScheduler struct {
 	stepConfig
 	// runs holds, by transaction, the latest step that is executing or proposed.
-	runs map[uint64]*stepRun
+	runs flatmap.Map[uint64, stepRun]
 	// deferred holds the transactions that may be runnable, and loadingCount counts those that a query is copying.
 	deferred     fifo.Queue[uint64]
 	loadingCount int
@@ -64,6 +65,8 @@ type stepRun struct {
 	predecessorHash uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
 	isConfirmed bool
+	// isLatest is set while stepScheduler.runs has the run.
+	isLatest bool
 	// source is what the run executes. It is kept only if a select may follow.
 	source *stateview.Transaction
 	// step is valid once hasEnded is set.
@@ -72,10 +75,19 @@ type stepRun struct {
 }
 
 func newStepScheduler(config stepConfig) *stepScheduler {
-	return &stepScheduler{stepConfig: config, runs: map[uint64]*stepRun{}, blockingGroups: map[uint64]int{}}
+	return &stepScheduler{stepConfig: config, blockingGroups: map[uint64]int{}}
 }
 
-func (s *stepScheduler) getBacklog() int { return len(s.runs) + s.deferred.Len() + s.loadingCount }
+func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() + s.loadingCount }
+
+func (s *stepScheduler) findRun(transaction uint64) *stepRun {
+	return s.runs.Get(flatmap.HashNumber(transaction), transaction)
+}
+
+func (s *stepScheduler) removeRun(run *stepRun) {
+	s.runs.Delete(flatmap.HashNumber(run.transaction), run.transaction)
+	run.isLatest = false
+}
 
 func (s *stepScheduler) hasCapacity() bool {
 	taskCount, byteCount := s.tasks.GetBacklog()
@@ -87,7 +99,7 @@ func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
 	if s.isBlocked(t.Number) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return
 	}
-	if run := s.runs[t.Number]; run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
+	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
 		if hash := t.HashRecord(); hash == run.recordHash || hash == run.predecessorHash {
 			return
 		}
@@ -105,7 +117,7 @@ func (s *stepScheduler) deferStep(number uint64) { s.deferred.Push(number) }
 // predictStep runs a step on t, which has a predicted record, and returns nil if it does not.
 // An unconfirmed run must be passed to confirmRun or discardRun.
 func (s *stepScheduler) predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
-	if t.IsPartial || s.runs[t.Number] != nil || !s.hasCapacity() || s.state.GetDeployment(t.Deployment).IsPaused {
+	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity() || s.state.GetDeployment(t.Deployment).IsPaused {
 		return nil
 	}
 	return s.executeStep(t, isConfirmed)
@@ -191,7 +203,7 @@ func (s *stepScheduler) querySelects() {
 
 // predictSelect replaces run, unless it has been applied or replaced, by its successor on the given record.
 func (s *stepScheduler) predictSelect(run *stepRun, record []byte) {
-	if s.runs[run.transaction] == run && s.hasCapacity() {
+	if run.isLatest && s.hasCapacity() {
 		t := *run.source
 		t.Record = record
 		t.OperationCount++
@@ -207,7 +219,10 @@ func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) 
 	if s.term.getFormatVersion() >= formatversion.Confirmations {
 		run.step.InputHash = t.HashInput()
 	}
-	s.runs[t.Number] = run
+	run.isLatest = true
+	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
+		replaced.isLatest = false
+	}
 	s.tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(&run.step, result)
 		run.hasEnded = true
@@ -241,19 +256,19 @@ func (s *stepScheduler) confirmRun(run *stepRun) {
 
 // discardRun reports that the command on which a prediction rests was dropped. run may be nil.
 func (s *stepScheduler) discardRun(run *stepRun) {
-	if run != nil && s.runs[run.transaction] == run {
-		delete(s.runs, run.transaction)
+	if run != nil && run.isLatest {
+		s.removeRun(run)
 		s.deferStep(run.transaction)
 	}
 }
 
 func (s *stepScheduler) proposeIfReady(run *stepRun) {
-	if !run.isConfirmed || !run.hasEnded || s.runs[run.transaction] != run {
+	if !run.isConfirmed || !run.hasEnded || !run.isLatest {
 		return
 	}
 	if group, exists := s.congestion.findCongestedGroup(&run.step); exists {
 		s.blockTransaction(run.transaction, group)
-		delete(s.runs, run.transaction)
+		s.removeRun(run)
 		return
 	}
 	entry := s.proposals.reserveEntry(len(run.step.Progress))
@@ -266,8 +281,8 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 // handleApplied ends the runs of the steps of entry. It precedes scheduleSteps, which repeats those that were void.
 func (s *stepScheduler) handleApplied(entry *enginepb.Entry) {
 	for _, step := range entry.Steps {
-		if run := s.runs[step.Transaction]; run != nil && run.recordHash == step.RecordHash {
-			delete(s.runs, step.Transaction)
+		if run := s.findRun(step.Transaction); run != nil && run.recordHash == step.RecordHash {
+			s.removeRun(run)
 		} else if run != nil && run.predecessorHash == step.RecordHash {
 			run.predecessorHash = 0
 		}

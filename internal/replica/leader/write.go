@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 
@@ -39,6 +40,9 @@ type write struct {
 	start       *enginepb.Start
 	message     *enginepb.Message
 	cancelledID string
+
+	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
+	idHash uint64
 
 	// The remaining properties of a message.
 	digest        messageDigest
@@ -92,6 +96,8 @@ func NewRequest(writes []request.Write) *Request {
 	}
 	r := &Request{writes: make([]write, count), results: make([]request.WriteResult, count), unfinishedCount: count + 1}
 	starts, steps := make([]enginepb.Start, startCount), make([]enginepb.Step, startCount)
+	messages := make([]enginepb.Message, count-startCount)
+	contents := make([]enginepb.MessageContent, count-startCount)
 	for i := range writes {
 		w, source := &r.writes[i], &writes[i]
 		w.request, w.source, w.result = r, source, &r.results[i]
@@ -102,30 +108,41 @@ func NewRequest(writes []request.Write) *Request {
 			start.Input, start.Step = source.EncodePayload(formatversion.Latest), &steps[0]
 			w.start, starts, steps = start, starts[1:], steps[1:]
 		case request.Send, request.Publication:
-			w.message = newMessage(source)
+			messages[0].Content = &contents[0]
+			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
+			fillMessage(w.message, source)
 			w.digest, w.contentDigest = hashMessageID(w.message.Content), deduplication.HashMessage(w.message)
 			w.message.Digest = w.digest[:]
 		case request.Cancellation:
 			w.cancelledID = source.ID
 		}
+		w.setIDHash()
 	}
 	return r
 }
 
-func newMessage(source *request.Write) *enginepb.Message {
-	content := &enginepb.MessageContent{
-		Address: source.NewAddress(),
-		Id:      source.ID,
-		Sender:  source.Sender,
-		Payload: source.EncodePayload(formatversion.Latest),
+// idHashSeed decides only where admission keeps an ID.
+var idHashSeed = maphash.MakeSeed()
+
+func (w *write) setIDHash() {
+	if w.message != nil {
+		w.idHash = maphash.Bytes(idHashSeed, w.digest[:])
+	} else {
+		w.idHash = maphash.String(idHashSeed, w.getTransactionID())
 	}
+}
+
+func fillMessage(message *enginepb.Message, source *request.Write) {
+	message.Ttl, message.Consumers = source.DurationMs*1000, source.Consumers
+	content := message.Content
+	content.Address, content.Id, content.Sender = source.NewAddress(), source.ID, source.Sender
+	content.Payload = source.EncodePayload(formatversion.Latest)
 	if len(source.Attributes) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
 			attribute := &programpb.Attribute{Name: name, Value: source.Attributes[name]}
 			content.Attributes = append(content.Attributes, attribute)
 		}
 	}
-	return &enginepb.Message{Content: content, Ttl: source.DurationMs * 1000, Consumers: source.Consumers}
 }
 
 // hashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.

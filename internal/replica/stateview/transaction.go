@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 )
 
 // Status tells what an open transaction waits for.
@@ -76,6 +77,11 @@ func (t *Transaction) MakePartial() {
 type FetchKey struct {
 	Transaction uint64
 	Operation   uint32
+}
+
+// GetHash returns the hash for a flatmap.Map.
+func (k FetchKey) GetHash() uint64 {
+	return flatmap.HashNumber(flatmap.HashNumber(k.Transaction) + uint64(k.Operation))
 }
 
 // Fetch is a pending fetch operation at one log index.
