@@ -178,8 +178,9 @@ func (c *Cluster) getNodeFlags(id platform.NodeID, topologyPath string) []string
 
 // getEnvironment limits GOMAXPROCS, because every Go process otherwise sizes its spinning threads and
 // garbage collector for the whole machine. A leader needs far more CPU than a follower, so the limit
-// is half of a group's share of the CPUs. Later entries win, so the caller can override it.
+// is half of a group's share of the CPUs, but at least one P for each stage and one for the log's sync.
+// Later entries win, so the caller can override it.
 func (c *Cluster) getEnvironment() []string {
-	processorCount := max(2, runtime.GOMAXPROCS(0)/len(c.topology.Groups)/2)
+	processorCount := max(int(platform.StageCount)+1, runtime.GOMAXPROCS(0)/len(c.topology.Groups)/2)
 	return slices.Concat([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ(), c.config.Environment)
 }
