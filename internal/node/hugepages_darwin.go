@@ -1,3 +1,7 @@
 package node
 
-func requestHugePages() {}
+import "errors"
+
+func requestHugePages() heapRange { return heapRange{} }
+
+func (heapRange) populatePages(_, _ uint64) error { return errors.ErrUnsupported }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,13 +14,27 @@ const maxHugePageHeapBytes = 8 << 30
 //
 // The runtime has no such option. But it never unmaps heap memory, and it allocates the lowest free address first:
 // a large allocation that is never touched and then freed leaves an address range with the advice behind.
-func requestHugePages() {
+func requestHugePages() heapRange {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
-		return
+		return heapRange{}
 	}
 	size := min(maxHugePageHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/8)
+	heap := heapRange{uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, size)))), size}
 	// Without huge pages the node is only slower.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)
+	_ = heap.adviseKernel(0, size, unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
+	return heap
+}
+
+// populatePages maps the pages of a part of h without changing their contents.
+func (h heapRange) populatePages(offset, length uint64) error {
+	return h.adviseKernel(offset, length, unix.MADV_POPULATE_WRITE)
+}
+
+func (h heapRange) adviseKernel(offset, length uint64, advice uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, h.address+uintptr(offset), uintptr(length), advice); errno != 0 {
+		return errno
+	}
+	return nil
 }

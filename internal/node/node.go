@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
-	requestHugePages()
+	heap := requestHugePages()
 	n := &node{config: config}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {
@@ -149,6 +149,7 @@ func Run(ctx context.Context, config Config) error {
 		api.GetRegistry().Run,
 		n.watchCertificate,
 		tuneGarbageCollector,
+		heap.prefaultPages,
 		n.relaxMonitorThread,
 		n.reportStealTime,
 	} {
