@@ -36,7 +36,7 @@ var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).crashNode, 6}, {(*faultInjector).crashDuringWrite, 3}, {(*faultInjector).crashSeveralNodes, 2},
 	{(*faultInjector).pauseNode, 4}, {(*faultInjector).deposePausedLeader, 1}, {(*faultInjector).transferLeadership, 4},
 	{(*faultInjector).isolateMinority, 4}, {(*faultInjector).blockRandomLinks, 3}, {(*faultInjector).partitionGroups, 2},
-	{(*faultInjector).degradeNetwork, 2}, {(*faultInjector).jumpClock, 3},
+	{(*faultInjector).degradeNetwork, 2}, {(*faultInjector).jumpClock, 3}, {(*faultInjector).stallStage, 6},
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
 	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2}, {(*faultInjector).damageState, 4},
@@ -75,6 +75,7 @@ func startFaults(c *Cluster, duration time.Duration, kinds []weighted[func(*faul
 	c.clients.replyLossProbability = drawRate(0.2)
 	timing := simulation.DefaultTiming
 	timing.MaxJobDelay = drawElement(c.random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond)
+	timing.MaxPostDelay = drawElement(c.random, 10*time.Microsecond, 100*time.Microsecond, 3*time.Millisecond)
 	c.World.SetTiming(timing)
 	if c.drawChance(0.3) {
 		f.degradeNetwork(nil)
@@ -202,6 +203,17 @@ func (f *faultInjector) drawSide(node *Node, otherCount int) []*Node {
 func (f *faultInjector) pauseNode(node *Node) {
 	node.Pause()
 	f.beginFault("pause", node, node.Resume)
+}
+
+// stallStage stops one loop of node while its other loops continue. A stall can outlast a change of leader.
+func (f *faultInjector) stallStage(node *Node) {
+	stage := platform.StageID(f.random.IntN(int(platform.StageCount)))
+	length := max(0, min(f.drawLength(), f.endTime-f.World.Now()))
+	f.logEvent("fault: stalled stage", "node", node.ID, "stage", stage, "length", length)
+	node.StallStage(stage, length)
+	if f.drawChance(0.25) {
+		f.isolateMinority(node)
+	}
 }
 
 // deposePausedLeader pauses and isolates a leader until a successor has committed a deposit. It then asks the old
