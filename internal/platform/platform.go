@@ -42,16 +42,20 @@ const (
 	QueueData                     // Writes of committed data.
 	QueueHistory                  // Writes of history.
 	QueueLookup                   // History look-ups that writes wait for.
-	QueueQuery                    // Other reads of history.
 	QueueMaintenance              // Backfill, retention, scrubbing and file deletion.
 	QueueRead                     // Reads of committed data for clients.
 	QueueLoad                     // The first of the queues that read the committed data for which Apply waits.
 
-	QueueCount = QueueLoad + LoadQueueCount
+	// QueueQuery is the first of the queues for reads of history other than those of QueueLookup.
+	QueueQuery = QueueLoad + LoadQueueCount
+	QueueCount = QueueQuery + QueryQueueCount
 )
 
-// LoadQueueCount is the number of queues from QueueLoad on.
-const LoadQueueCount = 4
+// The numbers of queues from QueueLoad and from QueueQuery on.
+const (
+	LoadQueueCount  = 4
+	QueryQueueCount = 4
+)
 
 // Loop runs callbacks one at a time. Its methods may be called only from those callbacks.
 type Loop interface {
