@@ -25,7 +25,6 @@ var exemptions = map[string]string{
 
 // unorderedLoops maps each PACKAGE.FUNCTION that iterates over a map to the reason why the order has no effect.
 var unorderedLoops = map[string]string{
-	"version2.visitValues":       "the caller's result does not depend on the order",
 	"executables.RecheckFiles":   "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
 	"read.readPage":              "it copies into a map",
