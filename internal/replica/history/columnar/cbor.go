@@ -24,41 +24,42 @@ const (
 	maxPayloadBytes = 1 << 10
 )
 
-func (e *Encoder) emitPayload(data []byte) {
+func (t *tokenizer) emitPayload(data []byte) {
 	if len(data) == 0 || len(data) > maxPayloadBytes || data[0]>>majorShift < majorArray {
-		e.emitText(data)
-	} else if !e.emitReference(data) {
-		e.emitStringUnlessEmpty(e.emitItem(data, false))
+		t.emitText(data)
+	} else if !t.emitReference(data) {
+		t.emitString(stringRemainder, t.emitItem(data, false))
 	}
 }
 
 // emitItem splits the first CBOR item of data, which is not empty, and returns what follows it.
-func (e *Encoder) emitItem(data []byte, isMapKey bool) (remaining []byte) {
+func (t *tokenizer) emitItem(data []byte, isMapKey bool) (remaining []byte) {
 	major := data[0] >> majorShift
-	argument, headBytes := parseHead(data)
+	if floatBytes := getHeadBytes(data[0]); major == majorSimple && floatBytes > 1 && floatBytes <= len(data) {
+		t.emitToken(opLiteral, 1, data[:1])
+		t.emitRaw(data[1:floatBytes])
+		return data[floatBytes:]
+	}
+	argument, length := matchHead(data, major)
 	isString := major == majorBytes || major == majorText
-	if headBytes == 0 || isString && argument > uint64(len(data)-headBytes) {
-		e.emitString(data)
+	if length == mismatch || isString && argument > uint64(len(data)-length) {
+		t.emitString(stringRemainder, data)
 		return nil
 	}
-	remaining = data[headBytes:]
+	head, remaining := data[:length], data[length:]
 	switch {
-	case major <= majorNegative:
-		e.emitValue(opCBORInteger, major, argument)
-	case isString && isMapKey && headBytes+int(argument) <= math.MaxUint8:
-		e.emitLiteral(data[:headBytes+int(argument)])
+	case major <= majorNegative || major == majorSimple:
+		t.emitToken(opCBORInteger, major, head)
+	case isString && isMapKey && length+int(argument) <= math.MaxUint8:
+		t.emitToken(opLiteral, byte(length+int(argument)), data[:length+int(argument)])
 		return remaining[argument:]
 	case isString:
-		e.emitInstruction(opCBORString, major)
-		e.emitText(remaining[:argument])
-		e.emitInstruction(opEnd, 0)
+		t.emitToken(opCBORString, major, head)
+		t.emitText(remaining[:argument])
+		t.emitToken(opEnd, 0, nil)
 		return remaining[argument:]
-	case major == majorSimple:
-		// Booleans and floating-point numbers are variables, so that they do not multiply the shapes.
-		e.emitString(data[:1])
-		e.emitRaw(data[1:headBytes])
 	default:
-		e.emitLiteral(data[:headBytes])
+		t.emitToken(opLiteral, byte(length), head)
 		itemCount := min(argument, maxPayloadBytes)
 		if major == majorMap {
 			itemCount *= 2
@@ -66,29 +67,42 @@ func (e *Encoder) emitItem(data []byte, isMapKey bool) (remaining []byte) {
 			itemCount = 1
 		}
 		for index := uint64(0); index < itemCount && len(remaining) > 0; index++ {
-			remaining = e.emitItem(remaining, major == majorMap && index%2 == 0)
+			remaining = t.emitItem(remaining, major == majorMap && index%2 == 0)
 		}
 	}
 	return remaining
 }
 
-// parseHead returns a headBytes of 0 if the head is truncated, has an indefinite length, or is longer than necessary.
-func parseHead(data []byte) (argument uint64, headBytes int) {
-	code := data[0] % (1 << majorShift)
-	if code < firstLengthCode {
-		return uint64(code), 1
+// getHeadBytes returns mismatch for an indefinite length and for a reserved code.
+func getHeadBytes(initialByte byte) int {
+	switch code := initialByte % (1 << majorShift); {
+	case code < firstLengthCode:
+		return 1
+	case code <= lastLengthCode:
+		return 1 + 1<<(code-firstLengthCode)
 	}
-	headBytes = 1 + 1<<(code-firstLengthCode)
-	if code > lastLengthCode || headBytes > len(data) {
-		return 0, 0
+	return mismatch
+}
+
+// matchHead matches a head of the given major type in its shortest encoding.
+func matchHead(data []byte, major byte) (argument uint64, length int) {
+	if len(data) == 0 || data[0]>>majorShift != major {
+		return 0, mismatch
 	}
-	for _, digit := range data[1:headBytes] {
+	code, length := data[0]%(1<<majorShift), getHeadBytes(data[0])
+	if length == 1 {
+		return uint64(code), length
+	}
+	if length == mismatch || length > len(data) {
+		return 0, mismatch
+	}
+	for _, digit := range data[1:length] {
 		argument = argument<<8 | uint64(digit)
 	}
-	if data[0]>>majorShift != majorSimple && code != getLengthCode(argument) {
-		return 0, 0
+	if code != getLengthCode(argument) {
+		return 0, mismatch
 	}
-	return argument, headBytes
+	return argument, length
 }
 
 // getLengthCode returns the low bits of the initial byte of the shortest head with argument.

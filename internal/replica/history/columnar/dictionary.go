@@ -56,37 +56,45 @@ func (d *dictionary) internString(text []byte) int {
 	if 2*len(d.offsets) >= len(d.slots) {
 		d.growSlots()
 	}
-	hash := uint32(xxh3.Hash(text))
-	for probe := hash; ; probe++ {
-		slot := &d.slots[int(probe)&(len(d.slots)-1)]
-		if slot.number == 0 {
-			*slot = dictionarySlot{hash: hash, number: uint32(len(d.offsets))}
-			d.contents = append(d.contents, text...)
-			d.offsets = append(d.offsets, len(d.contents))
-			return int(slot.number - 1)
-		}
-		if slot.hash == hash && bytes.Equal(d.getString(int(slot.number-1)), text) {
-			return int(slot.number - 1)
+	slot, hash := d.findSlot(text)
+	if slot.number == 0 {
+		*slot = dictionarySlot{hash: hash, number: uint32(len(d.offsets))}
+		d.contents = append(d.contents, text...)
+		d.offsets = append(d.offsets, len(d.contents))
+	}
+	return int(slot.number - 1)
+}
+
+// findSlot returns the slot that has text, or else the empty one that would get it.
+func (d *dictionary) findSlot(text []byte) (slot *dictionarySlot, hash uint32) {
+	hash = uint32(xxh3.Hash(text))
+	for probe := int(hash); ; probe++ {
+		slot = &d.slots[probe&(len(d.slots)-1)]
+		if slot.number == 0 || slot.hash == hash && bytes.Equal(d.getString(int(slot.number-1)), text) {
+			return slot, hash
 		}
 	}
 }
 
+// truncateStrings removes the strings with an index of count or more. They go in reverse order of their insertion, so
+// no other string's probe sequence passes their slots.
+func (d *dictionary) truncateStrings(count int) {
+	for index := d.getCount() - 1; index >= count; index-- {
+		slot, _ := d.findSlot(d.getString(index))
+		*slot, d.contents, d.offsets = dictionarySlot{}, d.contents[:d.offsets[index]], d.offsets[:index+1]
+	}
+}
+
+// growSlots inserts the strings in the order of their indexes, which truncateStrings relies on.
 func (d *dictionary) growSlots() {
 	if len(d.offsets) == 0 {
 		d.offsets = append(d.offsets, 0)
 	}
-	grown := make([]dictionarySlot, max(2*len(d.slots), minSlotCount))
-	for _, slot := range d.slots {
-		if slot.number == 0 {
-			continue
-		}
-		probe := int(slot.hash)
-		for grown[probe&(len(grown)-1)].number != 0 {
-			probe++
-		}
-		grown[probe&(len(grown)-1)] = slot
+	d.slots = make([]dictionarySlot, max(2*len(d.slots), minSlotCount))
+	for index := range d.getCount() {
+		slot, hash := d.findSlot(d.getString(index))
+		*slot = dictionarySlot{hash: hash, number: uint32(index + 1)}
 	}
-	d.slots = grown
 }
 
 func (d *dictionary) clearStrings() {

@@ -1,9 +1,8 @@
 package columnar
 
 import (
-	"bytes"
 	"encoding/binary"
-	"math"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -15,21 +14,21 @@ type References [2][]byte
 // Encoder builds one table at a time. A row is a series of calls of the Add methods, each of which adds one field and
 // retains no argument, followed by EndRow. The zero value is ready for use.
 type Encoder struct {
-	strings, shapes dictionary
-	rows            []pendingRow
-	// values and raw have the variables of all rows.
-	values []uint64
-	raw    []byte
+	// variables has those of all rows.
+	variables matcher
+	// templates is indexed by the position of a field in its row. It outlasts the table.
+	templates []templateSet
+	shapes    dictionary
+	rows      []pendingRow
+	// previousFields and fields have the templates of the previous row and of the unfinished one.
+	previousFields, fields []*template
+	current                pendingRow
 
-	// instructions, references and current belong to the unfinished row.
 	instructions []byte
-	references   References
-	current      pendingRow
-
-	columns    columnWriter
-	sortedRows []pendingRow
-	shapeEnds  []int
-	compressed []byte
+	columns      columnWriter
+	sortedRows   []pendingRow
+	shapeEnds    []int
+	compressed   []byte
 }
 
 type pendingRow struct{ shapeIndex, valueOffset, rawOffset int }
@@ -38,74 +37,62 @@ type pendingRow struct{ shapeIndex, valueOffset, rawOffset int }
 func (e *Encoder) GetRowCount() int { return len(e.rows) }
 
 // SetReferences applies to the fields that are added until EndRow.
-func (e *Encoder) SetReferences(references References) { e.references = references }
+func (e *Encoder) SetReferences(references References) { e.variables.references = references }
 
 // AddNumber adds a field for Row.ReadNumber. All other fields are read with Row.AppendField.
-func (e *Encoder) AddNumber(value uint64) { e.emitValue(opNumber, 0, value) }
+func (e *Encoder) AddNumber(value uint64) {
+	e.fields = append(e.fields, numberTemplate)
+	e.variables.values = append(e.variables.values, value)
+}
 
 // AddField adds data, which probably has the given format.
 func (e *Encoder) AddField(data []byte, format Format) {
-	e.emitContent(data, format)
-	e.emitInstruction(opEnd, 0)
+	for len(e.templates) <= len(e.fields) {
+		e.templates = append(e.templates, templateSet{})
+	}
+	e.fields = append(e.fields, e.extractVariables(&e.templates[len(e.fields)], data, format))
+}
+
+func (e *Encoder) extractVariables(templates *templateSet, data []byte, format Format) *template {
+	for index, candidate := range templates.recent {
+		if e.variables.matchField(candidate.steps, data) {
+			if index > 0 {
+				templates.markUsed(candidate)
+			}
+			return candidate
+		}
+	}
+	learned := templates.learnTemplate(data, format, &e.variables.references)
+	if e.variables.matchField(learned.steps, data) {
+		templates.markUsed(learned)
+		return learned
+	}
+	// The matcher ends some variable elsewhere than the tokenizer did.
+	e.variables.matchField(opaqueTemplate.steps, data)
+	return opaqueTemplate
 }
 
 // EndRow finishes a row.
 func (e *Encoder) EndRow() {
-	e.current.shapeIndex = e.shapes.internString(e.instructions)
-	e.rows = append(e.rows, e.current)
-	e.instructions, e.references = e.instructions[:0], References{}
-	e.current = pendingRow{valueOffset: len(e.values), rawOffset: len(e.raw)}
-}
-
-func (e *Encoder) emitInstruction(code opcode, argument byte) {
-	e.instructions = append(e.instructions, byte(code), argument)
-}
-
-func (e *Encoder) emitValue(code opcode, argument byte, value uint64) {
-	e.emitInstruction(code, argument)
-	e.values = append(e.values, value)
-}
-
-// emitLiteral puts data, which has at most math.MaxUint8 bytes, into the shape.
-func (e *Encoder) emitLiteral(data []byte) {
-	e.emitInstruction(opLiteral, byte(len(data)))
-	e.instructions = append(e.instructions, data...)
-}
-
-func (e *Encoder) emitString(data []byte) {
-	e.emitValue(opString, 0, uint64(e.strings.internString(data)))
-}
-
-func (e *Encoder) emitStringUnlessEmpty(data []byte) {
-	if len(data) > 0 {
-		e.emitString(data)
-	}
-}
-
-func (e *Encoder) emitRaw(data []byte) {
-	if len(data) > math.MaxUint8 {
-		e.emitString(data)
-		return
-	}
-	e.emitInstruction(opRaw, byte(len(data)))
-	e.raw = append(e.raw, data...)
-}
-
-func (e *Encoder) emitReference(data []byte) (isReference bool) {
-	for index := range e.references {
-		if len(data) > 0 && bytes.Equal(data, e.references[index]) {
-			e.emitInstruction(opReference, byte(index))
-			return true
+	if len(e.rows) > 0 && slices.Equal(e.fields, e.previousFields) {
+		e.current.shapeIndex = e.rows[len(e.rows)-1].shapeIndex
+	} else {
+		e.instructions, e.previousFields = e.instructions[:0], append(e.previousFields[:0], e.fields...)
+		for _, field := range e.fields {
+			e.instructions = append(e.instructions, field.instructions...)
 		}
+		e.current.shapeIndex = e.shapes.internString(e.instructions)
 	}
-	return false
+	e.rows = append(e.rows, e.current)
+	e.fields, e.variables.references = e.fields[:0], References{}
+	e.current = pendingRow{valueOffset: len(e.variables.values), rawOffset: len(e.variables.raw)}
 }
 
 // AppendTable appends the table of the finished rows to target, and begins a new table.
 func (e *Encoder) AppendTable(target []byte) []byte {
 	w := &e.columns
 	w.metadata, w.data = binary.AppendUvarint(w.metadata[:0], uint64(len(e.rows))), w.data[:0]
-	w.metadata = e.shapes.appendEncoding(e.strings.appendEncoding(w.metadata))
+	w.metadata = e.shapes.appendEncoding(e.variables.strings.appendEncoding(w.metadata))
 	e.sortRows()
 	start := 0
 	for shapeIndex, end := range e.shapeEnds {
@@ -114,9 +101,15 @@ func (e *Encoder) AppendTable(target []byte) []byte {
 	}
 	e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], w.metadata)
 
-	e.strings.clearStrings()
+	e.variables.strings.clearStrings()
 	e.shapes.clearStrings()
-	e.rows, e.values, e.raw, e.current = e.rows[:0], e.values[:0], e.raw[:0], pendingRow{}
+	e.variables.values, e.variables.raw = e.variables.values[:0], e.variables.raw[:0]
+	e.rows, e.current = e.rows[:0], pendingRow{}
+	for index := range e.templates {
+		if e.templates[index].tokenCount > maxRetainedTokenCount {
+			e.templates[index] = templateSet{}
+		}
+	}
 	return append(append(binary.AppendUvarint(target, uint64(len(e.compressed))), e.compressed...), w.data...)
 }
 
@@ -148,13 +141,13 @@ func (e *Encoder) writeShape(instructions []byte, rows []pendingRow) {
 	w.metadata = binary.AppendUvarint(w.metadata, uint64(len(rows)))
 	w.beginShape(len(rows))
 	for columnIndex := range columnCount {
-		source, values := e.values[columnIndex:], w.getValueBuffer()[:len(rows)]
+		source, values := e.variables.values[columnIndex:], w.getValueBuffer()[:len(rows)]
 		for index := range rows {
 			values[index] = source[rows[index].valueOffset]
 		}
 		w.writeColumn()
 	}
 	for _, row := range rows {
-		w.data = append(w.data, e.raw[row.rawOffset:][:rawBytes]...)
+		w.data = append(w.data, e.variables.raw[row.rawOffset:][:rawBytes]...)
 	}
 }

@@ -35,18 +35,3 @@ type FieldFormats = [maxFieldNumber + 1]Format
 
 // NewMessageFormat returns the format of a protobuf message.
 func NewMessageFormat(fields FieldFormats) Format { return Format{kind: kindMessage, fields: &fields} }
-
-func (e *Encoder) emitContent(data []byte, format Format) {
-	switch format.kind {
-	case kindText:
-		e.emitText(data)
-	case kindSymbol:
-		e.emitString(data)
-	case kindRandom:
-		e.emitRaw(data)
-	case kindPayload:
-		e.emitPayload(data)
-	case kindMessage:
-		e.emitMessage(data, format.fields)
-	}
-}

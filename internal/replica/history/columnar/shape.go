@@ -1,9 +1,12 @@
 // Package columnar compresses similar rows into a table, from which any row can be read without the others.
 //
-// The encoder parses protobuf messages, CBOR values and text, and splits each row into its shape and its variables.
-// The shape is a list of instructions that reproduce the row: field tags, map keys and the types of the variables.
-// It is stored once per table. The variables of the rows with one shape form bit-packed columns. Lengths are not
-// stored, numbers and UUIDs in text are stored in binary, and other strings are indexes into a dictionary.
+// A row is split into its shape and its variables. The shape is a list of instructions that reproduce the row: its
+// constant bytes and the types of its variables. It is stored once per table. The variables of the rows with one shape
+// form bit-packed columns. Lengths are not stored, numbers and UUIDs in text are stored in binary, and other strings are
+// indexes into a dictionary.
+//
+// The encoder matches each field against the templates of recent ones. If none fits, it derives one by parsing the
+// field as a protobuf message, a CBOR value or text.
 //
 // Every input is reproduced exactly. Whatever is malformed or not in its shortest encoding goes to the dictionary.
 // journal/history-format.md compares this with general-purpose compressors.
@@ -42,7 +45,7 @@ const (
 	// The following instructions consume one column each.
 	// opNumber is a field of the row.
 	opNumber
-	// opString produces an element of the dictionary.
+	// opString produces an element of the dictionary. Only the matcher uses its argument.
 	opString
 	// opDecimal produces digits, with leading zeros up to the length in its argument.
 	opDecimal
@@ -53,6 +56,16 @@ const (
 	opCBORInteger
 
 	opcodeCount
+)
+
+// The arguments of opString, which state where the string ends.
+const (
+	// stringRemainder ends with the enclosing content.
+	stringRemainder = iota
+	// stringLong is a stringRemainder of more than math.MaxUint8 bytes.
+	stringLong
+	// stringBeforeWord ends before the next number or UUID, or with the enclosing content.
+	stringBeforeWord
 )
 
 const instructionBytes = 2

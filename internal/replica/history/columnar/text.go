@@ -1,6 +1,7 @@
 package columnar
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"strconv"
@@ -18,12 +19,11 @@ const (
 	hexadecimalDigits    = "0123456789abcdef"
 )
 
-// The flags in characterClasses. The bits of digitValueMask hold the value of a hexadecimal digit.
+// The flags in characterClasses.
 const (
-	digitValueMask   = 0x0f
-	classDecimal     = 0x10
-	classHexadecimal = 0x20
-	classWord        = 0x40
+	classDecimal = 1 << iota
+	classHexadecimal
+	classWord
 )
 
 var characterClasses = func() (classes [256]byte) {
@@ -31,7 +31,7 @@ var characterClasses = func() (classes [256]byte) {
 		classes['a'+letter], classes['A'+letter] = classWord, classWord
 	}
 	for value, digit := range []byte(hexadecimalDigits) {
-		classes[digit] = classWord | classHexadecimal | byte(value)
+		classes[digit] = classWord | classHexadecimal
 		if value < 10 {
 			classes[digit] |= classDecimal
 		}
@@ -42,69 +42,115 @@ var characterClasses = func() (classes [256]byte) {
 // uuidDigitOffsets has the offset of each byte's two digits in the text of a UUID.
 var uuidDigitOffsets = [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
 
-// emitText makes variables of the words that are numbers or UUIDs, and puts what is between them into the dictionary.
-func (e *Encoder) emitText(text []byte) {
-	if e.emitReference(text) {
+// emitText makes variables of the words that are numbers or UUIDs, and strings of what is between them.
+func (t *tokenizer) emitText(text []byte) {
+	if t.emitReference(text) {
 		return
 	}
-	emittedBytes := 0
-	for start := 0; start < len(text) && len(text) <= maxTextBytes; {
-		if e.appendRawUUID(text[start:]) {
-			e.emitStringUnlessEmpty(text[emittedBytes:start])
-			e.emitInstruction(opUUID, uuidBytes)
-			start += uuidTextBytes
-			emittedBytes = start
-			continue
+	if len(text) > maxTextBytes {
+		t.emitString(stringLong, text)
+		return
+	}
+	for len(text) > 0 {
+		start, word := findVariableWord(text)
+		t.emitString(stringBeforeWord, text[:start])
+		if start < len(text) {
+			t.tokens = append(t.tokens, word)
+		}
+		text = text[start+len(word.text):]
+	}
+}
+
+// findVariableWord returns the first number or UUID in text and its offset, or len(text).
+func findVariableWord(text []byte) (start int, word token) {
+	for start < len(text) {
+		if decodeUUID(new([uuidBytes]byte), text[start:]) {
+			return start, token{opUUID, uuidBytes, text[start:][:uuidTextBytes]}
 		}
 		end, commonClasses := start, byte(classDecimal|classHexadecimal)
-		var decimalValue uint64
 		for ; end < len(text) && characterClasses[text[end]] != 0; end++ {
 			commonClasses &= characterClasses[text[end]]
-			decimalValue = 10*decimalValue + uint64(text[end]-'0')
 		}
 		switch length := end - start; {
 		case commonClasses&classDecimal != 0 && length > 0 && length <= maxDecimalDigits:
-			e.emitStringUnlessEmpty(text[emittedBytes:start])
-			paddedLength := getBit(text[start] == '0') * getBit(length > 1) * uint64(length)
-			e.emitValue(opDecimal, byte(paddedLength), decimalValue)
-			emittedBytes = end
+			paddedLength := getBit(text[start] == '0' && length > 1) * uint64(length)
+			return start, token{opDecimal, byte(paddedLength), text[start:end]}
 		case commonClasses&classHexadecimal != 0 && length >= minHexadecimalDigits && length%2 == 0:
-			e.emitStringUnlessEmpty(text[emittedBytes:start])
-			e.emitInstruction(opHexadecimal, byte(length/2))
-			e.raw, _ = hex.AppendDecode(e.raw, text[start:end]) // The digits have been checked.
-			emittedBytes = end
+			return start, token{opHexadecimal, byte(length / 2), text[start:end]}
 		}
 		start = end + 1
 	}
-	e.emitStringUnlessEmpty(text[emittedBytes:])
+	return len(text), token{}
 }
 
-// appendRawUUID appends to e.raw the value of the lower-case UUID with which text starts, if there is one.
-func (e *Encoder) appendRawUUID(text []byte) (isUUID bool) {
-	return len(text) >= uuidTextBytes && e.decodeUUID((*[uuidTextBytes]byte)(text))
+// matchDecimal matches all leading digits of text, if appendDecimal reproduces them.
+func matchDecimal(text []byte, paddedLength int) (value uint64, length int) {
+	for ; length < len(text) && text[length]-'0' < 10; length++ {
+		value = 10*value + uint64(text[length]-'0')
+	}
+	minLength := max(paddedLength, 1)
+	if length < minLength || length > maxDecimalDigits || text[0] == '0' && length > minLength {
+		return 0, mismatch
+	}
+	return value, length
 }
 
-func (e *Encoder) decodeUUID(text *[uuidTextBytes]byte) (isUUID bool) {
+func (m *matcher) matchHexadecimal(text []byte, byteCount int) (length int) {
+	isOtherCharacter := func(character byte) bool { return characterClasses[character]&classHexadecimal == 0 }
+	if len(text) < 2*byteCount || slices.ContainsFunc(text[:2*byteCount], isOtherCharacter) {
+		return mismatch
+	}
+	m.raw, _ = hex.AppendDecode(m.raw, text[:2*byteCount]) // The digits have been checked.
+	return 2 * byteCount
+}
+
+func (m *matcher) matchUUID(text []byte) (length int) {
+	m.raw = slices.Grow(m.raw, uuidBytes)
+	if !decodeUUID((*[uuidBytes]byte)(m.raw[len(m.raw):][:uuidBytes]), text) {
+		return mismatch
+	}
+	m.raw = m.raw[:len(m.raw)+uuidBytes]
+	return uuidTextBytes
+}
+
+// decodeUUID reports whether text starts with a UUID in lower case. Otherwise value is arbitrary.
+func decodeUUID(value *[uuidBytes]byte, text []byte) (isUUID bool) {
+	return len(text) >= uuidTextBytes && decodeUUIDText(value, (*[uuidTextBytes]byte)(text))
+}
+
+func decodeUUIDText(value *[uuidBytes]byte, text *[uuidTextBytes]byte) (isUUID bool) {
 	if text[8] != '-' || text[13] != '-' || text[18] != '-' || text[23] != '-' {
 		return false
 	}
-	e.raw = slices.Grow(e.raw, uuidBytes)
-	value, commonClasses := e.raw[len(e.raw):][:uuidBytes], byte(classHexadecimal)
-	for index, offset := range &uuidDigitOffsets {
-		high, low := characterClasses[text[offset]], characterClasses[text[offset+1]]
-		value[index], commonClasses = high<<4|low&digitValueMask, commonClasses&high&low
+	order := binary.LittleEndian
+	for index, digits := range [...]uint64{
+		order.Uint64(text[0:]), uint64(order.Uint32(text[9:])) | uint64(order.Uint32(text[14:]))<<32,
+		uint64(order.Uint32(text[19:])) | uint64(order.Uint32(text[24:]))<<32, order.Uint64(text[28:]),
+	} {
+		decoded, isValid := decodeHexadecimalWord(digits)
+		if !isValid {
+			return false
+		}
+		order.PutUint32(value[4*index:], decoded)
 	}
-	if commonClasses != 0 {
-		e.raw = e.raw[:len(e.raw)+uuidBytes]
-	}
-	return commonClasses != 0
+	return true
+}
+
+// decodeHexadecimalWord decodes eight lower-case digits at once. They are valid if encoding the result restores them.
+func decodeHexadecimalWord(digits uint64) (decoded uint32, isValid bool) {
+	const eachByte = 0x0101010101010101
+	nibbles := (digits&(0x0f*eachByte) + 9*(digits>>6&eachByte)) & (0x0f * eachByte)
+	letterFlags := (nibbles + 6*eachByte) >> 4 & eachByte
+	pairs := (nibbles<<4 | nibbles>>8) & 0x00ff00ff00ff00ff
+	pairs = (pairs | pairs>>8) & 0x0000ffff0000ffff
+	return uint32(pairs | pairs>>16), nibbles+'0'*eachByte+('a'-'0'-10)*letterFlags == digits
 }
 
 func appendUUID(target, value []byte) []byte {
 	target = append(target, "00000000-0000-0000-0000-000000000000"...)
 	text := (*[uuidTextBytes]byte)(target[len(target)-uuidTextBytes:])
 	for index, offset := range &uuidDigitOffsets {
-		text[offset], text[offset+1] = hexadecimalDigits[value[index]>>4], hexadecimalDigits[value[index]&digitValueMask]
+		text[offset], text[offset+1] = hexadecimalDigits[value[index]>>4], hexadecimalDigits[value[index]%16]
 	}
 	return target
 }
