@@ -205,9 +205,9 @@ func getLiveHeapBytes() uint64 {
 	return statistics.HeapAlloc
 }
 
-// measureFindOutcomes checks that 10,000 random contracts are found, and returns the microseconds per ID.
+// measureFindOutcomes checks that 100,000 random contracts are found, and returns the microseconds per ID.
 func measureFindOutcomes(b *testing.B, loop *threadLoop, store *Store) float64 {
-	ids := make([]string, 10_000)
+	ids := make([]string, 100_000)
 	for index := range ids {
 		ids[index] = getContractID(rand.IntN(b.N))
 	}

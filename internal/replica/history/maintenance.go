@@ -12,6 +12,9 @@ const (
 	maintenanceCommitDelay = time.Minute
 	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
 	maxMergeEntriesPerStep = 128 << 10
+	// mergeStepDelay spreads a large merge, which all replicas start at about the same time. It allows 8 million entries
+	// per second, of which 100,000 transactions per second need about one million.
+	mergeStepDelay = 10 * time.Millisecond
 	// conversionStepDelay limits the conversion of legacy blocks to about 20 MB/s and a fifth of a core.
 	conversionStepDelay = 20 * time.Millisecond
 )
@@ -91,13 +94,16 @@ func (s *Store) startMerge() {
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
 		hasWorked, err := s.storage.mergeIndex(now)
 		return func() {
-			m.isMerging, m.isMergeDue = false, m.isMergeDue || hasWorked || err != nil
+			m.isMerging, m.isMergeDue = err == nil, m.isMergeDue || hasWorked || err != nil
 			s.handleError("merge index", err)
 			if hasWorked {
 				s.scheduleCommit(maintenanceCommitDelay)
 			}
 			if err == nil {
-				s.startMerge()
+				s.config.Loop.After(mergeStepDelay, func() {
+					m.isMerging = false
+					s.startMerge()
+				})
 			}
 		}
 	})

@@ -2,6 +2,7 @@ package hashindex
 
 import (
 	"slices"
+	"sort"
 	"sync/atomic"
 )
 
@@ -91,13 +92,16 @@ func (s searchedRun) findMatches(hashes []uint64, matches []Match, buffers *read
 		if !found.mayContain(filterHash) {
 			continue
 		}
-		if err := r.readEntries(bucketIndex, found[:], buffers); err != nil {
-			return nil, err
-		}
-		for _, entry := range buffers.entries {
-			if entry.hash == hash&hashMask {
-				matches = append(matches, Match{QueryIndex: queryIndex, Sequence: entry.getSequence()})
+		err = r.readEntries(found[:], buffers, func(encoded []byte) {
+			p := r.getBucketPacking(bucketIndex)
+			count := p.countEntries(encoded)
+			index := sort.Search(count, func(index int) bool { return p.decodeEntry(encoded, index).hash >= hash&hashMask })
+			for ; index < count && p.decodeEntry(encoded, index).hash == hash&hashMask; index++ {
+				matches = append(matches, Match{queryIndex, p.decodeEntry(encoded, index).getSequence()})
 			}
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
 	return matches, nil

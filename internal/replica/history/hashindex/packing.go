@@ -56,6 +56,7 @@ func (b Bounds) includeEntries(entries []Entry) Bounds {
 
 // bucketPacking has the parameters for the entries of one bucket.
 type bucketPacking struct {
+	isPacked bool
 	// lowestHash has only the hashBits that are stored.
 	lowestHash, minSequence, dayBase uint64
 	hashBits, dayBits, valueBits     uint
@@ -67,7 +68,7 @@ func (i *RunInfo) getBucketPacking(bucketIndex uint64) bucketPacking {
 	b := i.Packing
 	dayBits := bits.Len64(max(b.MaxDay+1, b.MinDay) - b.MinDay)
 	return bucketPacking{
-		lowestHash: lowestHash, minSequence: b.MinSequence, dayBase: b.MinDay - 1,
+		isPacked: i.IsPacked, lowestHash: lowestHash, minSequence: b.MinSequence, dayBase: b.MinDay - 1,
 		hashBits:  uint(max(bits.Len64(1<<hashBits/i.BucketCount+1), minHashOffsetBits)),
 		dayBits:   uint(dayBits),
 		valueBits: uint(dayBits + bits.Len64(max(b.MaxSequence, b.MinSequence)-b.MinSequence)),
@@ -89,24 +90,33 @@ func (i *RunInfo) encodeEntries(target []byte, bucketIndex uint64, entries []Ent
 }
 
 func (i *RunInfo) decodeEntries(target []Entry, bucketIndex uint64, encoded []byte) []Entry {
-	if !i.IsPacked {
-		for ; len(encoded) > 0; encoded = encoded[unpackedEntryBytes:] {
-			hash, value := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:])
-			target = append(target, Entry{hash: hash & hashMask, value: value})
-		}
-		return target
-	}
 	p := i.getBucketPacking(bucketIndex)
-	entryBits, dayMask := p.hashBits+p.valueBits, uint64(1)<<p.dayBits-1
-	for offset := uint(0); offset+entryBits <= 8*uint(len(encoded)); offset += entryBits {
-		hash := p.lowestHash + bitpack.ReadBits(encoded, offset, p.hashBits)
-		value := bitpack.ReadBits(encoded, offset+p.hashBits, p.valueBits)
-		day := p.dayBase + value&dayMask
-		if value&dayMask == 0 {
-			day = maxExpiryDay
-		}
-		sequence := p.minSequence + value>>(p.dayBits%64)
-		target = append(target, Entry{hash: hash << (64 - hashBits), value: sequence<<expiryDayBits | day})
+	for index := range p.countEntries(encoded) {
+		target = append(target, p.decodeEntry(encoded, index))
 	}
 	return target
+}
+
+func (p *bucketPacking) countEntries(encoded []byte) int {
+	if !p.isPacked {
+		return len(encoded) / unpackedEntryBytes
+	}
+	return 8 * len(encoded) / int(p.hashBits+p.valueBits)
+}
+
+func (p *bucketPacking) decodeEntry(encoded []byte, index int) Entry {
+	if !p.isPacked {
+		encoded = encoded[index*unpackedEntryBytes:]
+		return Entry{hash: binary.LittleEndian.Uint64(encoded) & hashMask, value: binary.LittleEndian.Uint64(encoded[8:])}
+	}
+	offset := uint(index) * (p.hashBits + p.valueBits)
+	hash := p.lowestHash + bitpack.ReadBits(encoded, offset, p.hashBits)
+	value := bitpack.ReadBits(encoded, offset+p.hashBits, p.valueBits)
+	dayCode := value & (1<<(p.dayBits%64) - 1)
+	day := p.dayBase + dayCode
+	if dayCode == 0 {
+		day = maxExpiryDay
+	}
+	sequence := p.minSequence + value>>(p.dayBits%64)
+	return Entry{hash: hash << (64 - hashBits), value: sequence<<expiryDayBits | day}
 }

@@ -150,7 +150,12 @@ func (r *sortedRun) readPage(pageIndex uint64, buffers *readBuffers) (err error)
 	if err != nil {
 		return err
 	}
-	return r.readEntries(pageIndex*bucketsPerPage, buffers.buckets, buffers)
+	buffers.entries = buffers.entries[:0]
+	bucketIndex := pageIndex * bucketsPerPage
+	return r.readEntries(buffers.buckets, buffers, func(encoded []byte) {
+		buffers.entries = r.decodeEntries(buffers.entries, bucketIndex, encoded)
+		bucketIndex++
+	})
 }
 
 // readBuckets returns up to maxCount verified buckets, or nil after an error.
@@ -170,8 +175,8 @@ func (r *sortedRun) readBuckets(firstIndex, maxCount uint64, buffer []byte) ([]b
 	return buffer, nil
 }
 
-// readEntries sets buffers.entries to the verified entries of consecutive buckets, which start at bucketIndex.
-func (r *sortedRun) readEntries(bucketIndex uint64, buckets []byte, buffers *readBuffers) (err error) {
+// readEntries calls visit with the verified entries of each of the consecutive buckets.
+func (r *sortedRun) readEntries(buckets []byte, buffers *readBuffers, visit func(encoded []byte)) (err error) {
 	unitBytes, fileBytes := r.getUnitBytes(), r.getEntryFileBytes()
 	firstOffset, _ := (*bucket)(buckets).getEntryOffsets(unitBytes)
 	endOffset := firstOffset
@@ -189,14 +194,14 @@ func (r *sortedRun) readEntries(bucketIndex uint64, buckets []byte, buffers *rea
 		return err
 	}
 	buffers.entries = buffers.entries[:0]
-	for ; len(buckets) > 0; buckets, bucketIndex = buckets[bucketBytes:], bucketIndex+1 {
+	for ; len(buckets) > 0; buckets = buckets[bucketBytes:] {
 		start, end := (*bucket)(buckets).getEntryOffsets(unitBytes)
 		encoded := buffers.encodedEntries[start-firstOffset : end-firstOffset]
 		if !(*bucket)(buckets).areEntriesIntact(encoded) {
 			return fmt.Errorf("%w: checksum mismatch at offset %d of %s",
 				platform.ErrCorrupt, start, r.pathPrefix+entrySuffix)
 		}
-		buffers.entries = r.decodeEntries(buffers.entries, bucketIndex, encoded)
+		visit(encoded)
 	}
 	return nil
 }

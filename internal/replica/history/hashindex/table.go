@@ -12,6 +12,7 @@ const (
 	maxExpiryDay       = 1<<expiryDayBits - 1
 	microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 	minChainCount      = 256
+	prefetchBatchSize  = 64
 	radixBits          = 10
 
 	// hashBits is the number of a hash's high bits that are stored. With 10 billion entries, 1% of the absent keys
@@ -92,6 +93,7 @@ func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
 	if len(t.entries) == 0 {
 		return matches, nil
 	}
+	t.prefetchChains(hashes)
 	for queryIndex, hash := range hashes {
 		hash &= hashMask
 		head := t.heads[scaleHash(hash, uint64(len(t.heads)))]
@@ -110,6 +112,28 @@ func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
 		}
 	}
 	return matches, nil
+}
+
+// prefetchChains loads the heads and then the first two entries of the chains, without a branch on what it loads, so
+// that the processor overlaps the cache misses of different chains. The result and the directive keep the compiler from
+// removing the loads.
+//
+//go:noinline
+func (t *Table) prefetchChains(hashes []uint64) (sum uint64) {
+	lastIndex := uint32(len(t.links) - 1)
+	for batch := range slices.Chunk(hashes, prefetchBatchSize) {
+		var links [prefetchBatchSize]uint32
+		for index, hash := range batch {
+			links[index] = t.heads[scaleHash(hash, uint64(len(t.heads)))].link
+		}
+		for range 2 {
+			for index, link := range links[:len(batch)] {
+				entryIndex := min(link-1, lastIndex)
+				sum, links[index] = sum+t.entries[entryIndex].hash, t.links[entryIndex]
+			}
+		}
+	}
+	return sum
 }
 
 // Clear removes all entries. It keeps the memory only if most of it was in use.
