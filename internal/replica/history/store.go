@@ -47,7 +47,7 @@ type Config struct {
 	Retention time.Duration
 	// ScrubInterval is the delay between the end of a scrub and the start of the next.
 	ScrubInterval time.Duration
-	// MaxUnflushedEntryCount is the number of IDs and digests that are indexed in memory, at about 28 bytes
+	// MaxUnflushedEntryCount is the number of IDs and digests that are indexed in memory, at about 32 bytes
 	// each, before they are written to disk. It has no effect on results.
 	MaxUnflushedEntryCount int
 	// Logger may be nil.

@@ -17,6 +17,8 @@ const (
 	uuidBytes            = 16
 	uuidTextBytes        = 36
 	hexadecimalDigits    = "0123456789abcdef"
+	// Multiplying a byte by eachByte repeats it throughout a word.
+	eachByte = 0x0101010101010101
 )
 
 // The flags in characterClasses.
@@ -38,9 +40,6 @@ var characterClasses = func() (classes [256]byte) {
 	}
 	return classes
 }()
-
-// uuidDigitOffsets has the offset of each byte's two digits in the text of a UUID.
-var uuidDigitOffsets = [uuidBytes]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
 
 // emitText makes variables of the words that are numbers or UUIDs, and strings of what is between them.
 func (t *tokenizer) emitText(text []byte) {
@@ -138,20 +137,35 @@ func decodeUUIDText(value *[uuidBytes]byte, text *[uuidTextBytes]byte) (isUUID b
 
 // decodeHexadecimalWord decodes eight lower-case digits at once. They are valid if encoding the result restores them.
 func decodeHexadecimalWord(digits uint64) (decoded uint32, isValid bool) {
-	const eachByte = 0x0101010101010101
 	nibbles := (digits&(0x0f*eachByte) + 9*(digits>>6&eachByte)) & (0x0f * eachByte)
-	letterFlags := (nibbles + 6*eachByte) >> 4 & eachByte
 	pairs := (nibbles<<4 | nibbles>>8) & 0x00ff00ff00ff00ff
 	pairs = (pairs | pairs>>8) & 0x0000ffff0000ffff
-	return uint32(pairs | pairs>>16), nibbles+'0'*eachByte+('a'-'0'-10)*letterFlags == digits
+	return uint32(pairs | pairs>>16), formatNibbles(nibbles) == digits
+}
+
+func encodeHexadecimalWord(value []byte) (digits uint64) {
+	pairs := uint64(binary.LittleEndian.Uint32(value))
+	pairs = (pairs | pairs<<16) & 0x0000ffff0000ffff
+	pairs = (pairs | pairs<<8) & 0x00ff00ff00ff00ff
+	return formatNibbles((pairs>>4 | pairs<<8) & (0x0f * eachByte))
+}
+
+// formatNibbles replaces each byte, which is below 16, by its hexadecimal digit.
+func formatNibbles(nibbles uint64) (digits uint64) {
+	letterFlags := (nibbles + 6*eachByte) >> 4 & eachByte
+	return nibbles + '0'*eachByte + ('a'-'0'-10)*letterFlags
 }
 
 func appendUUID(target, value []byte) []byte {
 	target = append(target, "00000000-0000-0000-0000-000000000000"...)
-	text := (*[uuidTextBytes]byte)(target[len(target)-uuidTextBytes:])
-	for index, offset := range &uuidDigitOffsets {
-		text[offset], text[offset+1] = hexadecimalDigits[value[index]>>4], hexadecimalDigits[value[index]%16]
-	}
+	text, order := (*[uuidTextBytes]byte)(target[len(target)-uuidTextBytes:]), binary.LittleEndian
+	second, third := encodeHexadecimalWord(value[4:]), encodeHexadecimalWord(value[8:])
+	order.PutUint64(text[0:], encodeHexadecimalWord(value))
+	order.PutUint32(text[9:], uint32(second))
+	order.PutUint32(text[14:], uint32(second>>32))
+	order.PutUint32(text[19:], uint32(third))
+	order.PutUint32(text[24:], uint32(third>>32))
+	order.PutUint64(text[28:], encodeHexadecimalWord(value[12:]))
 	return target
 }
 

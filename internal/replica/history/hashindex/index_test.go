@@ -7,9 +7,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 const testDirectory = "/index"
@@ -258,4 +261,42 @@ func TestFilterHasFewFalsePositives(t *testing.T) {
 	if positiveCount > queryCount/100 {
 		t.Fatalf("%d of %d absent hashes passed the filter, expected at most 1%%", positiveCount, queryCount)
 	}
+}
+
+// BenchmarkFindAbsent looks up batches of 200 absent hashes among 120 million, which are those of 60 million contracts.
+// It also reports what adding, flushing and merging those has cost.
+func BenchmarkFindAbsent(b *testing.B) {
+	const entryCount, entriesPerBlock, entriesPerCommit = 120_000_000, 256, 512 << 10
+	index, err := Open(disk.OS{}, b.TempDir(), nil)
+	testkit.RequireNoError(b, err)
+	defer index.Close()
+	random, entries, start := rand.New(rand.NewPCG(1, 2)), make([]Entry, entriesPerBlock), time.Now()
+	for sequence := range uint64(entryCount / entriesPerBlock) {
+		for position := range entries {
+			entries[position] = NewEntry(random.Uint64(), sequence, math.MaxInt64>>(position%2*12))
+		}
+		index.Add(entries)
+		if index.GetUnflushedCount() < entriesPerCommit {
+			continue
+		}
+		testkit.RequireNoError(b, index.Commit(func([]RunInfo) error { return nil }))
+		_, err := index.Merge(0, math.MaxInt)
+		testkit.RequireNoError(b, err)
+	}
+	writeTime, hashes := time.Since(start), make([]uint64, 200)
+	for b.Loop() {
+		for position := range hashes {
+			hashes[position] = random.Uint64()
+		}
+		_, err := index.Find(hashes, nil)
+		testkit.RequireNoError(b, err)
+	}
+	var storedBytes int64
+	for _, r := range index.runs {
+		storedBytes += r.EntryBytes + int64(r.BucketCount)*bucketBytes
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(hashes)), "find-ns/hash")
+	b.ReportMetric(float64(writeTime)/entryCount, "write-ns/entry")
+	b.ReportMetric(float64(storedBytes)/entryCount, "stored-B/entry")
+	b.ReportMetric(float64(len(index.runs)), "runs")
 }

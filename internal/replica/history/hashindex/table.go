@@ -12,7 +12,6 @@ const (
 	maxExpiryDay       = 1<<expiryDayBits - 1
 	microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 	minChainCount      = 256
-	prefetchBatchSize  = 64
 	radixBits          = 10
 
 	// hashBits is the number of a hash's high bits that are stored. With 10 billion entries, 1% of the absent keys
@@ -62,7 +61,14 @@ type Table struct {
 }
 
 // chainHead has the link to a chain's newest entry, and the sum of the checksums of the chain's entries.
-type chainHead struct{ link, checksum uint32 }
+type chainHead struct {
+	link, checksum uint32
+	// filter is the union of the entries' getFilterBits. It spares most absent hashes the cache misses of the chain.
+	filter uint32
+}
+
+// getFilterBits sets the same bit in both halves, so a hash is ruled out only if two copies agree.
+func getFilterBits(hash uint64) uint32 { return 0x10001 << (hash >> (64 - hashBits) % 16) }
 
 // GetEntryCount returns the number of entries.
 func (t *Table) GetEntryCount() int { return len(t.entries) }
@@ -80,7 +86,9 @@ func (t *Table) Add(entries []Entry) {
 	for _, entry := range t.entries[len(t.links):] {
 		head := &t.heads[scaleHash(entry.hash, uint64(len(t.heads)))]
 		t.links = append(t.links, head.link)
-		*head = chainHead{link: uint32(len(t.links)), checksum: head.checksum + entry.getChecksum()}
+		head.link = uint32(len(t.links))
+		head.checksum += entry.getChecksum()
+		head.filter |= getFilterBits(entry.hash)
 		t.linkedChecksum += entry.getChecksum()
 	}
 }
@@ -93,10 +101,13 @@ func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
 	if len(t.entries) == 0 {
 		return matches, nil
 	}
-	t.prefetchChains(hashes)
+	t.prefetchHeads(hashes)
 	for queryIndex, hash := range hashes {
 		hash &= hashMask
 		head := t.heads[scaleHash(hash, uint64(len(t.heads)))]
+		if head.filter&getFilterBits(hash) == 0 {
+			continue
+		}
 		var checksum uint32
 		// maxLink ends the traversal at a damaged link that is out of range or forms a cycle.
 		for link, maxLink := head.link, uint32(len(t.links)); link != 0 && link <= maxLink; {
@@ -114,24 +125,12 @@ func (t *Table) Find(hashes []uint64, matches []Match) ([]Match, error) {
 	return matches, nil
 }
 
-// prefetchChains loads the heads and then the first two entries of the chains, without a branch on what it loads, so
-// that the processor overlaps the cache misses of different chains. The result and the directive keep the compiler from
-// removing the loads.
+// prefetchHeads is like searchedRun.prefetchBuckets.
 //
 //go:noinline
-func (t *Table) prefetchChains(hashes []uint64) (sum uint64) {
-	lastIndex := uint32(len(t.links) - 1)
-	for batch := range slices.Chunk(hashes, prefetchBatchSize) {
-		var links [prefetchBatchSize]uint32
-		for index, hash := range batch {
-			links[index] = t.heads[scaleHash(hash, uint64(len(t.heads)))].link
-		}
-		for range 2 {
-			for index, link := range links[:len(batch)] {
-				entryIndex := min(link-1, lastIndex)
-				sum, links[index] = sum+t.entries[entryIndex].hash, t.links[entryIndex]
-			}
-		}
+func (t *Table) prefetchHeads(hashes []uint64) (sum uint32) {
+	for _, hash := range hashes {
+		sum += t.heads[scaleHash(hash, uint64(len(t.heads)))].filter
 	}
 	return sum
 }
