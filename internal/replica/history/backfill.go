@@ -117,7 +117,8 @@ func (s *Store) sendRequest(request blockRequest) {
 // handleResponse accepts blocks from any peer, so a response that follows its timeout is still used.
 func (s *Store) handleResponse(from platform.NodeID, response *backfillpb.Response) {
 	b := &s.backfill
-	if b.request == nil || response.LastSequence != b.request.lastSequence || response.Offset != uint64(len(b.request.received)) {
+	if b.request == nil || response.LastSequence != b.request.lastSequence ||
+		response.Offset != uint64(len(b.request.received)) {
 		return
 	}
 	if len(response.Fragment) == 0 || (response.Offset > 0 && response.Checksum != b.request.listChecksum) {

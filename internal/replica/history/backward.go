@@ -17,8 +17,8 @@ func (s *Store) ReadBlocksBackward(
 	var result []*historypb.Block
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks blockView) (bool, error) {
-			byteCount := 0
-			for sequence := lastSequence; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
+			sequence, byteCount := lastSequence, 0
+			for ; sequence > 0 && len(result) < maxBackwardBlocks && byteCount < maxBackwardBytes; sequence-- {
 				block, err := blocks.copyBlock(sequence, false)
 				if err == nil && needsAudits(block) {
 					block, err = blocks.copyBlock(sequence, true)

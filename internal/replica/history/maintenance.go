@@ -12,8 +12,8 @@ const (
 	maintenanceCommitDelay = time.Minute
 	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
 	maxMergeEntriesPerStep = 128 << 10
-	// mergeStepDelay spreads a large merge, which all replicas start at about the same time. It allows 8 million entries
-	// per second, of which 100,000 transactions per second need about one million.
+	// mergeStepDelay spreads a large merge, which all replicas start at about the same time. It allows 8 million
+	// entries per second, of which 100,000 transactions per second need about one million.
 	mergeStepDelay = 10 * time.Millisecond
 	// conversionStepDelay limits the conversion of legacy blocks to about 20 MB/s and a fifth of a core.
 	conversionStepDelay = 20 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxIDsPerStep bounds the time for which FindOutcomes occupies platform.QueueQuery and the index's mutex.
+	// maxIDsPerStep bounds the time for which FindOutcomes occupies a queue.
 	maxIDsPerStep = 256
 	// MaxPendingQueryCount limits the unfinished calls of FindOutcomes and ReadBlocks.
 	MaxPendingQueryCount = 1 << 16
@@ -92,7 +92,9 @@ func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry,
 // ReadBlocks returns the consecutive blocks that follow afterSequence, up to the first that brings their
 // encoded size to maxBytes, or none if afterSequence is the latest.
 // It fails with ErrIncomplete only if the first block is in a gap.
-func (s *Store) ReadBlocks(afterSequence uint64, maxBytes int, includeAudit bool, done func([]*historypb.Block, error)) {
+func (s *Store) ReadBlocks(
+	afterSequence uint64, maxBytes int, includeAudit bool, done func([]*historypb.Block, error),
+) {
 	available, isFound := s.known.findRange(afterSequence + 1)
 	refusal := s.err
 	if !isFound && afterSequence < s.position {

@@ -173,7 +173,9 @@ func (r *searcher) updateOverlay(unwritten []encodedBlock) error {
 		r.overlay.Clear()
 		r.overlayBlockCount, r.overlayLastSequence = 0, 0
 	}
-	start := sort.Search(len(unwritten), func(index int) bool { return unwritten[index].sequence > r.overlayLastSequence })
+	start := sort.Search(len(unwritten), func(index int) bool {
+		return unwritten[index].sequence > r.overlayLastSequence
+	})
 	for _, block := range unwritten[start:] {
 		if err := block.verifyChecksum(); err != nil {
 			return err

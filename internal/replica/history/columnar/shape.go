@@ -2,8 +2,8 @@
 //
 // A row is split into its shape and its variables. The shape is a list of instructions that reproduce the row: its
 // constant bytes and the types of its variables. It is stored once per table. The variables of the rows with one shape
-// form bit-packed columns. Lengths are not stored, numbers and UUIDs in text are stored in binary, and other strings are
-// indexes into a dictionary.
+// form bit-packed columns. Lengths are not stored, numbers and UUIDs in text are stored in binary, and other strings
+// are indexes into a dictionary.
 //
 // The encoder matches each field against the templates of recent ones. If none fits, it derives one by parsing the
 // field as a protobuf message, a CBOR value or text.

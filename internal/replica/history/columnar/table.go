@@ -102,6 +102,7 @@ func (t *Table) SeekRow(row *Row, rowIndex int) {
 	shape := &t.shapes[sort.Search(len(t.shapes)-1, func(index int) bool {
 		return t.shapes[index].endPosition > position
 	})]
-	row.instructions, row.columnIndex, row.indexInShape = shape.instructions, shape.firstColumn, position-shape.firstPosition
+	row.instructions, row.columnIndex = shape.instructions, shape.firstColumn
+	row.indexInShape = position - shape.firstPosition
 	row.raw = shape.raw[row.indexInShape*shape.rawBytes:][:shape.rawBytes]
 }

@@ -94,9 +94,9 @@ func (s searchedRun) findMatches(hashes []uint64, matches []Match, buffers *read
 		}
 		err = r.readEntries(found[:], buffers, func(encoded []byte) {
 			p := r.getBucketPacking(bucketIndex)
-			count := p.countEntries(encoded)
-			index := sort.Search(count, func(index int) bool { return p.decodeEntry(encoded, index).hash >= hash&hashMask })
-			for ; index < count && p.decodeEntry(encoded, index).hash == hash&hashMask; index++ {
+			count, stored := p.countEntries(encoded), hash&hashMask
+			index := sort.Search(count, func(index int) bool { return p.decodeEntry(encoded, index).hash >= stored })
+			for ; index < count && p.decodeEntry(encoded, index).hash == stored; index++ {
 				matches = append(matches, Match{queryIndex, p.decodeEntry(encoded, index).getSequence()})
 			}
 		})

@@ -11,8 +11,8 @@ import (
 //
 //	entry: hash - the bucket's lowest hash | day code | sequence - RunInfo.Packing.MinSequence
 //
-// The day code is 0 for an entry that never expires, and otherwise 1 + day - RunInfo.Packing.MinDay. When a run doubles,
-// the hash needs one bit less and the sequence one more, so an entry has about 5 bytes in a run of any size.
+// The day code is 0 for an entry that never expires, and otherwise 1 + day - RunInfo.Packing.MinDay. When a run
+// doubles, the hash needs one bit less and the sequence one more, so an entry has about 5 bytes in a run of any size.
 //
 // A run without RunInfo.IsPacked comes from an earlier release, and is only read. Its entries have the whole hash and
 // Entry.value as little-endian integers.
@@ -107,7 +107,8 @@ func (p *bucketPacking) countEntries(encoded []byte) int {
 func (p *bucketPacking) decodeEntry(encoded []byte, index int) Entry {
 	if !p.isPacked {
 		encoded = encoded[index*unpackedEntryBytes:]
-		return Entry{hash: binary.LittleEndian.Uint64(encoded) & hashMask, value: binary.LittleEndian.Uint64(encoded[8:])}
+		hash, value := binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[8:])
+		return Entry{hash: hash & hashMask, value: value}
 	}
 	offset := uint(index) * (p.hashBits + p.valueBits)
 	hash := p.lowestHash + bitpack.ReadBits(encoded, offset, p.hashBits)

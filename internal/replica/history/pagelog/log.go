@@ -1,7 +1,7 @@
 // Package pagelog stores checksummed pages, each of which covers a range of sequences, in append-only segment files.
 //
 // No stored byte is ever rewritten, and space is freed by deleting whole segments. A segment's size is a fraction of
-// the log's, so the number of files is logarithmic in that size. A log needs no memory per page, and starts no goroutine.
+// the log's, so the number of files is logarithmic in that size. A log needs no memory per page.
 package pagelog
 
 import (
