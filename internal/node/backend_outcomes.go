@@ -8,10 +8,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/replica"
-	"github.com/gendry-freight/reprise/internal/rpc"
 )
 
 // streamHeartbeatInterval is the longest silence on an outcome stream.
@@ -21,9 +19,8 @@ const streamHeartbeatInterval = time.Second
 type outcomeWatch struct {
 	instance *instance
 	notified chan struct{}
-	// encodedBlock and issuesCheckedCursors may be read once notified is closed.
-	encodedBlock         []byte
-	issuesCheckedCursors bool
+	// encodedBlock may be read once notified is closed.
+	encodedBlock []byte
 	// cancel is confined to the loop.
 	cancel func()
 }
@@ -34,7 +31,6 @@ func (b backend) watchOutcome(id string) *outcomeWatch {
 		watch.instance.loop.Post(func() {
 			watch.cancel = watch.instance.replica.Outcomes.WatchOutcome(id, func(encodedBlock []byte) {
 				watch.encodedBlock = encodedBlock
-				watch.issuesCheckedCursors = watch.instance.replica.Outcomes.IssuesCheckedCursors()
 				close(watch.notified)
 			})
 		})
@@ -127,16 +123,16 @@ func (b backend) readOutcomeBatch(
 ) (*reprisev1.OutcomeBatch, error) {
 	deadline := time.Now().Add(streamHeartbeatInterval)
 	for {
-		page, err := b.waitForHistoryPage(ctx, outcomecursor.GetSequence(cursor), includeAudit, deadline)
+		blocks, err := b.waitForBlocks(ctx, outcomecursor.GetSequence(cursor), includeAudit, deadline)
 		if err != nil {
 			return nil, err
 		}
-		batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, page.blocks)
+		batch, err := replicaapi.ConvertBlocks(b.config.Self.Group, cursor, blocks)
 		if err != nil {
 			return nil, err
 		}
-		if len(page.blocks) > 0 && page.issuesCheckedCursors {
-			lastBlock := page.blocks[len(page.blocks)-1]
+		if len(blocks) > 0 {
+			lastBlock := blocks[len(blocks)-1]
 			batch.Cursor = outcomecursor.NewChecked(lastBlock.Sequence, historyhash.HashBlock(lastBlock))
 		}
 		if !includeAudit {
@@ -149,30 +145,20 @@ func (b backend) readOutcomeBatch(
 	}
 }
 
-type historyPage struct {
-	blocks []*historypb.Block
-	// issuesCheckedCursors is sampled after the blocks were applied, so none of format version 3 gets a plain cursor.
-	issuesCheckedCursors bool
-}
-
-// waitForHistoryPage returns the blocks that follow sequence. It may return none, at the latest at deadline.
-func (b backend) waitForHistoryPage(
+// waitForBlocks returns the blocks that follow sequence. It may return none, at the latest at deadline.
+func (b backend) waitForBlocks(
 	ctx context.Context, sequence uint64, includeAudit bool, deadline time.Time,
-) (historyPage, error) {
+) ([]*historypb.Block, error) {
 	// The watch precedes the read, so no block falls between them.
 	watch := b.watchOutcome(replica.AnyTransaction)
 	defer watch.cancelWatch()
-	page, err := callReplica(ctx, b.node, notLeader, func(r *replica.Replica, done func(historyPage, *reprisev1.Error)) {
-		r.Outcomes.ReadOutcomes(sequence, includeAudit, func(blocks []*historypb.Block, err *request.Error) {
-			done(historyPage{blocks, r.Outcomes.IssuesCheckedCursors()}, rpc.ToAPIError(err))
-		})
-	})
-	if err != nil || len(page.blocks) > 0 {
-		return page, err
+	readBlocks := func(r *replica.Replica, done replicaapi.Callback[[]*historypb.Block]) {
+		r.Outcomes.ReadOutcomes(sequence, includeAudit, replicaapi.ConvertError(done))
+	}
+	blocks, err := callReplica(ctx, b.node, notLeader, readBlocks)
+	if err != nil || len(blocks) > 0 {
+		return blocks, err
 	}
 	watch.waitForChange(ctx, deadline)
-	if blocks := watch.getBlock(sequence, includeAudit); blocks != nil {
-		return historyPage{blocks, watch.issuesCheckedCursors}, nil
-	}
-	return historyPage{}, nil
+	return watch.getBlock(sequence, includeAudit), nil
 }

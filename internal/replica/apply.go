@@ -112,7 +112,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	r.clock.ObserveEntry(entry.Time)
 	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
 	stateHash := state.GetAttestedHash()
-	if !r.IsLeading() && state.GetFormatVersion() >= formatversion.Confirmations {
+	if !r.IsLeading() {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
 		r.appliedHash.Index, r.appliedHash.Hash = index, stateHash
 		r.sendConfirmation()
@@ -153,7 +153,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	}
 	// This may begin a snapshot, which must find the entry's block in the history.
 	if entry.FullAudit && !r.isStopped {
-		r.confirmation.recordFullAudit(index, auditHash, state.GetFormatVersion() >= formatversion.Confirmations)
+		r.confirmation.recordFullAudit(index, auditHash)
 	}
 }
 

@@ -89,17 +89,16 @@ func TestDivergenceSelectsRebuildOrReload(t *testing.T) {
 func TestOnlyAHashThatCoversASnapshotConfirmsIt(t *testing.T) {
 	const correctHash, damagedHash = 7, 8
 	for _, test := range []struct {
-		name                                string
-		snapshotHash, peerIndex             uint64
-		hasOutputChain, isReceivingSnapshot bool
-		expected                            []error
+		name                    string
+		snapshotHash, peerIndex uint64
+		isReceivingSnapshot     bool
+		expected                []error
 	}{
-		{"same index", correctHash, 1, false, false, []error{nil}},
-		{"later index", correctHash, 2, false, false, []error{snapshot.ErrCanceled}},
-		{"later index with a chain", correctHash, 2, true, false, []error{nil}},
-		{"damage after the audit", damagedHash, 2, true, false, []error{snapshot.ErrCanceled}},
-		{"other hash", damagedHash, 1, true, false, nil},
-		{"incoming snapshot", correctHash, 0, true, true, []error{snapshot.ErrCanceled}},
+		{"same index", correctHash, 1, false, []error{nil}},
+		{"later index", correctHash, 2, false, []error{nil}},
+		{"damage after the audit", damagedHash, 2, false, []error{snapshot.ErrCanceled}},
+		{"other hash", damagedHash, 1, false, nil},
+		{"incoming snapshot", correctHash, 0, true, []error{snapshot.ErrCanceled}},
 	} {
 		confirmation := newSnapshotConfirmation(func(index, hash uint64) bool {
 			return index == test.peerIndex && hash == correctHash
@@ -108,8 +107,8 @@ func TestOnlyAHashThatCoversASnapshotConfirmsIt(t *testing.T) {
 		confirmation.awaitFullAudit(func(error) {
 			confirmation.awaitConfirmation(1, test.snapshotHash, func(err error) { results = append(results, err) })
 		})
-		confirmation.recordFullAudit(1, correctHash, test.hasOutputChain)
-		confirmation.recordFullAudit(2, correctHash, test.hasOutputChain)
+		confirmation.recordFullAudit(1, correctHash)
+		confirmation.recordFullAudit(2, correctHash)
 		confirmation.checkConfirmation(test.isReceivingSnapshot)
 		if !slices.Equal(results, test.expected) {
 			t.Errorf("%s: the snapshot ended with %v, expected %v", test.name, results, test.expected)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/history"
 	"github.com/gendry-freight/reprise/internal/replica/leader"
@@ -107,9 +106,9 @@ func (c *configurationManager) propagateSettings() {
 	if state == nil {
 		return
 	}
-	c.votes.setReplicated(state.GetConfiguration(), state.GetFormatVersion() >= formatversion.Configuration)
+	c.votes.setReplicated(state.GetConfiguration())
 	retention := history.UnlimitedRetention
-	if effective := c.votes.getEffective().content; effective != nil {
+	if effective := c.votes.replicated.content; effective != nil {
 		retention = time.Duration(effective.Retention) * time.Microsecond
 	}
 	c.history.LimitExpiryTime(state.GetDeduplicationTimeLimit())
@@ -117,7 +116,7 @@ func (c *configurationManager) propagateSettings() {
 }
 
 func (c *configurationManager) getAttestationTimeout() time.Duration {
-	if effective := c.votes.getEffective().content; effective != nil {
+	if effective := c.votes.replicated.content; effective != nil {
 		return time.Duration(effective.AttestationTimeout) * time.Microsecond
 	}
 	// One file alone may prolong the wait, but not shorten it.
@@ -127,5 +126,5 @@ func (c *configurationManager) getAttestationTimeout() time.Duration {
 
 // getConfiguration returns the configuration in effect, or that of the node's file if the group has none.
 func (c *configurationManager) getConfiguration() *enginepb.Configuration {
-	return cmp.Or(c.votes.getEffective().content, c.votes.file.content)
+	return cmp.Or(c.votes.replicated.content, c.votes.file.content)
 }

@@ -35,8 +35,6 @@ func newDigestedConfiguration(content *enginepb.Configuration) digestedConfigura
 type configurationVotes struct {
 	// file is this node's, agreed the majority's as of the last count, and replicated the state's.
 	file, agreed, replicated digestedConfiguration
-	// isReplicating is set if the active format version has a replicated configuration.
-	isReplicating bool
 	// peerDigests are those of the peers' files as of the last count.
 	peerDigests []uint64
 	// inlineSecretsHash is that of this node's file. hasMinoritySecrets is set if a majority shares another.
@@ -44,8 +42,7 @@ type configurationVotes struct {
 	hasMinoritySecrets bool
 }
 
-func (v *configurationVotes) setReplicated(content *enginepb.Configuration, isReplicating bool) {
-	v.isReplicating = isReplicating
+func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
 	if content != v.replicated.content {
 		v.replicated = newDigestedConfiguration(content)
 	}
@@ -58,7 +55,7 @@ func (v *configurationVotes) fillStatus(status *peerpb.Status) {
 	}
 }
 
-// countVotes takes the recent statuses of the peers. A node of an earlier release does not vote.
+// countVotes takes the recent statuses of the peers.
 func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
 	v.compareInlineSecrets(statuses)
 	candidates := []digestedConfiguration{v.file, v.replicated}
@@ -88,22 +85,14 @@ func (v *configurationVotes) compareInlineSecrets(statuses []*peerpb.Status) {
 	}
 }
 
-// getEffective returns the configuration by which the group runs, if it has one.
-func (v *configurationVotes) getEffective() digestedConfiguration {
-	if v.isReplicating {
-		return v.replicated
-	}
-	return v.agreed
-}
-
 // checkFileInEffect returns an error if this node's file is not in effect.
 func (v *configurationVotes) checkFileInEffect() error {
-	effective := v.getEffective()
+	effective := v.replicated
 	switch {
-	case effective.content == nil && v.isReplicating:
+	case effective.content == nil:
 		return errors.New("no majority of the group has the same endpoints and settings in its topology files; " +
 			"until then, fetches wait and no result expires")
-	case effective.content == nil || effective.digest == v.file.digest:
+	case effective.digest == v.file.digest:
 		return nil
 	}
 	return fmt.Errorf("the topology file differs from the group's configuration in %s; "+
@@ -146,14 +135,10 @@ func (v *configurationVotes) checkEligibility() error {
 	if v.hasMinoritySecrets {
 		return errors.New("its topology file has other queries or headers than the majority's")
 	}
-	effective := v.getEffective()
+	effective := v.replicated
 	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
 	if effective.content == nil || isFileAccepted || !slices.Contains(v.peerDigests, effective.digest) {
 		return nil
-	}
-	if !v.isReplicating {
-		// Under this format version a leader fetches by its own file.
-		return errors.New("its topology file differs from the majority's")
 	}
 	for _, declaration := range effective.content.Endpoints {
 		if !hasSecrets(findDeclaration(v.file.content, declaration.Name), declaration) {

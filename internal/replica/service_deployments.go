@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -123,7 +122,7 @@ func (s *DeploymentService) StageDeployment(executable []byte, done func(*Deploy
 		done(staged, err)
 	}
 	s.replicator.beginStaging(executable, func(digest executables.Digest, manifest *programpb.Manifest, err error) {
-		if refusal := s.checkExecutable(manifest, err); refusal != nil {
+		if refusal := s.checkExecutable(err); refusal != nil {
 			finishStaging(nil, refusal)
 			return
 		}
@@ -139,18 +138,13 @@ func (s *DeploymentService) StageDeployment(executable []byte, done func(*Deploy
 	})
 }
 
-// checkExecutable takes the results of executables.Store.AddExecutable.
-func (s *DeploymentService) checkExecutable(manifest *programpb.Manifest, storeErr error) *request.Error {
+// checkExecutable takes the error of executables.Store.AddExecutable.
+func (s *DeploymentService) checkExecutable(storeErr error) *request.Error {
 	switch {
 	case errors.Is(storeErr, executables.ErrNotAProgram):
 		return request.NewError(request.InvalidArgument, "executable: %v", storeErr)
 	case storeErr != nil:
 		return request.NewError(request.Unavailable, "node %v cannot store the executable: %v", s.self, storeErr)
-	case manifest.ProtocolVersion > 1 && s.machine.state.GetFormatVersion() < formatversion.WorkerProtocol2:
-		return request.NewError(request.InvalidArgument,
-			"executable: its SDK uses worker protocol %d, which requires format version %d, "+
-				"but group %d has version %d; upgrade every node and run `reprise cluster upgrade --to=%[2]d` first",
-			manifest.ProtocolVersion, formatversion.WorkerProtocol2, s.self.Group, s.machine.state.GetFormatVersion())
 	}
 	return nil
 }

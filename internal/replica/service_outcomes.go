@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -37,11 +36,6 @@ func (s *OutcomeService) WatchOutcome(id string, notify func(encodedBlock []byte
 	return s.watchers.addWatcher(id, notify)
 }
 
-// IssuesCheckedCursors reports whether every node that can lead this group understands checked cursors.
-func (s *OutcomeService) IssuesCheckedCursors() bool {
-	return s.machine.getFormatVersion() >= formatversion.CheckedCursors
-}
-
 // OpenOutcomeStream returns the cursor at which a stream begins, or refuses one that is not in this group's history.
 func (s *OutcomeService) OpenOutcomeStream(cursor uint64, fromLatest bool, done func(uint64, *request.Error)) {
 	// Without the read index, a deposed leader would refuse the cursors of its successor.
@@ -49,7 +43,7 @@ func (s *OutcomeService) OpenOutcomeStream(cursor uint64, fromLatest bool, done 
 		lastSequence, lastHash := s.machine.state.GetHistoryPosition()
 		switch sequence := outcomecursor.GetSequence(cursor); {
 		case fromLatest:
-			done(s.newCursor(lastSequence, lastHash), nil)
+			done(outcomecursor.NewChecked(lastSequence, lastHash), nil)
 		case cursor == 0:
 			done(0, nil)
 		case sequence > lastSequence:
@@ -70,7 +64,7 @@ func (s *OutcomeService) acceptsPlainCursor(cursor uint64) bool {
 		cursor == s.machine.state.GetRestoration().GetHistorySequence()
 }
 
-// verifyCursor compares a checked cursor with its block, and replaces a plain one by the form that the group issues.
+// verifyCursor compares a checked cursor with its block, and replaces a plain one by a checked one.
 func (s *OutcomeService) verifyCursor(cursor uint64, done func(uint64, *request.Error)) {
 	sequence, refusal := outcomecursor.GetSequence(cursor), s.newCursorError(cursor, foreignCursorProblem)
 	s.history.ReadBlocks(sequence-1, 0, false, func(blocks []*historypb.Block, err error) {
@@ -86,15 +80,8 @@ func (s *OutcomeService) verifyCursor(cursor uint64, done func(uint64, *request.
 			done(0, refusal)
 			return
 		}
-		done(s.newCursor(sequence, hash), nil)
+		done(outcomecursor.NewChecked(sequence, hash), nil)
 	})
-}
-
-func (s *OutcomeService) newCursor(sequence, blockHash uint64) uint64 {
-	if !s.IssuesCheckedCursors() {
-		return sequence
-	}
-	return outcomecursor.NewChecked(sequence, blockHash)
 }
 
 func (s *OutcomeService) newCursorError(cursor uint64, problem string) *request.Error {
@@ -123,6 +110,10 @@ func (s *OutcomeService) ReadOutcomes(
 ) {
 	if err := s.leadership.checkServing(); err != nil {
 		done(nil, err)
+		return
+	}
+	if cursor == s.GetOutcomeCursor() {
+		done(nil, nil) // A stream that is current asks once per entry, and needs neither a job nor a confirmation.
 		return
 	}
 	done = holdAnswer(s.leadership, request.NotLeader, done)

@@ -20,7 +20,7 @@ type snapshotConfirmation struct {
 	done func(error)
 	// hashes has the hash of the snapshot, followed by those of the latest full audits since.
 	hashes []*peerpb.StateHash
-	// chainedHash is the hash of the last full audit if the output chain covers it.
+	// chainedHash is the hash of the last full audit, which the output chain covers.
 	// isChained is set if the snapshot has that hash.
 	chainedHash uint64
 	isChained   bool
@@ -42,11 +42,8 @@ func (c *snapshotConfirmation) awaitConfirmation(index, hash uint64, done func(e
 // awaitsFullAudit stays true after the snapshot's audit, whose hashes the statuses may have missed.
 func (c *snapshotConfirmation) awaitsFullAudit() bool { return c.done != nil }
 
-// recordFullAudit takes hasOutputChain from the format version.
-func (c *snapshotConfirmation) recordFullAudit(index, hash uint64, hasOutputChain bool) {
-	if hasOutputChain {
-		c.chainedHash = hash
-	}
+func (c *snapshotConfirmation) recordFullAudit(index, hash uint64) {
+	c.chainedHash = hash
 	switch {
 	case c.done == nil:
 	case len(c.hashes) == 0:

@@ -23,7 +23,7 @@ func TestConfigurationNeedsAMajority(t *testing.T) {
 	otherHost, otherSecret := newBankConfiguration("http://bnak/pay?key=1"), newBankConfiguration("http://bank/pay?key=2")
 	type files = []digestedConfiguration
 	for name, test := range map[string]struct {
-		// files begins with this node's. none stands for a node of an earlier release.
+		// files begins with this node's. none stands for a status without a configuration.
 		files                      files
 		replicated, expectedAgreed digestedConfiguration
 		avoidsLeadership           bool
@@ -34,12 +34,11 @@ func TestConfigurationNeedsAMajority(t *testing.T) {
 		"secrets for another host": {files{otherHost, right, right}, right, none, true},
 		"change of the host":       {files{otherHost, otherHost, otherHost, right}, right, otherHost, false},
 		"no better leader":         {files{otherHost, otherHost}, right, none, false},
-		"earlier release":          {files{right, right, none, none, none}, none, none, false},
-		"minority under version 2": {files{otherPath, right, right, right, none}, none, right, true},
+		"three without a vote":     {files{right, right, none, none, none}, none, none, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			newVotes := func(file digestedConfiguration) *configurationVotes {
-				return &configurationVotes{file: file, replicated: test.replicated, isReplicating: test.replicated != none}
+				return &configurationVotes{file: file, replicated: test.replicated}
 			}
 			var statuses []*peerpb.Status
 			for _, file := range test.files[1:] {

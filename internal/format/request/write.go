@@ -3,7 +3,6 @@ package request
 import (
 	"cmp"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 )
@@ -51,13 +50,9 @@ func (w *Write) NewAddress() []byte {
 	return keyspace.NewAddress(keyspace.Channel, w.Name, w.Key...)
 }
 
-// EncodePayload returns the bytes that a group with formatVersion logs for w.Payload.
-func (w *Write) EncodePayload(formatVersion uint32) []byte {
+// EncodePayload returns the bytes that a group logs for w.Payload.
+func (w *Write) EncodePayload() []byte {
 	parts := w.Payload
-	if formatVersion < formatversion.WorkerProtocol2 {
-		// The group may have nodes that would pass a header on to their workers.
-		return parts.CBOR
-	}
 	parts.Encoding = cmp.Or(parts.Encoding, payload.EncodingCBOR)
 	return parts.Join()
 }

@@ -101,9 +101,9 @@ func newFixture(results replayResults) *fixture {
 		ReserveEntry:             func(int) *enginepb.Entry { return &f.entry },
 		ReserveEntryWithCallback: func(func(bool)) *enginepb.Entry { return &f.entry },
 	})
-	f.outputs = NewOutputGate(true, 8, func() uint64 { return 0 })
+	f.outputs = NewOutputGate(8, func() uint64 { return 0 })
 	f.fetches = NewFetchGate(FetchGateConfig[*fakeState]{
-		IsEnabled: func() bool { return true }, Collector: f.collector, Outputs: f.outputs, Peers: f,
+		Collector: f.collector, Outputs: f.outputs, Peers: f,
 		StartJob: func(job *fakeState) { f.startedJobs = append(f.startedJobs, job.fetch.Endpoint) },
 		EndJob:   func(job *fakeState) { f.endedJobs = append(f.endedJobs, job.fetch.Endpoint) },
 	})
@@ -161,7 +161,7 @@ func (f *fixture) finishTransaction(followerStateHash uint64) {
 // issueFetch applies an entry that issues the fetch.
 func (f *fixture) issueFetch() {
 	f.index++
-	f.outputs.HandleApplied(f.index, leaderStateHash, true)
+	f.outputs.HandleApplied(f.index, leaderStateHash)
 	attesters := f.fetches.SelectAttester()
 	f.fetches.BeginEntry(f.index)
 	f.fetches.HoldNewFetch(&f.state, attesters)
@@ -251,7 +251,7 @@ func TestRefutedFetchAbortsOnceTheStateIsConfirmed(t *testing.T) {
 }
 
 func TestOutputWaitsForTheSameStateHash(t *testing.T) {
-	gate := NewOutputGate(true, 8, func() uint64 { return 0 })
+	gate := NewOutputGate(8, func() uint64 { return 0 })
 	var results []bool
 	recordResult := func(isConfirmed bool) { results = append(results, isConfirmed) }
 	expectResults := func(expected ...bool) {
@@ -260,14 +260,14 @@ func TestOutputWaitsForTheSameStateHash(t *testing.T) {
 			t.Fatalf("the results are %v, expected %v", results, expected)
 		}
 	}
-	gate.HandleApplied(1, 11, true)
+	gate.HandleApplied(1, 11)
 	gate.AwaitConfirmation(recordResult)
 	gate.ReceiveConfirmation(1, 99)
 	gate.ReceiveConfirmation(2, 22)
 	expectResults()
-	gate.HandleApplied(2, 22, true)
+	gate.HandleApplied(2, 22)
 	expectResults(true)
-	gate.HandleApplied(3, 33, true)
+	gate.HandleApplied(3, 33)
 	gate.AwaitConfirmation(recordResult)
 	gate.Close()
 	expectResults(true, false)

@@ -51,8 +51,6 @@ type FetchJob interface {
 // FetchGateConfig holds the dependencies of a FetchGate. Each job that the gate holds is passed to exactly one of
 // StartJob and EndJob, unless the term ends first.
 type FetchGateConfig[Job FetchJob] struct {
-	// IsEnabled returns false under a format version whose followers do not attest fetches.
-	IsEnabled func() bool
 	// Collector shares its dependencies and its exclusion policy with the gate.
 	Collector *Collector
 	Outputs   *OutputGate
@@ -74,7 +72,6 @@ type FetchGate[Job FetchJob] struct {
 	outputs          *OutputGate
 	peers            Peers
 	startJob, endJob func(Job)
-	isEnabled        func() bool
 
 	held    flatmap.Map[stateview.FetchKey, heldFetch[Job]]
 	newHeld allocator.Values[heldFetch[Job]]
@@ -124,7 +121,7 @@ type bufferedFetchAttestation struct {
 func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 	return &FetchGate[Job]{
 		config: &config.Collector.config, exclusion: config.Collector.exclusion, outputs: config.Outputs,
-		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob, isEnabled: config.IsEnabled,
+		peers: config.Peers, startJob: config.StartJob, endJob: config.EndJob,
 		attesters: &config.Collector.attesters,
 	}
 }
@@ -132,9 +129,6 @@ func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 // SelectAttester returns the nearest healthy follower among those with the shortest remaining penalty, as the
 // bit mask for Entry.FetchAttesters. A follower that decisions do not await has the whole attesterPenalty.
 func (g *FetchGate[Job]) SelectAttester() (selected uint32) {
-	if !g.isEnabled() {
-		return 0
-	}
 	now, shortestPenalty, awaited := g.config.Loop.Now(), time.Duration(0), g.attesters.getAwaited()
 	for slot := range platform.GroupSize {
 		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
@@ -169,10 +163,6 @@ func (g *FetchGate[Job]) HoldInheritedFetch(job Job) { g.holdFetch(job, 0) }
 
 func (g *FetchGate[Job]) holdFetch(job Job, dueTime time.Duration) *heldFetch[Job] {
 	held := g.newHeld.New()
-	if !g.isEnabled() {
-		g.startJob(job)
-		return held
-	}
 	held.job, held.isHeld = job, true
 	key := job.GetFetch().GetKey()
 	g.held.Put(key.GetHash(), key, held)

@@ -15,8 +15,7 @@ type OutputGate struct {
 	getDataHash func() uint64
 	// maxBufferedCount covers every follower at every unapplied entry.
 	maxBufferedCount int
-	// isEnabled is false under a format version whose followers do not confirm.
-	isEnabled, isClosed bool
+	isClosed         bool
 	// isTracking is set from the leader's first entry, whose confirmation covers the inherited state, to StopTracking.
 	isTracking bool
 	// unconfirmed is in order of index. buffered holds confirmations of entries that are not yet applied here.
@@ -36,14 +35,9 @@ type outputWaiter struct {
 
 // NewOutputGate returns the gate for one term of a leader that proposes at most maxUnappliedEntries ahead.
 // getDataHash returns the present hash of the data store.
-func NewOutputGate(isEnabled bool, maxUnappliedEntries int, getDataHash func() uint64) *OutputGate {
-	return &OutputGate{
-		getDataHash: getDataHash, maxBufferedCount: platform.GroupSize * maxUnappliedEntries, isEnabled: isEnabled,
-	}
+func NewOutputGate(maxUnappliedEntries int, getDataHash func() uint64) *OutputGate {
+	return &OutputGate{getDataHash: getDataHash, maxBufferedCount: platform.GroupSize * maxUnappliedEntries}
 }
-
-// IsEnabled reports whether outputs wait for confirmations.
-func (g *OutputGate) IsEnabled() bool { return g.isEnabled }
 
 // AwaitConfirmation calls done with true once a peer has confirmed the present state, which may be at once, or
 // with false if the term ends first. The calls keep their order. The state may have advanced by then, so the caller
@@ -55,7 +49,7 @@ func (g *OutputGate) AwaitConfirmation(done func(isConfirmed bool)) {
 		requiredIndex++
 	}
 	switch {
-	case !g.isEnabled || (requiredIndex <= g.confirmedIndex && g.waiters.Len() == 0):
+	case requiredIndex <= g.confirmedIndex && g.waiters.Len() == 0:
 		done(true)
 	case g.isClosed:
 		done(false)
@@ -67,7 +61,7 @@ func (g *OutputGate) AwaitConfirmation(done func(isConfirmed bool)) {
 // IsConfirmed reports whether a peer has confirmed the state after the entry at index, or a later one. The index zero
 // stands for the inherited state.
 func (g *OutputGate) IsConfirmed(index uint64) bool {
-	return !g.isEnabled || g.confirmedIndex >= max(index, 1)
+	return g.confirmedIndex >= max(index, 1)
 }
 
 // RunIfConfirmed is AwaitConfirmation for an output that the next leader produces again.
@@ -80,11 +74,7 @@ func (g *OutputGate) RunIfConfirmed(done func()) {
 }
 
 // HandleApplied must be called for each applied entry, before any output is derived from it.
-func (g *OutputGate) HandleApplied(index, stateHash uint64, isEnabled bool) {
-	g.isEnabled = isEnabled
-	if !g.isEnabled {
-		return
-	}
+func (g *OutputGate) HandleApplied(index, stateHash uint64) {
 	g.isTracking, g.appliedIndex, g.dataHash = true, index, g.getDataHash()
 	g.unconfirmed = append(g.unconfirmed, indexedHash{index, stateHash})
 	buffered := g.buffered
@@ -97,7 +87,7 @@ func (g *OutputGate) HandleApplied(index, stateHash uint64, isEnabled bool) {
 // ReceiveConfirmation handles the state hash that another replica of the group had after the entry at index.
 func (g *OutputGate) ReceiveConfirmation(index, stateHash uint64) {
 	confirmation := indexedHash{index, stateHash}
-	if g.isEnabled && confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
+	if confirmation.index > g.appliedIndex && len(g.buffered) < g.maxBufferedCount {
 		g.buffered = append(g.buffered, confirmation)
 	}
 	position, exists := slices.BinarySearchFunc(g.unconfirmed, confirmation, func(a, b indexedHash) int {

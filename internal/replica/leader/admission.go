@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -121,22 +120,10 @@ func (a *admission) admitRequest(r *Request, done func([]request.WriteResult)) {
 	overload := a.measureLoad(a.getBacklog())
 	for i := range r.writes {
 		w := &r.writes[i]
-		if version := a.term.getFormatVersion(); version < formatversion.Latest {
-			w.encodePayload(version)
-		}
 		w.checkLoad(&overload)
 		a.addWrite(w)
 	}
 	a.completeRequestPart(r)
-}
-
-// encodePayload replaces the payload that NewRequest has encoded by its form under an earlier formatVersion.
-func (w *write) encodePayload(formatVersion uint32) {
-	if w.start != nil {
-		w.start.Input = w.source.EncodePayload(formatVersion)
-	} else if w.message != nil {
-		w.message.Content.Payload = w.source.EncodePayload(formatVersion)
-	}
 }
 
 func (w *write) checkLoad(overload *overloadStatus) {
@@ -286,9 +273,6 @@ func (a *admission) proposeMessage(w *write) {
 	if w.isDuplicate || w.refusal != nil || w.rejection != nil {
 		a.finishWrite(w)
 		return
-	}
-	if a.term.getFormatVersion() >= formatversion.StartReservations {
-		w.message.ContentDigest = w.contentDigest
 	}
 	batch := a.reserveCommand(w, w.byteCount)
 	batch.entry.Messages, batch.messages = append(batch.entry.Messages, w.message), append(batch.messages, w)

@@ -3,14 +3,12 @@ package leader
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
 // configurationWriter puts the shard map and each new configuration into the log.
 type configurationWriter struct {
-	term      *term
 	state     *stateview.Summary
 	proposals *proposalQueue
 	// agreed is the last configuration that a majority has reported in this term. proposed is the last in an entry.
@@ -20,14 +18,14 @@ type configurationWriter struct {
 }
 
 func newConfigurationWriter(
-	term *term, state *stateview.Summary, proposals *proposalQueue, shardMap *enginepb.ShardMap,
+	state *stateview.Summary, proposals *proposalQueue, shardMap *enginepb.ShardMap,
 ) *configurationWriter {
-	return &configurationWriter{term: term, state: state, proposals: proposals, shardMap: shardMap}
+	return &configurationWriter{state: state, proposals: proposals, shardMap: shardMap}
 }
 
 func (w *configurationWriter) setConfiguration(agreed *enginepb.Configuration) {
 	w.agreed = agreed
-	if w.term.getFormatVersion() >= formatversion.Configuration && w.hasChange() {
+	if w.hasChange() {
 		w.proposals.reserveEntry(agreed.SizeVT())
 	}
 }
@@ -42,21 +40,10 @@ func (w *configurationWriter) hasChange() bool {
 
 func (w *configurationWriter) fillEntry(entry *enginepb.Entry) {
 	// An entry whose proposal has failed is filled again.
-	entry.ShardMap, entry.Configuration = nil, nil
-	if entry.FormatVersion < formatversion.Configuration {
-		return
-	}
-	entry.ShardMap = w.shardMap
+	entry.ShardMap, entry.Configuration = w.shardMap, nil
 	if w.hasChange() {
 		entry.Configuration = w.agreed
 	}
 }
 
-func (w *configurationWriter) handleProposed(entry *enginepb.Entry) {
-	if entry.ShardMap != nil {
-		w.shardMap = nil
-	}
-	if entry.FormatVersion >= formatversion.Configuration && w.agreed != nil {
-		w.proposed = w.agreed
-	}
-}
+func (w *configurationWriter) handleProposed() { w.shardMap, w.proposed = nil, w.agreed }

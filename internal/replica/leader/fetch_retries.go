@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -121,7 +120,7 @@ func (f *fetchScheduler) recordFailure(job *fetchJob, result platform.FetchResul
 func (f *fetchScheduler) retryFetch(job *fetchJob, result platform.FetchResult) {
 	f.recordFailure(job, result)
 	releasesClaim := f.shouldReleaseClaim(job, result.RetryAfter)
-	if f.term.getFormatVersion() < formatversion.FetchStates || (!releasesClaim && result.RetryAfter == 0) {
+	if !releasesClaim && result.RetryAfter == 0 {
 		f.postponeJob(job)
 		return
 	}

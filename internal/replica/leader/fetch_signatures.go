@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -21,9 +20,6 @@ func (f *fetchScheduler) keepReply(job *fetchJob, reply platform.FetchResult, ch
 
 // proposeUnverifiedReply passes the kept reply on to later leaders, so that a handover need not wait for job.
 func (f *fetchScheduler) proposeUnverifiedReply(job *fetchJob) {
-	if f.term.getFormatVersion() < formatversion.FetchStates {
-		return
-	}
 	reply := job.retry.unverifiedReply
 	f.disownClaim(job)
 	update := &enginepb.FetchUpdate{Transaction: job.Transaction.Number, Operation: job.Operation}

@@ -22,7 +22,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -117,8 +116,7 @@ type Leader struct {
 func New(c Config) *Leader {
 	l := &Leader{config: c, copier: stateview.NewCopier(c.State, c.GroupCount)}
 	l.link = l.newLink()
-	hasConfirmations := c.FormatVersion >= formatversion.Confirmations
-	l.outputs = attestation.NewOutputGate(hasConfirmations, maxUnappliedEntries, c.Data.GetHash)
+	l.outputs = attestation.NewOutputGate(maxUnappliedEntries, c.Data.GetHash)
 	l.reads = read.NewServer(read.ServerConfig{
 		Self: c.Self, GroupCount: c.GroupCount, Loop: c.Stage, State: c.State, Data: c.Data, Peers: c.Peers,
 		ReadIndex: c.ReadIndex, AwaitConfirmation: l.outputs.AwaitConfirmation, RaiseClock: l.raiseClock,
@@ -198,7 +196,7 @@ func (l *Leader) HandleApplied(
 		l.UpdateGroupStatus()
 	}
 	// The gate precedes the reads, so that their replies wait for the confirmation of this entry.
-	l.outputs.HandleApplied(index, stateHash, l.config.State.GetFormatVersion() >= formatversion.Confirmations)
+	l.outputs.HandleApplied(index, stateHash)
 	l.reads.HandleApplied(result.Changes)
 	l.logHeldTransaction(result)
 }

@@ -151,7 +151,7 @@ func (a *admission) completeTransactionLookups(batch *lookupBatch, exists []bool
 		}
 		switch {
 		case w.start != nil && usage.original != nil:
-			w.needsAudit = a.outputs.IsEnabled()
+			w.needsAudit = true
 			a.handleDuplicateStart(w, usage.original)
 		case exists[i]:
 			finished = append(finished, w)

@@ -41,8 +41,8 @@ func (l *Leader) RequestFullAudit() {
 	l.postToScheduler(func(s *scheduler) { s.proposer.requestFullAudit() })
 }
 
-// SetConfiguration replicates agreed, which a majority of the group has in its topology files. Under an earlier
-// format version it is kept for the entry that raises the version. The caller must not modify it.
+// SetConfiguration replicates agreed, which a majority of the group has in its topology files. The caller must not
+// modify it.
 func (l *Leader) SetConfiguration(agreed *enginepb.Configuration) {
 	l.postToScheduler(func(s *scheduler) { s.configuration.setConfiguration(agreed) })
 }

@@ -107,7 +107,7 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	if err := p.log.Propose(p.encoded); err != nil {
 		return false
 	}
-	p.configuration.handleProposed(entry)
+	p.configuration.handleProposed()
 	if entry.Audit {
 		p.lastAuditTime = now
 	}

@@ -3,7 +3,6 @@ package leader
 import (
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
@@ -86,9 +85,8 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 		},
 	})
 	// No output of this stage is derived from the data store.
-	hasConfirmations := c.FormatVersion >= formatversion.Confirmations
-	s.outputs = attestation.NewOutputGate(hasConfirmations, maxUnappliedEntries, func() uint64 { return 0 })
-	s.configuration = newConfigurationWriter(s.term, s.state, s.proposals, initial.unloggedShardMap)
+	s.outputs = attestation.NewOutputGate(maxUnappliedEntries, func() uint64 { return 0 })
+	s.configuration = newConfigurationWriter(s.state, s.proposals, initial.unloggedShardMap)
 	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
 	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
 	s.createExecutionComponents(c)
@@ -103,7 +101,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 // createExecutionComponents creates the components that advance open transactions.
 func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	s.steps = newStepScheduler(stepConfig{
-		term: s.term, state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
+		state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
 	})
 	s.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplays: s.requestReplays,
@@ -118,7 +116,6 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 		fetcher: c.Fetcher, state: s.state, outputs: s.outputs, proposals: s.proposals,
 		getBacklogBudget: s.background.getFetchBudget, steps: s.steps,
 	}, attestation.FetchGateConfig[*fetchJob]{
-		IsEnabled: func() bool { return s.term.getFormatVersion() >= formatversion.FetchAttestations },
 		Collector: s.collector, Outputs: s.outputs, Peers: s.peers,
 	})
 	s.streams = newStreamManager(streamConfig{
@@ -216,7 +213,7 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	// The fetches are revoked before any answer can tell that they have ended.
 	s.fetches.endOperations(applied.EndedFetches)
 	// The gate is next, so that the outputs of the other components wait for the confirmation of this entry.
-	s.outputs.HandleApplied(index, stateHash, s.proposals.unapplied.Peek().entry.FormatVersion >= formatversion.Confirmations)
+	s.outputs.HandleApplied(index, stateHash)
 	s.outputs.RunIfConfirmed(func() {
 		s.link.postToState(func(*stateview.Copier) { s.confirmOutputs(index, stateHash) })
 	})

@@ -25,7 +25,7 @@ func (a *admission) admitStart(w *write) {
 	w.ownsID = true
 	w.checkCount = 1
 	if w.original != nil {
-		w.needsAudit = a.outputs.IsEnabled()
+		w.needsAudit = true
 		a.handleDuplicateStart(w, w.original)
 		return
 	}

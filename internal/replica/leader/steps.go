@@ -2,7 +2,6 @@ package leader
 
 import (
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
@@ -27,7 +26,6 @@ const (
 )
 
 type stepConfig struct {
-	term       *term
 	state      *stateview.Summary
 	link       stateLink
 	tasks      *taskqueue.Queue
@@ -216,9 +214,7 @@ func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) 
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
 	run.recordHash = engine.HashTask(task)
-	if s.term.getFormatVersion() >= formatversion.Confirmations {
-		run.step.InputHash = t.HashInput()
-	}
+	run.step.InputHash = t.HashInput()
 	run.isLatest = true
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		replaced.isLatest = false

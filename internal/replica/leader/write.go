@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -105,14 +104,14 @@ func NewRequest(writes []request.Write) *Request {
 		case request.Start:
 			start := &starts[0]
 			start.Id, start.Program, start.Duration = source.ID, source.Name, source.DurationMs*1000
-			start.Input, start.Step = source.EncodePayload(formatversion.Latest), &steps[0]
+			start.Input, start.Step = source.EncodePayload(), &steps[0]
 			w.start, starts, steps = start, starts[1:], steps[1:]
 		case request.Send, request.Publication:
 			messages[0].Content = &contents[0]
 			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
 			fillMessage(w.message, source)
 			w.digest, w.contentDigest = hashMessageID(w.message.Content), deduplication.HashMessage(w.message)
-			w.message.Digest = w.digest[:]
+			w.message.Digest, w.message.ContentDigest = w.digest[:], w.contentDigest
 		case request.Cancellation:
 			w.cancelledID = source.ID
 		}
@@ -136,7 +135,7 @@ func fillMessage(message *enginepb.Message, source *request.Write) {
 	message.Ttl, message.Consumers = source.DurationMs*1000, source.Consumers
 	content := message.Content
 	content.Address, content.Id, content.Sender = source.NewAddress(), source.ID, source.Sender
-	content.Payload = source.EncodePayload(formatversion.Latest)
+	content.Payload = source.EncodePayload()
 	if len(source.Attributes) > 0 {
 		for _, name := range slices.Sorted(maps.Keys(source.Attributes)) {
 			attribute := &programpb.Attribute{Name: name, Value: source.Attributes[name]}

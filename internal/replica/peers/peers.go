@@ -123,7 +123,8 @@ func (d *Directory) SetOwnLeader(term uint64, leaderSlot int) {
 // LearnLeader records what a frame says about another group's leader, and reports whether it changed.
 func (d *Directory) LearnLeader(from platform.NodeID, frame *peerpb.Frame) bool {
 	g := &d.groups[from.Group]
-	if from.Group == d.self.Group || frame.LeaderSlot == nil || *frame.LeaderSlot >= platform.GroupSize || frame.Term < g.term {
+	namesLeader := frame.LeaderSlot != nil && *frame.LeaderSlot < platform.GroupSize
+	if from.Group == d.self.Group || !namesLeader || frame.Term < g.term {
 		return false
 	}
 	changed := g.leaderSlot != int(*frame.LeaderSlot)

@@ -17,7 +17,7 @@ import (
 const (
 	maxBatchTasks    = 512
 	maxBatchBytes    = 2 << 20
-	maxReusableBytes = 256 << 10
+	maxReusableBytes = 1 << 20
 	// maxRunningBatches applies to each deployment.
 	maxRunningBatches = 16
 	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
@@ -121,7 +121,8 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	previousSize := len(d.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
 	size := task.SizeVT()
-	encoded := protowire.AppendVarint(protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType), uint64(size))
+	encoded := protowire.AppendTag(d.open.encoded, batchTasksField, protowire.BytesType)
+	encoded = protowire.AppendVarint(encoded, uint64(size))
 	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
 	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
 	d.open.callbacks, d.open.generation = append(d.open.callbacks, done), q.generation
