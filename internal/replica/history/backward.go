@@ -2,7 +2,7 @@ package history
 
 import "github.com/gendry-freight/reprise/internal/format/pb/historypb"
 
-// These bound the time for which ReadBlocksBackward occupies platform.QueueQuery.
+// These bound the time for which ReadBlocksBackward occupies a queue.
 const (
 	maxBackwardBlocks = 256
 	maxBackwardBytes  = 256 << 10

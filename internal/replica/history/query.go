@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -42,12 +43,11 @@ type query struct {
 	done    func(error)
 }
 
-// reader is the state of look-ups and queries. Every pending query has one step on platform.QueueQuery, so
+// queryQueues counts the pending queries. Each has one step on one of the queues from platform.QueueQuery on, so
 // queries take turns, and the number of loop events that one needs does not depend on the others.
-type reader struct {
-	pendingQueryCount int
-	// lookupSearcher is confined to platform.QueueLookup, and querySearcher to platform.QueueQuery.
-	lookupSearcher, querySearcher searcher
+type queryQueues struct {
+	pendingCount int
+	stepCounts   [platform.QueryQueueCount]int
 }
 
 // Lookup reports for each transaction ID whether it has an outcome, and for each digest whether it has a
@@ -60,7 +60,7 @@ func (s *Store) Lookup(transactionIDs []string, messageDigests [][16]byte, now i
 		if err != nil {
 			return func() { done(nil, nil, err) }
 		}
-		exists, receipts, err := s.reader.lookupSearcher.checkExistence(blocks, transactionIDs, messageDigests, now)
+		exists, receipts, err := blocks.searcher.checkExistence(blocks, transactionIDs, messageDigests, now)
 		return func() {
 			s.handleError("look up", err)
 			done(exists, receipts, err)
@@ -76,7 +76,7 @@ func (s *Store) FindOutcomes(ids []string, includeAudit bool, done func([]Entry,
 	s.startQuery(s.checkComplete(), query{
 		runStep: func(blocks blockView) (bool, error) {
 			end := min(start+maxIDsPerStep, len(ids))
-			err := s.reader.querySearcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
+			err := blocks.searcher.findOutcomes(blocks, ids[start:end], includeAudit, entries[start:end])
 			start = end
 			return end == len(ids), err
 		},
@@ -127,26 +127,30 @@ func (s *Store) ReadBlocks(
 
 // startQuery queues a query, or fails it with refusal unless that is nil.
 func (s *Store) startQuery(refusal error, added query) {
-	if refusal == nil && s.reader.pendingQueryCount >= MaxPendingQueryCount {
+	if refusal == nil && s.queries.pendingCount >= MaxPendingQueryCount {
 		refusal = fmt.Errorf("%w: the limit is %d", ErrOverloaded, MaxPendingQueryCount)
 	}
 	if refusal != nil {
 		s.config.Loop.After(0, func() { added.done(refusal) })
 		return
 	}
-	s.reader.pendingQueryCount++
+	s.queries.pendingCount++
 	s.submitQueryStep(added)
 }
 
 func (s *Store) submitQueryStep(active query) {
-	s.submitRead(platform.QueueQuery, func(blocks blockView) func() {
+	stepCounts := s.queries.stepCounts[:]
+	queueIndex := slices.Index(stepCounts, slices.Min(stepCounts))
+	stepCounts[queueIndex]++
+	s.submitRead(platform.QueueQuery+platform.Queue(queueIndex), func(blocks blockView) func() {
 		isFinished, err := active.runStep(blocks)
 		return func() {
+			stepCounts[queueIndex]--
 			if err == nil && !isFinished {
 				s.submitQueryStep(active)
 				return
 			}
-			s.reader.pendingQueryCount--
+			s.queries.pendingCount--
 			s.handleError("read", err)
 			active.done(err)
 		}

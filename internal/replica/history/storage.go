@@ -116,7 +116,7 @@ func (s *storage) newPageReader() *pageReader { return newPageReader(&s.logs, &s
 
 // newDiskView returns a view of the written blocks that bypasses the tail and every cache.
 func (s *storage) newDiskView(expired expiry) blockView {
-	return blockView{storage: s, pages: s.newPageReader(), expiry: expired}
+	return blockView{queueReader: queueReader{pages: s.newPageReader()}, storage: s, expiry: expired}
 }
 
 // writeBlocks stores and indexes the blocks that are not in s.ranges: all of them or, after an error, none.

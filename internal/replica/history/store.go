@@ -76,10 +76,10 @@ type Store struct {
 	// maxExpiryTime is set by LimitExpiryTime.
 	maxExpiryTime int64
 
-	pageReaders [platform.QueueCount]*pageReader
+	readers     [platform.QueueCount]queueReader
 	tail        tail
 	writer      writer
-	reader      reader
+	queries     queryQueues
 	backfill    backfill
 	maintenance maintenance
 }

@@ -30,11 +30,15 @@ func TestQueriesSeeBlocksAtEveryStage(t *testing.T) {
 	})
 }
 
-// heldLoop withholds the jobs of every queue except platform.QueueLookup and platform.QueueQuery.
+func isQueryQueue(queue platform.Queue) bool {
+	return queue >= platform.QueueQuery && queue < platform.QueueQuery+platform.QueryQueueCount
+}
+
+// heldLoop withholds the jobs of every queue except platform.QueueLookup and the query queues.
 type heldLoop struct{ platform.Loop }
 
 func (l heldLoop) Submit(queue platform.Queue, job func() func()) {
-	if queue == platform.QueueLookup || queue == platform.QueueQuery {
+	if queue == platform.QueueLookup || isQueryQueue(queue) {
 		l.Loop.Submit(queue, job)
 	}
 }
@@ -70,14 +74,14 @@ func TestLookupOvertakesFindOutcomes(t *testing.T) {
 	r.waitUntil("FindOutcomes is done", func() bool { return isFindDone })
 }
 
-// steppedLoop collects the jobs of platform.QueueQuery, which the test then runs.
+// steppedLoop collects the jobs of the query queues, which the test then runs.
 type steppedLoop struct {
 	platform.Loop
 	jobs []func() func()
 }
 
 func (l *steppedLoop) Submit(queue platform.Queue, job func() func()) {
-	if queue == platform.QueueQuery {
+	if isQueryQueue(queue) {
 		l.jobs = append(l.jobs, job)
 	} else {
 		l.Loop.Submit(queue, job)
@@ -384,7 +388,7 @@ func TestDamagedIndexRestartsReplica(t *testing.T) {
 			r.applyBlocks()
 			g.checkError(lookUpID(r))
 			if name == "overlay look-up" {
-				damageFirstEntry(reflect.ValueOf(r.store.reader.lookupSearcher.overlay))
+				damageFirstEntry(reflect.ValueOf(r.store.readers[platform.QueueLookup].searcher.overlay))
 			} else {
 				g.waitUntil("the block is written", func() bool { return r.store.GetBacklogBytes() == 0 })
 				damageFirstEntry(reflect.ValueOf(r.store.storage.index).Elem().FieldByName("table"))

@@ -21,10 +21,16 @@ type blockReader interface {
 	verifyBlock() (header blockHeader, readBytes int, err error)
 }
 
+// queueReader is the memory that the jobs of one queue reuse.
+type queueReader struct {
+	pages    *pageReader
+	searcher *searcher
+}
+
 // blockView lets a job read every block that was known when the view was created.
 type blockView struct {
+	queueReader
 	storage      *storage
-	pages        *pageReader
 	expiry       expiry
 	tailBlocks   []encodedBlock
 	writtenCount int
@@ -34,11 +40,11 @@ type blockView struct {
 
 // submitRead runs job on queue with a view of the present blocks.
 func (s *Store) submitRead(queue platform.Queue, job func(blockView) (completion func())) {
-	if s.pageReaders[queue] == nil {
-		s.pageReaders[queue] = s.storage.newPageReader()
+	if s.readers[queue].pages == nil {
+		s.readers[queue] = queueReader{pages: s.storage.newPageReader(), searcher: &searcher{}}
 	}
 	blocks := blockView{
-		storage: s.storage, pages: s.pageReaders[queue], expiry: s.maintenance.cursors.expiry,
+		queueReader: s.readers[queue], storage: s.storage, expiry: s.maintenance.cursors.expiry,
 		tailBlocks: s.tail.blocks, writtenCount: s.tail.writtenCount, lastSequence: s.known.getLastSequence(),
 	}
 	s.config.Loop.Submit(queue, func() func() {
