@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -28,6 +30,8 @@ type threadLoop struct {
 	start     time.Time
 	queues    [platform.QueueCount]chan func() func()
 	workers   sync.WaitGroup
+	// jobNanoseconds is the CPU time of each queue's jobs.
+	jobNanoseconds [platform.QueueCount]atomic.Int64
 }
 
 func newThreadLoop() *threadLoop {
@@ -36,7 +40,12 @@ func newThreadLoop() *threadLoop {
 		l.queues[index] = make(chan func() func(), 1<<14)
 		l.workers.Go(func() {
 			for job := range l.queues[index] {
-				l.runCallback(job())
+				runtime.LockOSThread()
+				start := getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+				completion := job()
+				l.jobNanoseconds[index].Add(int64(getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - start))
+				runtime.UnlockOSThread()
+				l.runCallback(completion)
 			}
 		})
 	}
@@ -65,10 +74,10 @@ func (l *threadLoop) After(delay time.Duration, callback func()) {
 	time.AfterFunc(delay, func() { l.runCallback(callback) })
 }
 
-func getCPUTime(who int) time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(who, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func getCPUTime(clock int32) time.Duration {
+	var elapsed unix.Timespec
+	_ = unix.ClockGettime(clock, &elapsed)
+	return time.Duration(elapsed.Nano())
 }
 
 func getWrittenBytes() int64 {
@@ -105,7 +114,8 @@ type benchmarkCase struct {
 }
 
 // BenchmarkContract reports the CPU time of the whole process per contract, including compactions and merges,
-// without the thread that generates blocks. Choose the history's size with, for example, -benchtime 3000000x.
+// without the thread that generates blocks but with the collection of its garbage. It also reports the CPU time of the
+// store's jobs alone. Choose the history's size with, for example, -benchtime 3000000x.
 // Blocks are 20 microseconds of block time apart per contract, and are appended as fast as they are written.
 func BenchmarkContract(b *testing.B) {
 	for _, test := range []benchmarkCase{
@@ -134,7 +144,7 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 	defer runtime.KeepAlive(ballast)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	startCPUTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD)
+	startCPUTime := getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) - getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	startWrittenBytes := getWrittenBytes()
 
 	source := newContractSource(test.retention)
@@ -177,17 +187,35 @@ func runContractBenchmark(b *testing.B, test benchmarkCase) {
 		})
 	}
 	syncBenchmarkStore(b, loop, store) // This deletes the merged runs.
-	cpuTime := getCPUTime(unix.RUSAGE_SELF) - getCPUTime(unix.RUSAGE_THREAD) - startCPUTime
+	cpuTime := getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) - getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID) - startCPUTime
 	b.StopTimer()
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-us/contract")
 	b.ReportMetric(float64(peakHeapBytes>>20), "live-heap-MiB")
 	b.ReportMetric(float64(getWrittenBytes()-startWrittenBytes)/float64(b.N), "written-B/contract")
 	b.ReportMetric(float64(getDirectoryBytes(b, store.config.Directory))/float64(b.N), "stored-B/contract")
+	writeNanoseconds := loop.jobNanoseconds[platform.QueueHistory].Load() +
+		loop.jobNanoseconds[platform.QueueMaintenance].Load()
+	b.ReportMetric(float64(writeNanoseconds)/1000/float64(b.N), "write-us/contract")
 	slices.Sort(latencies)
 	if test.isLeader {
+		b.ReportMetric(float64(loop.jobNanoseconds[platform.QueueLookup].Load())/1000/float64(b.N), "lookup-us/contract")
 		b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "lookup-p99-us")
 	}
 	b.ReportMetric(measureFindOutcomes(b, loop, store), "find-us/id")
+	b.ReportMetric(measureReadBlocks(b, loop, store), "stream-us/outcome")
+}
+
+// measureReadBlocks reads the oldest outcomes without their audits, and returns the microseconds per outcome.
+func measureReadBlocks(b *testing.B, loop *threadLoop, store *Store) float64 {
+	start, result := time.Now(), make(chan []*historypb.Block, 1)
+	loop.runCallback(func() {
+		store.ReadBlocks(0, 16<<20, false, func(blocks []*historypb.Block, _ error) { result <- blocks })
+	})
+	blocks := <-result
+	if len(blocks) == 0 {
+		b.Fatal("ReadBlocks returned no block")
+	}
+	return float64(time.Since(start).Microseconds()) / float64(len(blocks)*len(blocks[0].Outcomes))
 }
 
 func syncBenchmarkStore(b *testing.B, loop *threadLoop, store *Store) {
@@ -205,20 +233,52 @@ func getLiveHeapBytes() uint64 {
 	return statistics.HeapAlloc
 }
 
-// measureFindOutcomes checks that 100,000 random contracts are found, and returns the microseconds per ID.
+// measureFindOutcomes checks that concurrent calls find random contracts, and returns the elapsed microseconds per ID.
 func measureFindOutcomes(b *testing.B, loop *threadLoop, store *Store) float64 {
 	ids := make([]string, 100_000)
 	for index := range ids {
 		ids[index] = getContractID(rand.IntN(b.N))
 	}
-	start, found := time.Now(), make(chan []Entry, 1)
-	loop.runCallback(func() { store.FindOutcomes(ids, false, func(entries []Entry, _ error) { found <- entries }) })
-	entries := <-found
-	elapsed := time.Since(start)
-	for index, id := range ids {
-		if index >= len(entries) || entries[index].Outcome.GetId() != id {
-			b.Fatalf("outcome %q was not found", id)
-		}
+	start := time.Now()
+	requireOutcomes(b, loop, store, ids, false)
+	return float64(time.Since(start).Microseconds()) / float64(len(ids))
+}
+
+// requireOutcomes queries ids in 8 concurrent calls.
+func requireOutcomes(t testing.TB, loop *threadLoop, store *Store, ids []string, includeAudit bool) {
+	var calls sync.WaitGroup
+	for batch := range slices.Chunk(ids, len(ids)/8) {
+		calls.Add(1)
+		loop.runCallback(func() {
+			store.FindOutcomes(batch, includeAudit, func(entries []Entry, err error) {
+				defer calls.Done()
+				if !slices.EqualFunc(entries, batch, func(entry Entry, id string) bool { return entry.Outcome.GetId() == id }) {
+					t.Errorf("FindOutcomes missed an outcome, with error %v", err)
+				}
+			})
+		})
 	}
-	return float64(elapsed.Microseconds()) / float64(len(ids))
+	calls.Wait()
+}
+
+// The simulator never runs two jobs at once, so only this test removes files while they are being read.
+func TestQueriesRunConcurrentlyWithMergesAndRetention(t *testing.T) {
+	loop, source := newThreadLoop(), newContractSource(time.Second)
+	store, err := Open(Config{
+		Loop: loop, FileSystem: disk.OS{}, Directory: t.TempDir(), Retention: time.Minute, MaxUnflushedEntryCount: 500,
+	})
+	testkit.RequireNoError(t, err)
+	defer store.Close()
+	defer loop.stopWorkers()
+	for !t.Failed() && (loop.Now() < 3*tickInterval || store.storage.droppedSequence.Load() == 0) {
+		source.startTime += 5 * time.Second.Microseconds()
+		block := source.createBlock(50)
+		loop.runCallback(func() { store.Append(block.Sequence, encodeProto(block)) })
+		loop.runCallback(func() { store.Sync(func(error) {}) })
+		ids := make([]string, 400)
+		for index := range ids {
+			ids[index] = getContractID(rand.IntN(source.contractCount))
+		}
+		requireOutcomes(t, loop, store, ids, true)
+	}
 }

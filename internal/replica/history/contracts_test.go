@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"strconv"
+	"testing"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -21,6 +22,7 @@ type contractSource struct {
 	random             *rand.Rand
 	shippers, carriers *rand.Zipf
 	messageTTL         time.Duration
+	startTime          int64
 	contractCount      int
 	sequence, hash     uint64
 }
@@ -29,7 +31,7 @@ func newContractSource(messageTTL time.Duration) *contractSource {
 	noise := rand.NewChaCha8([32]byte{})
 	random := rand.New(noise)
 	return &contractSource{
-		noise: noise, random: random, messageTTL: messageTTL,
+		noise: noise, random: random, messageTTL: messageTTL, startTime: 1.8e15,
 		shippers: rand.NewZipf(random, 1.205, 1, 900_000), carriers: rand.NewZipf(random, 1.205, 1, 100_000),
 	}
 }
@@ -65,7 +67,7 @@ func appendCBORNumber(target []byte, key string, value int64) []byte {
 
 func (s *contractSource) createBlock(contractCount int) *historypb.Block {
 	s.sequence++
-	block := &historypb.Block{Sequence: s.sequence, Time: 1.8e15 + 20*int64(s.contractCount), PreviousHash: s.hash}
+	block := &historypb.Block{Sequence: s.sequence, Time: s.startTime + 20*int64(s.contractCount), PreviousHash: s.hash}
 	for range contractCount {
 		s.addContract(block)
 	}
@@ -117,4 +119,30 @@ func (s *contractSource) addContract(block *historypb.Block) {
 		Digest: noise[64:], ExpiryTime: block.Time + s.messageTTL.Microseconds(), ContentDigest: 12363696039452112576,
 	})
 	s.contractCount++
+}
+
+func TestContractsStayWithinTheirDiskBudget(t *testing.T) {
+	g, source := newGroup(t, 1), newContractSource(time.Hour)
+	g.retention = time.Hour
+	for range 300 {
+		g.blocks = append(g.blocks, source.createBlock(100))
+	}
+	g.time = g.blocks[len(g.blocks)-1].Time
+	r := g.startSyncedReplica(0)
+	requireSize := func(maxBytesPerContract int64) {
+		t.Helper()
+		var totalBytes int64
+		for _, file := range r.machine.GetDisk().ListFiles() {
+			totalBytes += file.Size
+		}
+		if actual := totalBytes / int64(source.contractCount); actual >= maxBytesPerContract {
+			t.Fatalf("a contract takes %d bytes, expected less than %d", actual, maxBytesPerContract)
+		}
+	}
+	r.advanceBlockTime(0)
+	r.restartAt(g.getLastSequence())
+	r.checkContents(g.blocks)
+	requireSize(170)
+	r.advanceBlockTime(3)
+	requireSize(32)
 }

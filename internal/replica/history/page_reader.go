@@ -48,7 +48,11 @@ func newPageReader(logs *partLogs, droppedSequence *atomic.Uint64) *pageReader {
 // forgetPages ends a job. No page is used by a later job, because its checksum is verified only when it is read.
 func (r *pageReader) forgetPages() {
 	for p := range r.pages {
-		r.pages[p].last = 0
+		page := &r.pages[p]
+		page.last = 0
+		page.blocks.Clear()
+		page.items.Clear()
+		page.source.ReleasePage()
 	}
 }
 

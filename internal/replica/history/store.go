@@ -24,7 +24,7 @@ import (
 // The defaults for the zero values of Config.
 const (
 	DefaultScrubInterval          = 10 * time.Minute
-	DefaultMaxUnflushedEntryCount = 512 << 10
+	DefaultMaxUnflushedEntryCount = 500_000 // With one further write, the entries fit into a table for 2^19.
 )
 
 const errorLogInterval = 10 * time.Second

@@ -7,8 +7,11 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// maxRowCount keeps the sizes that derive from a malformed row count from overflowing.
-const maxRowCount = 1 << 30
+const (
+	// maxRowCount keeps the sizes that derive from a malformed row count from overflowing.
+	maxRowCount      = 1 << 30
+	maxRetainedBytes = 1 << 20
+)
 
 // ErrMalformed is the error for data that no Encoder has produced, and for a row that is read with other fields than
 // it was written with.
@@ -22,9 +25,10 @@ type Table struct {
 	positions  column
 	hasBadRead bool
 
-	metadata     []byte
-	instructions stringList
-	columns      []column
+	metadata        []byte
+	instructions    stringList
+	columns         []column
+	maxEncodedBytes int
 }
 
 type parsedShape struct {
@@ -42,6 +46,7 @@ type parsedShape struct {
 // After an error the table has no rows.
 func (t *Table) Parse(encoded []byte) (remaining []byte, err error) {
 	t.rowCount, t.shapes, t.columns, t.hasBadRead = 0, t.shapes[:0], t.columns[:0], false
+	t.maxEncodedBytes = max(t.maxEncodedBytes, len(encoded))
 	data := &byteReader{remaining: encoded}
 	t.metadata, err = s2.Decode(t.metadata[:cap(t.metadata)], data.readBytes(data.readCount(len(encoded))))
 	if err != nil {
@@ -74,6 +79,14 @@ func (t *Table) Parse(encoded []byte) (remaining []byte, err error) {
 	}
 	t.rowCount = rowCount
 	return data.remaining, nil
+}
+
+// Clear removes all rows. It keeps the memory only if that is small, including the encoded table that it aliases.
+func (t *Table) Clear() {
+	t.rowCount = 0
+	if t.maxEncodedBytes+cap(t.metadata) > maxRetainedBytes {
+		*t = Table{}
+	}
 }
 
 // GetRowCount returns the number of rows.

@@ -90,8 +90,10 @@ func (x *Index) removeUnreferencedFiles() error {
 
 // Add makes entries visible to Find. They stay in memory until Commit.
 func (x *Index) Add(entries []Entry) {
+	reserved := x.table.reserveCapacity(len(entries)) // Growth takes milliseconds, for which Find must not wait.
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.table = reserved
 	x.table.Add(entries)
 }
 

@@ -78,11 +78,27 @@ func (t *Table) Add(entries []Entry) {
 	for _, entry := range entries {
 		t.addedChecksum += entry.getChecksum()
 	}
+	*t = t.reserveCapacity(len(entries))
 	t.entries = append(t.entries, entries...)
-	if len(t.entries) > 2*len(t.heads) {
-		t.heads = make([]chainHead, max(minChainCount, 2*len(t.entries)))
-		t.links, t.linkedChecksum = t.links[:0], 0
+	t.linkEntries()
+}
+
+// reserveCapacity returns a table with the same entries and room for count more. It does not modify t's memory.
+func (t *Table) reserveCapacity(count int) Table {
+	if len(t.entries)+count <= len(t.heads) {
+		return *t
 	}
+	capacity := max(minChainCount, 1<<bits.Len(uint(len(t.entries)+count-1)))
+	// Unlike make, slices.Grow writes to the memory, so its page faults happen here.
+	grown := Table{
+		entries: append(slices.Grow([]Entry(nil), capacity), t.entries...), heads: make([]chainHead, capacity),
+		links: slices.Grow([]uint32(nil), capacity), addedChecksum: t.addedChecksum,
+	}
+	grown.linkEntries()
+	return grown
+}
+
+func (t *Table) linkEntries() {
 	for _, entry := range t.entries[len(t.links):] {
 		head := &t.heads[scaleHash(entry.hash, uint64(len(t.heads)))]
 		t.links = append(t.links, head.link)

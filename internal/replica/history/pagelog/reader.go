@@ -12,7 +12,7 @@ const (
 	// Locators are read and cached in chunks of about 4 KiB. The cache covers 100,000 pages.
 	locatorsPerChunk    = 100
 	maxCachedChunkCount = 1024
-	// maxRetainedBytes bounds the buffer that a Reader keeps for smaller pages.
+	// maxRetainedBytes bounds the buffer that a Reader keeps after ReleasePage.
 	maxRetainedBytes = 1 << 20
 )
 
@@ -43,6 +43,13 @@ func (r *Reader) ReadPage(sequence uint64) (Page, error) {
 	return r.tryReadPage(sequence)
 }
 
+// ReleasePage states that the latest page is no longer used.
+func (r *Reader) ReleasePage() {
+	if cap(r.buffer) > maxRetainedBytes {
+		r.buffer = nil
+	}
+}
+
 func (r *Reader) tryReadPage(sequence uint64) (Page, error) {
 	s, info := r.log.findSegment(sequence)
 	if s == nil {
@@ -56,9 +63,6 @@ func (r *Reader) tryReadPage(sequence uint64) (Page, error) {
 	if fileBytes := uint64(info.PageBytes); offset > fileBytes || length > fileBytes-offset {
 		return Page{}, fmt.Errorf("%w: %s locates %d bytes at offset %d, expected them within %d bytes",
 			platform.ErrCorrupt, s.locators.path, length, offset, fileBytes)
-	}
-	if cap(r.buffer) > max(maxRetainedBytes, 2*int(length)) {
-		r.buffer = nil
 	}
 	r.buffer = slices.Grow(r.buffer[:0], int(length))[:length]
 	if err := s.pages.readRange(r.buffer, int64(offset)); err != nil {
