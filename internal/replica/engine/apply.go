@@ -38,7 +38,7 @@ type Result struct {
 	// DeploymentsChanged is set if a deployment was registered, changed or removed.
 	DeploymentsChanged bool
 	// OwnershipError describes the first command that contradicts the shard map, or is nil.
-	// Since format version 3 such commands are void.
+	// Such commands are void.
 	OwnershipError error
 }
 
@@ -144,9 +144,9 @@ func (s *State) finishCommand() {
 }
 
 func (s *State) beginEntry() {
-	s.transactions.beginEntry(s)
-	s.participations.beginEntry(s)
-	s.messages.beginEntry(s)
+	s.transactions.beginEntry()
+	s.participations.beginEntry()
+	s.messages.beginEntry()
 	for _, table := range s.listTables() {
 		table.ReclaimRecords()
 	}
@@ -161,17 +161,12 @@ func (s *State) beginEntry() {
 	r.FullyAttestedCommitCount = 0
 }
 
-// truncateSlice empties a slice for reuse without keeping its elements reachable.
-func truncateSlice[T any](elements []T) []T {
-	clear(elements)
-	return elements[:0]
-}
-
 func (s *State) endEntry() {
 	s.forgetEndedIDs()
-	s.transactions.endEntry(s)
-	s.participations.endEntry(s)
-	s.messages.endEntry(s)
+	s.transactions.endEntry()
+	s.participations.endEntry()
+	s.messages.endEntry()
+	s.accounts.endEntry()
 	for group := range s.outgoing {
 		s.sealChunk(group)
 	}

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
-
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -49,9 +47,7 @@ type scratch struct {
 	steps         [PrefetchBatchSize]decodedStep
 	audit         historypb.Audit
 	audits        []byte
-	amount        [binary.MaxVarintLen64]byte
-	// addresses holds the counters to prefetch, and predictedRecord the last result of PredictRecord.
-	addresses          [][]byte
+	// predictedRecord is the last result of predictRecord.
 	predictedRecord    []byte
 	emptyParticipation participation
 }

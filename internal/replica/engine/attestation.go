@@ -26,7 +26,6 @@ func HashTransaction(execution Digest, completion []byte) Digest {
 	return sha256.Sum256(append(append(storage[:0], execution[:]...), completion...))
 }
 
-// HashExecutionOf returns HashExecution for an open transaction.
-func (s *State) HashExecutionOf(t *Transaction) Digest {
+func (s *State) hashExecution(t *Transaction) Digest {
 	return HashExecution(s.GetDeployment(t.Deployment).GetDigest(), t.Id, t.Program, t.Input, t.Record)
 }

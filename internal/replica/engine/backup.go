@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
@@ -23,16 +22,16 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 	if s.BeginsBackupEpoch(entry) {
 		s.root.BackupCut = &enginepb.BackupCut{Epoch: entry.BackupCut.Epoch, Slot: entry.BackupCut.Slot}
 	}
-	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil && restoration.GetHoldsTimers() {
-		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers, resumption.RepeatsRequests
+	if restoration, resumption := s.root.Restoration, entry.Resumption; resumption != nil &&
+		restoration.GetHoldsTimers() {
+		restoration.IsPaused, restoration.HoldsTimers, restoration.RepeatsRequests = false, resumption.HoldsTimers,
+			resumption.RepeatsRequests
 		restoration.LastSequence = s.root.Sequence
-		if s.GetFormatVersion() >= formatversion.StartReservations {
-			// Repeating what the source did after the backup takes no longer than the source can have run. Without
-			// an end, a program that keeps starting its successor could never send a request again.
-			now := max(s.root.Time, entry.Time)
-			restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
-			restoration.LastClock = s.root.Clock
-		}
+		// Repeating what the source did after the backup takes no longer than the source can have run. Without
+		// an end, a program that keeps starting its successor could never send a request again.
+		now := max(s.root.Time, entry.Time)
+		restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
+		restoration.LastClock = s.root.Clock
 	}
 }
 
@@ -40,10 +39,9 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 // Every replica of that group calls it once, before its first entry.
 func (s *State) MarkRestored(backupID string) {
 	s.root.BackupCut, s.root.Exclusion = nil, nil
-	s.root.Restoration = &enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
-	if s.GetFormatVersion() >= formatversion.CheckedCursors {
-		s.root.Restoration.HistorySequence = s.root.HistorySequence
-	}
+	s.root.Restoration =
+		&enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
+	s.root.Restoration.HistorySequence = s.root.HistorySequence
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.root.Configuration = nil
 }

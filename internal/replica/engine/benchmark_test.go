@@ -33,6 +33,12 @@ func (d *tableData) Get(address []byte) []byte {
 	return value
 }
 
+func (d *tableData) View(address []byte) []byte { return d.Get(address) }
+
+func (d *tableData) Replace(address, _, value []byte) { d.Put(address, value) }
+
+func (d *tableData) Err() error { return nil }
+
 func (d *tableData) Prefetch(addresses [][]byte) {
 	for _, address := range addresses {
 		d.AddPrefetch(address)

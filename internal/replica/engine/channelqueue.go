@@ -17,8 +17,6 @@ import (
 //     been offered it. It is deferred instead, and the wake-up passes from each listed message to the next for as
 //     long as a deferred waiter remains.
 
-func (s *State) usesChannelQueue(m *storedMessage) bool { return s.hasOrdering() && !m.isCopy() }
-
 func (s *State) findFirstWaking(addressHash uint64) (first memory.Item, exists bool) {
 	if s.wakingMessages.GetCount() == 0 {
 		return first, false
@@ -98,12 +96,12 @@ func (s *State) passDeferredWaiters(m *storedMessage, addressHash uint64) {
 	if m.FirstDeferredPosition == 0 {
 		return
 	}
-	waiter, hasWaiter := s.messageWaiters.SeekKey(addressHash, m.FirstDeferredPosition)
+	waiter, hasWaiter := s.indexes.waiters.byAddress.SeekKey(addressHash, m.FirstDeferredPosition)
 	if !hasWaiter {
 		return
 	}
-	item, exists := s.messageIndex.SeekKey(addressHash, m.Number+1)
-	for ; exists; item, exists = s.messageIndex.SeekKey(addressHash, item.Rank+1) {
+	item, exists := s.indexes.messages.originals.SeekKey(addressHash, m.Number+1)
+	for ; exists; item, exists = s.indexes.messages.originals.SeekKey(addressHash, item.Rank+1) {
 		// A retained publication with the same address hash is in the same index.
 		if next := s.messages.findRecord(item.Value); !isTopic(next.Content.Address) {
 			next.deferWaiter(waiter.Rank)
@@ -111,14 +109,4 @@ func (s *State) passDeferredWaiters(m *storedMessage, addressHash uint64) {
 			return
 		}
 	}
-}
-
-// queueVersion2WakeUps moves the unfinished wake-ups of channel messages into their queues. They keep their turns.
-func (s *State) queueVersion2WakeUps() {
-	s.wakeUps.Scan(func(turn memory.Item) bool {
-		if m := s.messages.findRecord(turn.Rank); m != nil && !m.isCopy() {
-			s.queueMessage(m, turn.Value)
-		}
-		return true
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -16,7 +15,7 @@ import (
 const releaseTimeout = 3 * time.Second
 
 // finishTransaction starts the two conditions of a commit, which proceed concurrently: the replicas replay the
-// record, and the participants prepare.
+// record, and the other participants prepare.
 func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	if step.isCompletionMalformed {
 		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a completion that does not decode")
@@ -25,7 +24,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	for len(t.Pending) > 0 {
 		s.cancelOperation(t, t.Pending[0].Id)
 	}
-	t.Phase, t.Ending = phaseFinished, &t.endingStorage
+	t.Phase, t.Ending = phaseFinished, t.resetEnding()
 	t.Ending.Completion, t.Ending.Diagnostic, t.Ending.Result = step.completion, string(step.diagnostic), step.result
 	s.result.Replays = append(s.result.Replays, t)
 	if len(step.errorCode) > 0 {
@@ -37,7 +36,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]
 	for i := range step.effects {
-		owners = append(owners, s.getEffectOwner(&step.effects[i]))
+		owners = append(owners, step.effects[i].getOwner(s.shardMap))
 		t.addParticipant(owners[i])
 	}
 	t.awaitParticipants()
@@ -48,18 +47,19 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 				s.scratch.effects = append(s.scratch.effects, step.effects[i])
 			}
 		}
-		prepare := s.newGroupMessage(kindPrepare, t.Number)
-		prepare.effects = s.scratch.effects[firstEffect:]
-		s.sendMessage(int(group), prepare)
+		if effects := s.scratch.effects[firstEffect:]; int(group) == s.group {
+			t.local.effects = append(t.local.effects, effects...)
+		} else {
+			prepare := s.newGroupMessage(kindPrepare, t.Number)
+			prepare.effects = effects
+			s.sendMessage(int(group), prepare)
+		}
 	}
-}
-
-// getEffectOwner returns the group that prepares and applies an effect.
-func (s *State) getEffectOwner(e *effect) int {
-	if e.kind == effectStart {
-		return s.getHome(e.decodeDetails().Id)
+	s.retainAccounts(&t.local)
+	awaitsStartChecks := s.prepareStarts(&t.local)
+	if !awaitsStartChecks {
+		t.removeAwaited(s.group)
 	}
-	return s.getOwner(e.address)
 }
 
 func (t *Transaction) awaitParticipants() {
@@ -73,7 +73,7 @@ func (s *State) requestReplay(number uint64) {
 }
 
 func (s *State) applyDecision(decision *enginepb.Decision) {
-	if decision.FetchOperation != nil && s.GetFormatVersion() >= formatversion.FetchAttestations {
+	if decision.FetchOperation != nil {
 		s.applyFetchMismatch(decision)
 		return
 	}
@@ -116,18 +116,26 @@ func (t *Transaction) removeAwaited(group int) {
 }
 
 // commitIfReady is the only place where a transaction commits.
+//
+// The home group does not prepare. It decides and applies in one step, so it can still refuse here, and no read of its
+// keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
+// completed, and is at least that of each prepare.
 func (s *State) commitIfReady(t *Transaction) {
 	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 {
 		return
 	}
-	commit := s.newGroupMessage(kindCommit, t.Number)
-	commit.timestamp, commit.mayHaveRunInSource = t.Ending.Timestamp, s.mayHaveCommittedInSource(t)
-	for _, group := range t.Participants {
-		s.sendMessage(int(group), commit)
+	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
+		s.abortTransaction(t, failure.Code, failure.Message)
+		return
 	}
-	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	commit := s.newGroupMessage(kindCommit, t.Number)
+	commit.timestamp, commit.mayHaveRunInSource = max(t.Ending.Timestamp, s.root.Clock+1), s.mayHaveCommittedInSource(t)
+	s.sendOutcome(t, commit)
+	s.applyEffects(&t.local, commit.timestamp, commit.mayHaveRunInSource)
+	s.releaseHolds(&t.local, true)
+	s.deleteDeadline(t)
 	outcome := s.recordOutcome(t)
-	outcome.Timestamp, outcome.Result = t.Ending.Timestamp, findResult(t.Ending.Completion)
+	outcome.Timestamp, outcome.Result = commit.timestamp, findResult(t.Ending.Completion)
 	if t.Ending.Attesters == 1<<platform.GroupSize-1 {
 		s.result.FullyAttestedCommitCount++
 	}
@@ -139,26 +147,36 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	for len(t.Pending) > 0 {
 		s.removePending(t, t.Pending[0])
 	}
-	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	s.deleteDeadline(t)
 	if t.IsHeld() {
 		s.GetDeployment(t.Deployment).HeldTransactionCount--
 		message += "; the transaction was held after " + t.Ending.Diagnostic
 	}
 	if t.Ending == nil {
-		t.Ending = &enginepb.Ending{}
+		t.Ending = t.resetEnding()
 	}
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
+	s.discardEffects(&t.local)
+	s.releaseHolds(&t.local, false)
+	t.local.effects, t.local.holds, t.local.index = nil, nil, nil
 	t.awaitParticipants()
-	if len(t.Participants) == 0 {
+	t.removeAwaited(s.group)
+	if len(t.Ending.Awaited) == 0 {
 		s.reportAbort(t)
 		return
 	}
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-	request := s.newGroupMessage(kindAbort, t.Number)
+	s.sendOutcome(t, s.newGroupMessage(kindAbort, t.Number))
+}
+
+// sendOutcome sends a COMMIT or an ABORT to the other participants.
+func (s *State) sendOutcome(t *Transaction, message *groupMessage) {
 	for _, group := range t.Participants {
-		s.sendMessage(int(group), request)
+		if int(group) != s.group {
+			s.sendMessage(int(group), message)
+		}
 	}
 }
 
@@ -191,18 +209,7 @@ func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
 	auditStart, block := len(s.scratch.audits), &s.result.Block
 	s.scratch.audits = wire.Append(s.scratch.audits, audit)
 	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, s.scratch.audits[auditStart:])
-	t.deleted = true
+	s.transactions.deleteRecord(t)
+	s.addEndedID(t)
 	return outcome
-}
-
-// forgetEndedIDs removes the IDs of the entry's outcomes from the open ones. Until then they lead to a
-// deleted transaction, which every command treats like an absent one, except that a start stays void.
-func (s *State) forgetEndedIDs() {
-	for _, outcome := range s.result.Block.Outcomes {
-		s.transactionNumbers.AddPrefetch([]byte(outcome.Id))
-	}
-	s.transactionNumbers.Prefetch()
-	for _, outcome := range s.result.Block.Outcomes {
-		s.transactionNumbers.Delete([]byte(outcome.Id))
-	}
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
@@ -11,7 +10,7 @@ import (
 func (s *State) GetConfiguration() *enginepb.Configuration { return s.root.Configuration }
 
 func (s *State) applyConfiguration(entry *enginepb.Entry) {
-	if entry.Configuration != nil && s.GetFormatVersion() >= formatversion.Configuration {
+	if entry.Configuration != nil {
 		// A private copy keeps the root from retaining the whole entry.
 		s.root.Configuration = &enginepb.Configuration{}
 		decodeMessage(wire.Encode(entry.Configuration), s.root.Configuration)

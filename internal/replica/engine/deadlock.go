@@ -39,11 +39,11 @@ func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
 	if check == nil {
 		return
 	}
-	waits := t.listLockWaits()
-	if len(waits) == 0 {
+	lastWait := t.findLockWait(len(t.Pending) - 1)
+	if lastWait == nil {
 		return
 	}
-	remaining := time.Duration(waits[len(waits)-1].TimeoutTime-s.root.Time) * time.Microsecond
+	remaining := time.Duration(lastWait.TimeoutTime-s.root.Time) * time.Microsecond
 	interval = max(minProbeInterval, min(interval, remaining/4, max(steadyProbeInterval, remaining/steadyProbeCount)))
 	dueTime := s.root.Time + interval.Microseconds()
 	if check.DueTime == 0 || dueTime < check.DueTime {
@@ -60,11 +60,19 @@ func (s *State) cancelDeadlockProbe(t *Transaction) {
 	}
 }
 
-// listLockWaits returns the pending LOCK operations whose timers have not fired.
-func (t *Transaction) listLockWaits() []*enginepb.PendingOperation {
-	return slices.DeleteFunc(slices.Clone(t.Pending), func(pending *enginepb.PendingOperation) bool {
-		return pending.Kind != operationLock || len(pending.UnconfirmedGroups) > 0
-	})
+// isLockWait reports whether pending is a LOCK whose timer has not fired.
+func isLockWait(pending *enginepb.PendingOperation) bool {
+	return pending.Kind == operationLock && len(pending.UnconfirmedGroups) == 0
+}
+
+// findLockWait returns the last lock wait at or before Pending[index], continuing at the end of the list, or nil.
+func (t *Transaction) findLockWait(index int) *enginepb.PendingOperation {
+	for distance := range t.Pending {
+		if pending := t.Pending[(index-distance+len(t.Pending))%len(t.Pending)]; isLockWait(pending) {
+			return pending
+		}
+	}
+	return nil
 }
 
 func (s *State) startDeadlockProbe(t *Transaction) {
@@ -89,24 +97,28 @@ func (s *State) handleHolderProbe(number uint64, probe *enginepb.DeadlockProbe) 
 		}
 		return
 	}
-	waits := t.listLockWaits()
-	if len(waits) == 0 || len(probe.Waits) == maxProbeLength {
+	if len(t.Pending) == 0 || len(probe.Waits) == maxProbeLength {
 		return
 	}
-	pending := waits[hashNumbers(s.hashProbe(probe), number)%uint64(len(waits))]
+	pending := t.findLockWait(int(hashNumbers(s.hashProbe(probe), number) % uint64(len(t.Pending))))
+	if pending == nil {
+		return
+	}
 	probe.Waits = append(probe.Waits, &enginepb.LockWait{
 		Home: uint32(s.group), Transaction: number, Operation: pending.Id, TimeoutTime: pending.TimeoutTime,
 	})
-	s.sendMessage(int(pending.Groups[0]), &groupMessage{kind: kindProbeLock, transaction: number, operationID: pending.Id, probe: probe})
+	s.sendMessage(int(pending.Groups[0]),
+		&groupMessage{kind: kindProbeLock, transaction: number, operationID: pending.Id, probe: probe})
 }
 
 func compareLockWaits(a, b *enginepb.LockWait) int {
-	return cmp.Or(cmp.Compare(a.TimeoutTime, b.TimeoutTime), cmp.Compare(a.Home, b.Home), cmp.Compare(a.Transaction, b.Transaction))
+	return cmp.Or(cmp.Compare(a.TimeoutTime, b.TimeoutTime), cmp.Compare(a.Home, b.Home),
+		cmp.Compare(a.Transaction, b.Transaction))
 }
 
 // handleLockProbe passes a probe from a waiter to a random other holder of its lock.
 func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *enginepb.DeadlockProbe) {
-	_, h := s.modifyHold(waiter, operationID)
+	h := s.findParticipation(waiter).findHold(operationID)
 	if h == nil || h.position == 0 {
 		return
 	}
@@ -124,8 +136,7 @@ func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter refer
 	addressHash := s.hashAddress(address)
 	item, exists := s.lockHolders.SeekKey(addressHash, minimumRank)
 	for ; exists; item, exists = s.lockHolders.SeekKey(addressHash, item.Rank+1) {
-		holdCount, _, _ := s.participations.findRecord(item.Value).countGranted(operationLock, address)
-		if item.Value != waiter && holdCount > 0 {
+		if item.Value != waiter && s.findParticipation(item.Value).sumGrants(address).lockCount > 0 {
 			return item.Value, true
 		}
 	}
@@ -141,7 +152,8 @@ func (s *State) handleDeadlock(number uint64, operationID uint32) {
 
 // newHolderItem has a pseudorandom rank, so that a seek from a random rank selects a random holder.
 func (s *State) newHolderItem(p *participation, h *hold) memory.Item {
-	return memory.Item{Key: s.hashAddress(h.address), Rank: hashNumbers(p.Number, uint64(h.id)), Value: p.Number}
+	holder := p.getReference()
+	return memory.Item{Key: s.hashAddress(h.address), Rank: hashNumbers(holder, uint64(h.id)), Value: holder}
 }
 
 // hashProbe returns the pseudorandom number for the next move of a probe. It is equal on all replicas.

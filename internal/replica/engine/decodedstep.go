@@ -125,7 +125,8 @@ func (d *decodedStep) hasValidAddresses() bool {
 		if issued.kind != operationSelect && issued.cases != nil {
 			return false
 		}
-		if (issued.kind == operationReserve && kind != keyspace.Counter) || (issued.kind == operationLock && kind != keyspace.Map) {
+		if (issued.kind == operationReserve && kind != keyspace.Counter) ||
+			(issued.kind == operationLock && kind != keyspace.Map) {
 			return false
 		}
 	}
@@ -146,7 +147,7 @@ func (d *decodedStep) hasValidAddresses() bool {
 }
 
 // ListInvolvedGroups returns the owners of the keys of an encoded programpb.Step's operations and effects.
-func (s *State) ListInvolvedGroups(encoded []byte) (groups []int) {
+func ListInvolvedGroups(shardMap *keyspace.ShardMap, encoded []byte) (groups []int) {
 	var decoded decodedStep
 	decoded.decodeFields(encoded)
 	if decoded.isMalformed || decoded.isCompletionMalformed {
@@ -154,14 +155,14 @@ func (s *State) ListInvolvedGroups(encoded []byte) (groups []int) {
 	}
 	for _, operation := range decoded.operations {
 		if len(operation.address) > 0 {
-			groups = append(groups, s.getOwner(operation.address))
+			groups = append(groups, shardMap.GetOwner(operation.address))
 		}
 		for c := range operation.visitCases {
-			groups = append(groups, s.getOwner(c.address))
+			groups = append(groups, shardMap.GetOwner(c.address))
 		}
 	}
 	for i := range decoded.effects {
-		groups = append(groups, s.getEffectOwner(&decoded.effects[i]))
+		groups = append(groups, decoded.effects[i].getOwner(shardMap))
 	}
 	return groups
 }

@@ -59,7 +59,9 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 		s.root.LastDeploymentNumber++
 		// A private copy keeps the root from retaining the whole entry.
 		existing = &enginepb.Deployment{}
-		decodeMessage(wire.Encode(&enginepb.Deployment{Number: s.root.LastDeploymentNumber, Digest: change.Digest, Manifest: change.Manifest}), existing)
+		decodeMessage(wire.Encode(&enginepb.Deployment{
+			Number: s.root.LastDeploymentNumber, Digest: change.Digest, Manifest: change.Manifest,
+		}), existing)
 		s.root.Deployments = append(s.root.Deployments, existing)
 	}
 	switch {
@@ -73,7 +75,9 @@ func (s *State) changeDeployment(change *enginepb.DeploymentChange) {
 	case change.Action != enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE:
 		existing.Paused = change.Action == enginepb.DeploymentAction_DEPLOYMENT_ACTION_PAUSE
 	case change.Revision == existing.Revision && !s.IsUsed(existing):
-		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool { return other == existing })
+		s.root.Deployments = slices.DeleteFunc(s.root.Deployments, func(other *enginepb.Deployment) bool {
+			return other == existing
+		})
 	}
 	s.root.DeploymentRevision++
 	existing.Revision, s.result.DeploymentsChanged = s.root.DeploymentRevision, true

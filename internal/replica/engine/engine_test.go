@@ -87,16 +87,27 @@ func TestNoCommitWithoutDecisionAndDeadlineReleasesFunds(t *testing.T) {
 		c.runUntilIdle()
 		c.requireOutcome("unattested", "")
 
-		// This reservation would fail, so it waits for the prepared transaction.
+		// This reservation would fail, so it waits for the prepared transaction. The home group does not prepare, and
+		// knows that the transaction is undecided.
 		c.withholdDecisions = false
 		c.startContract("next", "shipper", "", 0)
 		c.sendProof("next", "carrier")
 		c.runUntilIdle()
-		c.requireOutcome("next", "")
+		nextID := "next"
+		if len(c.states) == 1 {
+			c.requireOutcome("next", "insufficient_funds")
+			nextID = "retry"
+		}
+		c.requireOutcome(nextID, "")
 		c.time += second
 		c.runUntilIdle()
 		c.requireOutcome("unattested", "deadline")
-		c.requireOutcome("next", "committed")
+		if nextID == "retry" {
+			c.startContract(nextID, "shipper", "", 0)
+			c.sendProof(nextID, "carrier")
+			c.runUntilIdle()
+		}
+		c.requireOutcome(nextID, "committed")
 		c.requireBalance("shipper", 40)
 	})
 }
@@ -109,7 +120,8 @@ func TestStepOnAnotherRecordIsVoid(t *testing.T) {
 	step := c.next[0].Steps[0]
 	step.RecordHash++
 	c.runRound()
-	if transaction := c.states[0].FindTransaction(step.Transaction); !transaction.IsRunnable() || len(transaction.Pending) > 0 {
+	if transaction := c.states[0].FindTransaction(step.Transaction); !transaction.IsRunnable() ||
+		len(transaction.Pending) > 0 {
 		t.Fatalf("the step with a wrong record hash was applied: %v", transaction)
 	}
 }
@@ -182,4 +194,3 @@ func TestSnapshotAtAnyEntryContinuesToTheSameHash(t *testing.T) {
 		}
 	}
 }
-

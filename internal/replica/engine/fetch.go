@@ -6,14 +6,13 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
-	if s.GetConfiguration() != nil && s.GetFormatVersion() >= formatversion.FetchStates {
+	if s.GetConfiguration() != nil {
 		pending.Fetch = &enginepb.FetchState{}
 		if s.isIdempotent(pending.Endpoint) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
@@ -58,17 +57,16 @@ func (s *State) internEndpoint(name []byte) string {
 }
 
 func (s *State) recordFetchReply(reply *enginepb.FetchReply) {
-	if t := s.FindTransaction(reply.Transaction); t != nil {
-		s.SetBodyRule(t, reply.Choice)
+	if t := s.expireOrModifyTransaction(reply.Transaction); t != nil {
+		s.setBodyRule(t, reply.Choice)
+		s.recordAnswer(noGroup, t, reply.Choice)
 	}
-	s.handleAnswer(noGroup, reply.Transaction, reply.Choice)
 }
 
-// SetBodyRule records in the choice of a fetch how the deployment of t decodes the body, so that a later deployment
+// setBodyRule records in the choice of a fetch how the deployment of t decodes the body, so that a later deployment
 // replays it in the same way.
-func (s *State) SetBodyRule(t *Transaction, choice *programpb.Choice) {
+func (s *State) setBodyRule(t *Transaction, choice *programpb.Choice) {
 	choice.StrictBody = choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK &&
-		s.GetFormatVersion() >= formatversion.FetchStates &&
 		s.GetDeployment(t.Deployment).GetManifest().GetProtocolVersion() > 1
 }
 
@@ -96,9 +94,9 @@ func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 // have sent it after the backup.
 func (s *State) applyFetchClaim(claim *enginepb.FetchClaim) {
 	if s.mustNotRepeatFetches(claim.Transaction) {
-		_, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
+		t, pending := s.expireOrModifyPending(claim.Transaction, claim.Operation)
 		if pending != nil && !s.isIdempotent(pending.Endpoint) {
-			s.handleAnswer(noGroup, claim.Transaction, &programpb.Choice{
+			s.recordAnswer(noGroup, t, &programpb.Choice{
 				Operation: claim.Operation, Status: programpb.ChoiceStatus_CHOICE_STATUS_OUTCOME_UNKNOWN,
 				Detail: "the cluster was restored from a backup, and the request may have been sent after that backup",
 			})
@@ -124,7 +122,7 @@ func (s *State) mayHaveRunInSourceCluster(number uint64) bool {
 // mayHaveCommittedInSource reports whether the source cluster of a restore may have run the transactions that t starts.
 func (s *State) mayHaveCommittedInSource(t *Transaction) bool {
 	restoration := s.root.Restoration
-	return s.GetFormatVersion() >= formatversion.StartReservations && s.mayHaveRunInSourceCluster(t.Number) &&
+	return s.mayHaveRunInSourceCluster(t.Number) &&
 		(restoration.HoldsTimers || s.root.Time < restoration.InheritanceEndTime)
 }
 
@@ -146,9 +144,6 @@ func (s *State) GetSourceSendTime(number uint64) int64 {
 }
 
 func (s *State) applyFetchUpdate(update *enginepb.FetchUpdate) {
-	if s.GetFormatVersion() < formatversion.FetchStates {
-		return
-	}
 	_, pending := s.expireOrModifyPending(update.Transaction, update.Operation)
 	if pending == nil {
 		return

@@ -66,7 +66,8 @@ type groupMessage struct {
 
 func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	buffer, offset := wire.BeginField(buffer, tag)
-	buffer = wire.AppendNumber(wire.AppendNumber(buffer, messageKindTag, uint64(m.kind)), messageTransactionTag, m.transaction)
+	buffer = wire.AppendNumber(wire.AppendNumber(buffer, messageKindTag, uint64(m.kind)), messageTransactionTag,
+		m.transaction)
 	if m.request != nil {
 		buffer = m.request.appendField(buffer, messageOperationTag)
 	}

@@ -54,8 +54,9 @@ type cluster struct {
 
 func newCluster(t testing.TB, groupCount int) *cluster {
 	c := &cluster{
-		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime, formatVersion: formatversion.Min,
-		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
+		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime,
+		formatVersion: formatversion.Latest,
+		logs:          make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	c.applyEntry = applyEncoded
@@ -77,25 +78,29 @@ func (c *cluster) startTransaction(id, program string, input any, duration int64
 	result := c.runtime.Execute(&programpb.Task{TransactionId: id, Name: program, Input: encoded})
 	entry := c.next[keyspace.GetHome(id, len(c.states))]
 	entry.Starts = append(entry.Starts, &enginepb.Start{
-		Id: id, Program: program, Input: encoded, Duration: duration, Deployment: 1, Step: &enginepb.Step{Progress: result.Step},
+		Id: id, Program: program, Input: encoded, Duration: duration, Deployment: 1,
+		Step: &enginepb.Step{Progress: result.Step},
 	})
 }
 
 func (c *cluster) depositFunds(account string, amount int64) {
-	c.startTransaction("deposit-"+account, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: amount}, 0)
+	c.startTransaction("deposit-"+account, settlement.DepositProgram,
+		settlement.Deposit{Account: account, Amount: amount}, 0)
 	c.runUntilIdle()
 }
 
 // startContract starts a contract that reserves 100 and pays 60.
 func (c *cluster) startContract(id, shipper, voyage string, duration int64) {
 	c.startTransaction(id, settlement.SettleProgram,
-		settlement.Contract{Shipper: shipper, Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 50, FuelLitres: 1, Escrow: 100, Voyage: voyage}, duration)
+		settlement.Contract{Shipper: shipper, Carrier: "carrier", Lane: "CNSHA-NLRTM", Base: 50, FuelLitres: 1,
+			Escrow: 100, Voyage: voyage}, duration)
 }
 
 func (c *cluster) sendMessage(address []byte, sender string, ttl int64) {
 	entry := c.next[keyspace.GetOwner(address, len(c.states))]
 	entry.Messages = append(entry.Messages, &enginepb.Message{
-		Content: &enginepb.MessageContent{Address: address, Id: "message", Sender: sender}, Ttl: ttl, Digest: make([]byte, 16),
+		Content: &enginepb.MessageContent{Address: address, Id: "message", Sender: sender}, Ttl: ttl,
+		Digest: make([]byte, 16),
 	})
 }
 
@@ -127,9 +132,11 @@ func (c *cluster) runRound() {
 			}
 			stream := state.GetStream(destination)
 			for sequence := stream.LastAcknowledged + 1; sequence <= stream.LastSent; sequence++ {
-				chunk := &enginepb.Chunk{Group: uint32(source), Sequence: sequence, Content: slices.Clone(state.GetChunk(destination, sequence))}
+				chunk := &enginepb.Chunk{Group: uint32(source), Sequence: sequence,
+					Content: slices.Clone(state.GetChunk(destination, sequence))}
 				c.next[destination].Chunks = append(c.next[destination].Chunks, chunk)
-				c.next[source].Acknowledgments = append(c.next[source].Acknowledgments, &enginepb.Acknowledgment{Group: uint32(destination), Sequence: sequence})
+				c.next[source].Acknowledgments = append(c.next[source].Acknowledgments,
+					&enginepb.Acknowledgment{Group: uint32(destination), Sequence: sequence})
 			}
 		}
 	}
@@ -150,13 +157,15 @@ func (c *cluster) applyNext(group int) {
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
 		next.Steps = append(next.Steps, &enginepb.Step{
-			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record), Progress: c.executeStep(t),
+			Transaction: t.Number, Deployment: t.Deployment, RecordHash: t.HashRecord(t.Record),
+			Progress: c.executeStep(t),
 		})
 	}
 	for _, fetch := range result.Fetches {
 		next.FetchReplies = append(next.FetchReplies, &enginepb.FetchReply{
 			Transaction: fetch.Transaction.Number,
-			Choice:      &programpb.Choice{Operation: fetch.Operation.Id, Number: 200, Value: []byte(`{"price":10}`), Signature: make([]byte, 64)},
+			Choice: &programpb.Choice{Operation: fetch.Operation.Id, Number: 200, Value: []byte(`{"price":10}`),
+				Signature: make([]byte, 64)},
 		})
 	}
 	for _, t := range result.Replays {
@@ -191,7 +200,8 @@ func (c *cluster) requireOutcome(id, expected string) {
 func (c *cluster) requireBalance(account string, expected int64) {
 	c.Helper()
 	address := keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, account)
-	if balance := DecodeCounter(c.states[keyspace.GetOwner(address, len(c.states))].GetValue(address)); balance != expected {
+	if balance := DecodeCounter(c.states[keyspace.GetOwner(address,
+		len(c.states))].GetValue(address)); balance != expected {
 		c.Fatalf("account %s has %d, expected %d", account, balance, expected)
 	}
 }
@@ -205,11 +215,19 @@ func (c *cluster) requireNoLeak() {
 		c.runUntilIdle()
 	}
 	for group, state := range c.states {
-		state.flushCaches()
+		state.flushRecords()
 		for index, container := range state.listContainers() {
 			if container.GetHash() != 0 {
 				c.Errorf("group %d: container %d is not empty", group, index)
 			}
 		}
+		testkit.RequireNoError(c, state.CheckInvariants())
 	}
+}
+
+func (c *cluster) certifyTransaction(id string) {
+	home := keyspace.GetHome(id, len(c.states))
+	number, _ := c.states[home].FindTransactionNumber(id)
+	c.next[home].Decisions = []*enginepb.Decision{{Transaction: number, Attesters: 0b111}}
+	c.runUntilIdle()
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -13,32 +12,14 @@ import (
 // The functions of this file and of inspect_participant.go serve operators. They are called between entries,
 // add nothing to the caches of records, and return copies that any goroutine may keep.
 
-// appendRecord appends the encoding of a record to buffer and reports whether the record exists.
-func (t *numberedTable[T, P]) appendRecord(buffer []byte, number uint64) ([]byte, bool) {
-	if record := P(t.cached.Get(t.getCacheKey(number))); record != nil {
-		if record.getHeader().deleted {
-			return buffer, false
-		}
-		return record.appendEncoding(buffer), true
-	}
-	var key numberKey
-	encoded, exists := t.table.Get(key.encodeKey(number))
-	return append(buffer, encoded...), exists
-}
-
-// copyRecord decodes a copy of a record into target and reports whether the record exists.
-func (t *numberedTable[T, P]) copyRecord(number uint64, target wire.Message) bool {
-	encoded, exists := t.appendRecord(nil, number)
-	decodeMessage(encoded, target)
-	return exists
-}
-
 // CopyTransaction returns a copy of an open transaction, or nil.
 func (s *State) CopyTransaction(number uint64) *enginepb.Transaction {
-	copied := &enginepb.Transaction{}
-	if !s.transactions.copyRecord(number, copied) {
+	t := s.transactions.peekRecord(number, &Transaction{})
+	if t == nil {
 		return nil
 	}
+	copied := &enginepb.Transaction{}
+	decodeMessage(wire.Encode(t), copied)
 	return copied
 }
 
@@ -50,21 +31,22 @@ type ScannedTransaction struct {
 
 // CopyScannedTransactions is like ContinueScan, but leaves the decoding to the caller. It also stops once it has
 // copied byteLimit bytes.
-func (s *State) CopyScannedTransactions(cursor *ScanCursor, timerLimit, byteLimit int) (scanned []ScannedTransaction, isComplete bool) {
-	isComplete = true
-	s.timers.ScanFrom(cursor.Next, func(timer memory.Item) bool {
-		if timer.Key > cursor.LastTime {
-			return false
+func (s *State) CopyScannedTransactions(
+	cursor *ScanCursor, timerLimit, byteLimit int,
+) (scanned []ScannedTransaction, isComplete bool) {
+	for ; ; timerLimit-- {
+		timer, exists := s.seekDeadline(cursor.Next)
+		isComplete = !exists || timer.Key > cursor.LastTime
+		if isComplete || timerLimit <= 0 {
+			break
 		}
-		timerLimit--
-		if timerLimit < 0 {
-			cursor.Next, isComplete = timer, false
-		} else if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber {
+		cursor.Next = getSuccessor(timer)
+		if timer.Value <= cursor.LastNumber {
 			scanned = append(scanned, ScannedTransaction{Timer: timer})
 		}
-		return isComplete
-	})
+	}
 	var buffer []byte
+	storage := &Transaction{}
 	for i := range scanned {
 		if len(buffer) >= byteLimit {
 			cursor.Next = scanned[i].Timer
@@ -72,29 +54,24 @@ func (s *State) CopyScannedTransactions(cursor *ScanCursor, timerLimit, byteLimi
 		}
 		if i%PrefetchBatchSize == 0 {
 			for _, next := range scanned[i:min(i+PrefetchBatchSize, len(scanned))] {
-				var key numberKey
-				s.transactions.table.AddPrefetch(key.encodeKey(next.Timer.Value))
+				s.transactions.addPrefetch(next.Timer.Value)
 			}
-			s.transactions.table.Prefetch()
+			s.transactions.prefetchRecords()
 		}
 		if i == 1 {
 			buffer = slices.Grow(buffer, min(byteLimit, len(buffer)*len(scanned)*9/8))
 		}
 		start := len(buffer)
-		buffer, _ = s.transactions.appendRecord(buffer, scanned[i].Timer.Value)
+		buffer = wire.Append(buffer, s.transactions.peekRecord(scanned[i].Timer.Value, storage))
 		scanned[i].Encoded = buffer[start:]
 	}
 	return scanned, isComplete
 }
 
-// FindAnyPrepared is FindPrepared for all addresses. It advances next to the item that it finds, so the calls of
-// one wait pass each prepared address once.
-func (s *State) FindAnyPrepared(next *memory.Item, timestamp int64) (home int, exists bool) {
-	s.prepared.ScanFrom(*next, func(item memory.Item) bool {
-		*next, exists = item, int64(item.Rank) <= timestamp
-		return !exists
-	})
-	home, _ = splitReference(next.Value)
+// FindAnyPrepared is FindPrepared for all addresses.
+func (s *State) FindAnyPrepared(_ *memory.Item, timestamp int64) (home int, exists bool) {
+	transaction, exists := s.accounts.findAnyPrepared(timestamp)
+	home, _ = splitReference(transaction)
 	return home, exists
 }
 
@@ -106,25 +83,13 @@ type TentativeAmounts struct {
 
 // GetTentativeAmounts returns the amounts of one address.
 func (s *State) GetTentativeAmounts(address []byte) TentativeAmounts {
-	reserved, preparedCredit := s.counters.getAmounts(address)
-	return TentativeAmounts{address, reserved, preparedCredit}
+	return s.accounts.getTentativeAmounts(address)
 }
 
-// ScanTentativeAddresses returns the addresses with the given prefix whose amounts have recently not been zero, from part on; see
+// ScanTentativeAddresses returns the addresses with the given prefix whose amounts are not zero, from part on; see
 // memory.Table.ScanPart. It stops after the part in which it has visited visitLimit addresses.
 func (s *State) ScanTentativeAddresses(prefix []byte, part, visitLimit int) (addresses [][]byte, nextPart int) {
-	if part == 0 {
-		s.counters.flushCache()
-	}
-	for ; part < memory.PartCount && visitLimit > 0; part++ {
-		s.counters.table.ScanPart(part, func(address, _ []byte) {
-			visitLimit--
-			if bytes.HasPrefix(address, prefix) {
-				addresses = append(addresses, slices.Clone(address))
-			}
-		})
-	}
-	return addresses, part
+	return s.accounts.scanTentativeAddresses(prefix, part, visitLimit)
 }
 
 // LockHolder is a granted lock.
@@ -134,29 +99,36 @@ type LockHolder struct {
 	Exclusive   bool
 }
 
-// ScanLockHolders is like ScanTentativeAddresses for the granted locks on addresses. A lock stores only the number
-// of its holders, so this visits every participation. A scan that begins with part 0 finds each lasting holder.
+// ScanLockHolders is like ScanTentativeAddresses for the granted locks on addresses. A part is a range of the
+// pseudorandom ranks in State.lockHolders. A scan that begins with part 0 finds each lasting holder.
 func (s *State) ScanLockHolders(addresses [][]byte, part, visitLimit int) (holders []LockHolder, nextPart int) {
-	if part == 0 {
-		s.participations.flushCache(s)
-	}
-	for ; part < memory.PartCount && visitLimit > 0; part++ {
-		s.participations.table.ScanPart(part, func(key, encoded []byte) {
+	const ranksPerPart = 1 << 63 / memory.PartCount
+	addresses = slices.CompactFunc(slices.SortedFunc(slices.Values(addresses), bytes.Compare), bytes.Equal)
+	for ; part < memory.PartCount && visitLimit > 0; part = nextPart {
+		nextPart = memory.PartCount
+		for _, address := range addresses {
 			visitLimit--
-			if !slices.ContainsFunc(addresses, func(address []byte) bool { return bytes.Contains(encoded, address) }) {
-				return
+			item, exists := s.lockHolders.SeekKey(s.hashAddress(address), uint64(part)*ranksPerPart)
+			for exists && int(item.Rank/ranksPerPart) == part {
+				visitLimit--
+				holders = s.appendLockHolder(holders, item, address)
+				item, exists = s.lockHolders.SeekKey(item.Key, item.Rank+1)
 			}
-			var current enginepb.Participation
-			transaction, _ := binary.Uvarint(key)
-			s.participations.copyRecord(transaction, &current)
-			for _, hold := range current.Holds {
-				operation := hold.Operation
-				if hold.Position == 0 && operation.Kind == operationLock &&
-					slices.ContainsFunc(addresses, func(address []byte) bool { return bytes.Equal(address, operation.Address) }) {
-					holders = append(holders, LockHolder{newTransactionReference(transaction), operation.Address, operation.Exclusive})
-				}
+			if exists {
+				nextPart = min(nextPart, int(item.Rank/ranksPerPart))
 			}
-		})
+		}
 	}
 	return holders, part
+}
+
+// appendLockHolder appends the hold of an item of State.lockHolders, if that is on address.
+func (s *State) appendLockHolder(holders []LockHolder, item memory.Item, address []byte) []LockHolder {
+	p := s.peekParticipation(item.Value)
+	for _, h := range p.holds {
+		if bytes.Equal(h.address, address) && s.newHolderItem(p, h) == item {
+			return append(holders, LockHolder{newTransactionReference(item.Value), slices.Clone(address), h.exclusive})
+		}
+	}
+	return holders
 }

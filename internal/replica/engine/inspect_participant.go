@@ -2,9 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -61,18 +63,16 @@ type ListedMessage struct {
 
 // CopyParticipation returns a transaction's holds in this group, which may be none.
 func (s *State) CopyParticipation(transaction TransactionReference) ParticipationCopy {
-	var stored enginepb.Participation
-	s.participations.copyRecord(newReference(transaction.Home, transaction.Number), &stored)
-	copied := ParticipationCopy{Time: s.root.Time, PrepareTimestamp: stored.PrepareTimestamp, Holds: make([]HoldCopy, len(stored.Holds))}
+	p := s.peekParticipation(newReference(transaction.Home, transaction.Number))
+	copied := ParticipationCopy{Time: s.root.Time, PrepareTimestamp: p.prepareTimestamp}
+	copied.Holds = make([]HoldCopy, len(p.holds))
 	grantedCount, waitingCount, messageBudget := 0, 0, maxCopiedMessages
-	for i, hold := range stored.Holds {
-		target := &copied.Holds[i]
+	for i, h := range p.holds {
+		target, hold := &copied.Holds[i], h.copyFields()
 		target.Hold = hold
 		if hold.Message != 0 && !hold.IsRejected && grantedCount < maxCopiedMessages {
 			grantedCount++
-			var message enginepb.StoredMessage
-			s.messages.copyRecord(hold.Message, &message)
-			target.Granted = message.Content
+			target.Granted = s.copyGrantedContent(h)
 		}
 		if hold.Position != 0 && waitingCount < maxExplainedHolds {
 			waitingCount++
@@ -82,24 +82,68 @@ func (s *State) CopyParticipation(transaction TransactionReference) Participatio
 	return copied
 }
 
+// peekParticipation is findParticipation without an effect on the caches. It returns an empty one instead of nil.
+func (s *State) peekParticipation(transaction reference) *participation {
+	if home, number := splitReference(transaction); home == s.group {
+		if t := s.transactions.peekRecord(number, &Transaction{}); t != nil {
+			return &t.local
+		}
+	} else if p := s.participations.peekRecord(transaction, &remoteParticipation{}); p != nil {
+		return &p.participation
+	}
+	return &participation{}
+}
+
+func (h *hold) copyFields() *enginepb.Hold {
+	const operationTag = 1*wire.TagStride + wire.BytesTag
+	copied := &enginepb.Hold{
+		Position: h.position, BlockingTimestamp: h.blockingTimestamp, Message: h.message, TimeoutTime: h.timeoutTime,
+		IsRejected: h.isRejected,
+	}
+	decodeMessage(h.appendField(nil, operationTag), copied)
+	return copied
+}
+
+func (s *State) copyMessage(sequence uint64) *enginepb.StoredMessage {
+	copied := &enginepb.StoredMessage{}
+	decodeMessage(wire.Encode(s.messages.peekRecord(sequence, &storedMessage{})), copied)
+	return copied
+}
+
+func (s *State) copyGrantedContent(h *hold) *enginepb.MessageContent {
+	if h.owned.content == nil {
+		return s.copyMessage(h.message).Content
+	}
+	copied := &enginepb.MessageContent{}
+	decodeMessage(wire.Encode(h.owned.content), copied)
+	return copied
+}
+
 func (s *State) explainWaiter(hold *HoldCopy, messageBudget *int) {
 	switch operation := hold.Operation; operation.Kind {
 	case operationLock:
 		var lock enginepb.LockState
 		loadRecord(&s.locks, operation.Address, &lock)
-		hold.LockHoldCount, hold.PrecedingWaiterCount = int(lock.HoldCount), s.countPrecedingWaiters(&s.lockWaiters, operation.Address, hold.Position)
+		hold.LockHoldCount = int(lock.HoldCount)
+		hold.PrecedingWaiterCount = s.countPrecedingWaiters(&s.lockWaiters, operation.Address, hold.Position)
 	case operationReserve, operationRead:
-		if item, exists := s.prepared.SeekKey(s.hashAddress(operation.Address), 0); exists {
-			hold.Prepared = new(newTransactionReference(item.Value))
+		if transaction, exists := s.accounts.findPrepared(operation.Address, math.MaxInt64); exists {
+			hold.Prepared = new(newTransactionReference(transaction))
 		}
 	case operationSelect:
 		for _, selectCase := range operation.Cases {
 			s.copyListedMessages(hold, selectCase, messageBudget)
 			if !isTopic(selectCase.Address) && hold.PrecedingWaiterCount < maxCountedWaiters {
-				hold.PrecedingWaiterCount = max(hold.PrecedingWaiterCount, s.countPrecedingWaiters(&s.messageWaiters, selectCase.Address, hold.Position))
+				count := s.countPrecedingWaiters(&s.indexes.waiters.byAddress, selectCase.Address, hold.Position)
+				hold.PrecedingWaiterCount = max(hold.PrecedingWaiterCount, count)
 			}
 		}
 	}
+}
+
+// orderedIndex is a memory.Set or a memory.Multimap.
+type orderedIndex interface {
+	SeekKey(key, minimumRank uint64) (memory.Item, bool)
 }
 
 func (s *State) countPrecedingWaiters(waiters orderedIndex, address []byte, position uint64) (count int) {
@@ -115,19 +159,15 @@ func (s *State) countPrecedingWaiters(waiters orderedIndex, address []byte, posi
 }
 
 func (s *State) copyListedMessages(hold *HoldCopy, selectCase *programpb.SelectCase, messageBudget *int) {
-	index, addressHash := orderedIndex(&s.messageIndex), s.hashAddress(selectCase.Address)
-	if isTopic(selectCase.Address) {
-		index = &s.copyIndex
-	}
+	index, addressHash := s.indexes.messages.getReceivable(selectCase.Address), s.hashAddress(selectCase.Address)
 	// The publications up to AfterSequence have been received.
 	item, exists := index.SeekKey(addressHash, uint64(selectCase.AfterSequence)+1)
 	for count := 0; exists && count < maxCopiedMessagesPerKey && *messageBudget > 0; count++ {
 		*messageBudget--
-		message := &enginepb.StoredMessage{}
-		if s.messages.copyRecord(item.Value, message) && bytes.Equal(message.Content.Address, selectCase.Address) {
+		if message := s.copyMessage(item.Value); bytes.Equal(message.Content.Address, selectCase.Address) {
 			hold.Listed = append(hold.Listed, ListedMessage{message, item.Value, selectCase})
 		}
-		item, exists = s.seekNextMessage(index, item)
+		item, exists = index.Seek(getSuccessor(item))
 	}
 	hold.HasMoreListed = hold.HasMoreListed || exists
 }

@@ -30,7 +30,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	c.withholdDecisions = true
 	c.depositFunds("account", 1)
 	s := c.states[0]
-	cachedCount := len(s.transactions.cachedRecords)
+	cachedCount := len(s.transactions.cached)
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
 		var ids []string
 		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
@@ -47,10 +47,11 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 		}
 		slices.Sort(ids)
 		if len(ids) != transactionCount || len(slices.Compact(ids)) != transactionCount {
-			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids), transactionCount)
+			t.Errorf("limits %v: the scan returned %d IDs, expected %d distinct ones", limits, len(ids),
+				transactionCount)
 		}
 	}
-	if count := len(s.transactions.cachedRecords); count != cachedCount {
+	if count := len(s.transactions.cached); count != cachedCount {
 		t.Errorf("the cache has %d records, expected %d", count, cachedCount)
 	}
 }

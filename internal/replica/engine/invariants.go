@@ -1,11 +1,13 @@
 package engine
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -18,25 +20,31 @@ type invariantChecker struct {
 	// heldCounts is keyed by message sequence, and topicWaiterCounts by address.
 	heldCounts        map[uint64]uint32
 	topicWaiterCounts map[string]uint64
+	prepared          []*participation
 	violations        []error
 }
 
 // CheckInvariants returns an error that describes each broken invariant, or nil. It visits the whole state, and is
 // called between entries by tests and the simulator.
 func (s *State) CheckInvariants() error {
-	s.flushCaches()
+	s.flushRecords()
 	c := &invariantChecker{
 		actual: s, expected: &State{}, heldCounts: map[uint64]uint32{}, topicWaiterCounts: map[string]uint64{},
 	}
-	c.expected.counters.slots = make([]counterSlot, minCounterSlots)
+	c.expected.addressHasher = s.addressHasher
+	c.expected.accounts.attachData(nil)
+	participationCount := s.buildIndexes(&c.expected.indexes)
+	c.requireCondition(s.localParticipationCount == participationCount,
+		"%d local participations are counted, expected %d", s.localParticipationCount, participationCount)
 	c.checkTransactions()
-	for _, p := range s.participations.listRecords() {
-		c.checkParticipation(p)
-	}
+	s.participations.scanRecords(func(p *remoteParticipation) {
+		c.requireCondition(p.home != s.group, "transaction %d has a second record in its home group", p.number)
+		c.checkParticipation(&p.participation)
+	})
 	// The remaining checks compare with the counts that checkParticipation has derived.
 	c.checkMessages()
 	c.checkSubscriptions()
-	c.checkCounters()
+	c.checkAccounts()
 	c.checkStreams()
 	c.compareContainers()
 	return errors.Join(c.violations...)
@@ -44,62 +52,59 @@ func (s *State) CheckInvariants() error {
 
 func (c *invariantChecker) requireCondition(holds bool, format string, arguments ...any) {
 	if !holds {
-		c.violations = append(c.violations, fmt.Errorf("group %d: %s", c.actual.group, fmt.Sprintf(format, arguments...)))
+		c.violations =
+			append(c.violations, fmt.Errorf("group %d: %s", c.actual.group, fmt.Sprintf(format, arguments...)))
 	}
-}
-
-// listRecords returns the records of a flushed table, in no particular order.
-func (t *numberedTable[T, P]) listRecords() (records []P) {
-	t.table.Scan(func(key, _ []byte) {
-		number, _ := binary.Uvarint(key)
-		records = append(records, t.findRecord(number))
-	})
-	return records
 }
 
 func (c *invariantChecker) requireTimer(timer memory.Item) {
 	found, _ := c.actual.timers.Seek(timer)
-	c.requireCondition(found == timer, "subject %d has no timer of kind %d at time %d", timer.Value, timer.Rank>>32, timer.Key)
+	c.requireCondition(found == timer, "subject %d has no timer of kind %d at time %d", timer.Value, timer.Rank>>32,
+		timer.Key)
 }
 
 func (c *invariantChecker) checkTransactions() {
 	s, openCounts, heldCounts := c.actual, map[uint32]uint64{}, map[uint32]uint64{}
-	transactions := s.transactions.listRecords()
-	for _, t := range transactions {
+	s.transactions.scanRecords(func(t *Transaction) {
 		openCounts[t.Deployment]++
 		if t.IsHeld() {
 			heldCounts[t.Deployment]++
 		}
-		number, _ := s.FindTransactionNumber(t.Id)
-		c.requireCondition(number == t.Number, "ID %q leads to transaction %d, expected %d", t.Id, number, t.Number)
-		if t.Phase == phaseAborting {
-			c.requireTimer(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-		} else {
-			c.requireTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
-		}
-		for _, pending := range t.Pending {
-			c.requireCondition(t.CanMigrate(), "transaction %q has the pending operation %d in %v", t.Id, pending.Id, t.Phase)
-			if pending.TimeoutTime != 0 && len(pending.UnconfirmedGroups) == 0 && !IsFetch(pending) {
-				c.requireTimer(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
-			}
-		}
-	}
-	idCount := s.transactionNumbers.GetCount()
-	c.requireCondition(idCount == len(transactions), "%d IDs are open, but %d transactions", idCount, len(transactions))
+		c.checkTransaction(t)
+	})
+	idCount, transactionCount := s.indexes.transactionNumbers.GetCount(), s.transactions.cells.GetCount()
+	c.requireCondition(idCount == transactionCount, "%d IDs are open, but %d transactions", idCount, transactionCount)
 	reservedCounts := s.countReservedStarts()
 	for _, d := range s.root.Deployments {
 		openCounts[d.Number] += reservedCounts[d.Number]
-		c.requireCondition(d.OpenTransactionCount == openCounts[d.Number] && d.HeldTransactionCount == heldCounts[d.Number],
+		c.requireCondition(d.OpenTransactionCount == openCounts[d.Number] &&
+			d.HeldTransactionCount == heldCounts[d.Number],
 			"deployment %d counts %d open and %d held transactions, expected %d and %d",
 			d.Number, d.OpenTransactionCount, d.HeldTransactionCount, openCounts[d.Number], heldCounts[d.Number])
 	}
 }
 
+func (c *invariantChecker) checkTransaction(t *Transaction) {
+	number, _ := c.actual.FindTransactionNumber(t.Id)
+	c.requireCondition(number == t.Number, "ID %q leads to transaction %d, expected %d", t.Id, number, t.Number)
+	for timer := range t.visitTimers {
+		c.requireTimer(timer)
+	}
+	c.requireCondition(len(t.Pending) == 0 || t.CanMigrate(),
+		"transaction %q has %d pending operations in %v", t.Id, len(t.Pending), t.Phase)
+	work, hasWork := c.actual.leaderWork.SeekKey(workTransaction, t.Number)
+	c.requireCondition((hasWork && work.Rank == t.Number) == t.stored.needsLeader,
+		"the leader's work contradicts transaction %q with needsLeader=%t", t.Id, t.stored.needsLeader)
+	c.requireCondition(t.local.home == c.actual.group && t.local.prepareTimestamp == 0,
+		"transaction %q has home=%d and prepareTimestamp=%d", t.Id, t.local.home, t.local.prepareTimestamp)
+	c.requireCondition(t.Phase != phaseAborting || t.stored.participationCount == 0,
+		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.holds))
+	c.expected.retainAccounts(&t.local)
+	c.checkParticipation(&t.local)
+}
+
 func (c *invariantChecker) checkParticipation(p *participation) {
 	s := c.actual
-	if home, number := splitReference(p.Number); home == s.group {
-		c.requireCondition(s.FindTransaction(number) != nil, "transaction %d has ended, but has %d holds", number, len(p.holds))
-	}
 	for _, h := range p.holds {
 		if h.position == 0 {
 			c.addGrant(p, h)
@@ -111,31 +116,43 @@ func (c *invariantChecker) checkParticipation(p *participation) {
 		return
 	}
 	c.requireCondition(p.prepareTimestamp <= s.root.Clock,
-		"reference %#x is prepared at %d, above the clock %d", p.Number, p.prepareTimestamp, s.root.Clock)
-	s.visitPreparedItems(p, c.expected.prepared.Insert)
-	for _, e := range p.effects {
-		if e.kind == effectAdd && e.delta > 0 {
-			c.expected.counters.addAmounts(e.address, 0, e.delta)
-		}
+		"reference %#x is prepared at %d, above the clock %d", p.getReference(), p.prepareTimestamp, s.root.Clock)
+	c.prepared = append(c.prepared, s.peekParticipation(p.getReference()))
+}
+
+func (c *invariantChecker) checkAccounts() {
+	slices.SortFunc(c.prepared, func(a, b *participation) int {
+		return cmp.Compare(a.prepareTimestamp, b.prepareTimestamp)
+	})
+	for _, p := range c.prepared {
+		c.expected.markPrepared(p)
 	}
+	for _, derived := range c.expected.accounts.accounts {
+		amount := DecodeCounter(c.actual.GetValue(derived.address))
+		isValid := derived.reserved <= amount && derived.preparedCredit <= math.MaxInt64-amount
+		c.requireCondition(isValid || keyspace.GetKind(derived.address) != keyspace.Counter,
+			"%s has amount=%d, reserved=%d and prepared_credit=%d",
+			describeAddress(derived.address), amount, derived.reserved, derived.preparedCredit)
+	}
+	err := c.actual.accounts.compareTentative(&c.expected.accounts)
+	c.requireCondition(err == nil, "%v", err)
 }
 
 func (c *invariantChecker) addGrant(p *participation, h *hold) {
 	switch {
-	case h.kind == operationReserve:
-		c.expected.counters.addAmounts(h.address, h.amount, 0)
+	case h.isReservation():
+		c.expected.accounts.getAccount(h.address).reserved += h.amount
 	case h.kind == operationLock:
 		var lock enginepb.LockState
 		loadRecord(&c.actual.locks, h.address, &lock)
-		ownCount, _, _ := p.countGranted(operationLock, h.address)
+		ownCount := p.sumGrants(h.address).lockCount
 		c.requireCondition(!h.exclusive || ownCount == lock.HoldCount,
-			"reference %#x locks %s exclusively, but has %d of its %d holds", p.Number, describeAddress(h.address), ownCount, lock.HoldCount)
-		c.expected.addLockHold(h)
-		// The index lacks the locks that were granted under format version 2.
-		item := c.actual.newHolderItem(p, h)
-		if found, _ := c.actual.lockHolders.Seek(item); found == item || (c.actual.hasOrdering() && c.actual.root.LastVersion2Sequence == 0) {
-			c.expected.lockHolders.Insert(item)
-		}
+			"reference %#x locks %s exclusively, but has %d of its %d holds", p.getReference(),
+			describeAddress(h.address), ownCount, lock.HoldCount)
+		c.expected.addLockHold(p, h)
+	case h.owned.content != nil:
+		c.requireCondition(c.actual.messages.findRecord(h.message) == nil,
+			"message %d has a record, although reference %#x owns it", h.message, p.getReference())
 	case h.kind == operationSelect && !h.isRejected:
 		c.heldCounts[h.message]++
 	}
@@ -146,50 +163,49 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 	s := c.actual
 	switch h.kind {
 	case operationLock:
-		c.expected.lockWaiters.Insert(s.newWaiterItem(p, h, h.address))
+		c.expected.addKeyWaiter(p, h)
 		_, isLocked := s.locks.Get(h.address)
-		c.requireCondition(isLocked, "reference %#x waits for the free lock %s", p.Number, describeAddress(h.address))
+		c.requireCondition(isLocked, "reference %#x waits for the free lock %s", p.getReference(),
+			describeAddress(h.address))
 	case operationSelect:
 		for selected := range h.visitCases {
-			c.expected.messageWaiters.Insert(s.newWaiterItem(p, h, selected.address))
 			if isTopic(selected.address) {
 				c.topicWaiterCounts[string(selected.address)]++
 			}
 			c.requireCondition(s.HasWakeUps() || s.findMessage(p, h, &selected) == nil,
-				"reference %#x waits although %s has a message for it", p.Number, describeAddress(selected.address))
+				"reference %#x waits although %s has a message for it", p.getReference(),
+				describeAddress(selected.address))
 		}
 	default:
-		c.expected.blockedWaiters.Insert(s.newWaiterItem(p, h, h.address))
+		c.expected.addKeyWaiter(p, h)
 		_, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp)
 		c.requireCondition(isBlocked, "reference %#x waits on %s, which has no prepare at or below %d",
-			p.Number, describeAddress(h.address), h.blockingTimestamp)
+			p.getReference(), describeAddress(h.address), h.blockingTimestamp)
 	}
 }
 
 func (c *invariantChecker) checkMessages() {
 	s, heldMessageCount, queuedCount := c.actual, 0, 0
-	for _, m := range s.messages.listRecords() {
+	s.messages.scanRecords(func(m *storedMessage) {
 		c.requireCondition(m.HeldCount == c.heldCounts[m.Number],
 			"message %d counts %d grants, expected %d", m.Number, m.HeldCount, c.heldCounts[m.Number])
-		c.requireCondition(m.Listed || m.Waking || m.HeldCount > 0, "message %d is neither listed, waking nor held", m.Number)
+		c.requireCondition(m.Listed || m.Waking || m.HeldCount > 0, "message %d is neither listed, waking nor held",
+			m.Number)
 		if m.HeldCount > 0 {
 			heldMessageCount++
 		}
-		if m.Waking && s.usesChannelQueue(m) {
+		if m.Waking && !m.isCopy() {
 			queuedCount++
 		}
-		if !m.Listed {
-			continue
-		}
-		if !m.Waking && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
+		if m.Listed && !m.Waking && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
 			c.requireTimer(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
 		}
-		c.expected.getMessageIndex(m).Insert(s.newMessageItem(m))
-	}
+	})
 	c.requireCondition(heldMessageCount == len(c.heldCounts),
 		"%d messages are granted, but %d of them exist", len(c.heldCounts), heldMessageCount)
 	c.requireCondition(queuedCount == s.wakingMessages.GetCount() && (queuedCount == 0 || s.HasWakeUps()),
-		"%d channel messages are waking, but %d are queued, with %d turns", queuedCount, s.wakingMessages.GetCount(), s.wakeUps.GetCount())
+		"%d channel messages are waking, but %d are queued, with %d turns", queuedCount, s.wakingMessages.GetCount(),
+		s.wakeUps.GetCount())
 }
 
 func (c *invariantChecker) checkSubscriptions() {
@@ -199,7 +215,8 @@ func (c *invariantChecker) checkSubscriptions() {
 		decodeMessage(encoded, &subscription)
 		expectedCount := c.topicWaiterCounts[string(address)]
 		c.requireCondition(subscription.WaiterCount == expectedCount,
-			"the subscription to %s counts %d waiters, expected %d", describeAddress(address), subscription.WaiterCount, expectedCount)
+			"the subscription to %s counts %d waiters, expected %d", describeAddress(address), subscription.WaiterCount,
+			expectedCount)
 		if expectedCount > 0 {
 			activeCount++
 		} else {
@@ -208,21 +225,6 @@ func (c *invariantChecker) checkSubscriptions() {
 	})
 	c.requireCondition(activeCount == len(c.topicWaiterCounts),
 		"%d topic keys have waiters, but %d of them a subscription", len(c.topicWaiterCounts), activeCount)
-}
-
-func (c *invariantChecker) checkCounters() {
-	c.expected.counters.flushCache()
-	c.expected.counters.table.Scan(func(address, encoded []byte) {
-		var expected enginepb.CounterState
-		decodeMessage(encoded, &expected)
-		value := DecodeCounter(c.actual.GetValue(address))
-		reserved, preparedCredit := c.actual.counters.getAmounts(address)
-		c.requireCondition(reserved == expected.Reserved && preparedCredit == expected.PreparedCredit,
-			"%s has reserved=%d and prepared_credit=%d, expected %d and %d",
-			describeAddress(address), reserved, preparedCredit, expected.Reserved, expected.PreparedCredit)
-		c.requireCondition(0 <= reserved && reserved <= value && preparedCredit <= math.MaxInt64-value,
-			"%s has value=%d, reserved=%d and prepared_credit=%d", describeAddress(address), value, reserved, preparedCredit)
-	})
 }
 
 func (c *invariantChecker) checkStreams() {
@@ -235,31 +237,24 @@ func (c *invariantChecker) checkStreams() {
 			byteCount += uint64(len(content))
 		}
 		c.requireCondition(byteCount == stream.UnacknowledgedBytes,
-			"the stream to group %d counts %d unacknowledged bytes, expected %d", group, stream.UnacknowledgedBytes, byteCount)
+			"the stream to group %d counts %d unacknowledged bytes, expected %d", group, stream.UnacknowledgedBytes,
+			byteCount)
 	}
-}
-
-type hashedContainer interface {
-	GetCount() int
-	GetHash() uint64
 }
 
 func (c *invariantChecker) compareContainers() {
 	compare := func(name string, actual, expected hashedContainer) {
-		c.requireCondition(actual.GetHash() == expected.GetHash(), "%s has %d items with hash %016x, expected %d with hash %016x",
+		c.requireCondition(actual.GetHash() == expected.GetHash(),
+			"%s has %d items with hash %016x, expected %d with hash %016x",
 			name, actual.GetCount(), actual.GetHash(), expected.GetCount(), expected.GetHash())
 	}
 	a, e := c.actual, c.expected
-	compare("counters", &a.counters.table, &e.counters.table)
 	compare("locks", &a.locks, &e.locks)
 	compare("lockHolders", &a.lockHolders, &e.lockHolders)
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)
-	compare("messageWaiters.Heads", &a.messageWaiters.Heads, &e.messageWaiters.Heads)
-	compare("messageWaiters.Tails", &a.messageWaiters.Tails, &e.messageWaiters.Tails)
-	compare("messageIndex.Heads", &a.messageIndex.Heads, &e.messageIndex.Heads)
-	compare("messageIndex.Tails", &a.messageIndex.Tails, &e.messageIndex.Tails)
-	compare("copyIndex", &a.copyIndex, &e.copyIndex)
-	compare("prepared", &a.prepared, &e.prepared)
+	for i, index := range a.indexes.listHashed() {
+		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])
+	}
 	compare("outbox", &a.outbox, &e.outbox)
 }

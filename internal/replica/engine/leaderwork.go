@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -18,19 +17,40 @@ const (
 // IsFetch reports whether the leader has to send a request for operation.
 func IsFetch(operation *enginepb.PendingOperation) bool { return operation.Kind == operationFetch }
 
-func (t *Transaction) writeIndexes(s *State) {
-	item := memory.Item{Key: workTransaction, Rank: t.Number}
-	if t.IsRunnable() || t.NeedsDecision() || slices.ContainsFunc(t.Pending, IsFetch) {
+// transactionSummary is what a transaction adds to State.leaderWork and State.localParticipationCount.
+type transactionSummary struct {
+	needsLeader        bool
+	participationCount int8
+}
+
+func (t *Transaction) getSummary() (summary transactionSummary) {
+	if t.deleted {
+		return summary
+	}
+	summary.needsLeader = t.IsRunnable() || t.NeedsDecision() || slices.ContainsFunc(t.Pending, IsFetch)
+	if len(t.local.holds)+len(t.local.effects) > 0 {
+		summary.participationCount = 1
+	}
+	return summary
+}
+
+// updateSummaries is called when the cell of t is written or deleted. Most transactions have a cell only while they
+// are suspended, and so never enter leaderWork.
+func (s *State) updateSummaries(t *Transaction) {
+	summary, item := t.getSummary(), memory.Item{Key: workTransaction, Rank: t.Number}
+	if summary.needsLeader && !t.stored.needsLeader {
 		s.leaderWork.Insert(item)
-	} else if t.stored {
+	} else if !summary.needsLeader && t.stored.needsLeader {
 		s.leaderWork.Delete(item)
 	}
+	s.localParticipationCount += int(summary.participationCount - t.stored.participationCount)
+	t.stored = summary
 }
 
 // ListLeaderWork returns the numbers of the transactions that wait for a step, a fetch or a decision, and
 // the sequences of the scheduled starts.
 func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
-	s.transactions.flushCache(s)
+	s.transactions.flushRecords()
 	return s.listWork(workTransaction), s.listWork(workScheduledStart)
 }
 
@@ -48,10 +68,14 @@ func (s *State) listWork(kind uint64) (subjects []uint64) {
 func (s *State) scheduleStart(start *enginepb.Start, mayHaveRunInSource bool) {
 	start.MayHaveRunInSource = mayHaveRunInSource
 	sequence := s.takeSequence()
+	s.storeScheduledStart(sequence, start)
+	s.result.ScheduledStarts = append(s.result.ScheduledStarts, sequence)
+}
+
+func (s *State) storeScheduledStart(sequence uint64, start *enginepb.Start) {
 	var key numberKey
 	s.scheduledStarts.Put(key.encodeKey(sequence), s.encodeMessage(start))
 	s.leaderWork.Insert(memory.Item{Key: workScheduledStart, Rank: sequence})
-	s.result.ScheduledStarts = append(s.result.ScheduledStarts, sequence)
 }
 
 // GetScheduledStart returns a copy of a scheduled start, or nil if it is resolved.
@@ -63,7 +87,7 @@ func (s *State) GetScheduledStart(sequence uint64) *enginepb.Start {
 	}
 	start := &enginepb.Start{}
 	decodeMessage(slices.Clone(encoded), start)
-	if s.precedesResumption(sequence) && s.GetFormatVersion() >= formatversion.StartReservations {
+	if s.precedesResumption(sequence) {
 		start.MayHaveRunInSource = true
 	}
 	return start
@@ -84,7 +108,7 @@ func (s *State) removeScheduledStart(sequence uint64) {
 // leader. A series of calls that begins with 0 covers every transaction that has waited throughout.
 func (s *State) ListTransactionWork(first uint64, limit int) (numbers []uint64) {
 	if first == 0 {
-		s.transactions.flushCache(s)
+		s.transactions.flushRecords()
 	}
 	for len(numbers) < limit {
 		item, exists := s.leaderWork.SeekKey(workTransaction, first)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 // nonHolderPosition is added to the queue position of a transaction that does not yet hold the lock.
@@ -12,36 +11,38 @@ import (
 const nonHolderPosition = 1 << 62
 
 func (s *State) requestLock(p *participation, h *hold) {
-	address := h.address
-	h.position = s.takeSequence()
-	ownCount, _, _ := p.countGranted(operationLock, address)
-	if ownCount == 0 {
-		h.position += nonHolderPosition
-	} else if s.tryLock(p, h, 0) {
+	isHolder := p.sumGrants(h.address).lockCount > 0
+	_, hasWaiters := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
+	if (isHolder || !hasWaiters) && s.tryLock(p, h) {
 		return
 	}
-	s.lockWaiters.Insert(s.newWaiterItem(p, h, address))
-	s.serveLockWaiters(address, h)
+	h.position = s.takeSequence()
+	if !isHolder {
+		h.position += nonHolderPosition
+	}
+	p.insertHold(h)
+	s.addKeyWaiter(p, h)
+	s.serveLockWaiters(h.address, h)
 }
 
-// tryLock grants a waiting hold if it is compatible with the holds of other transactions.
-func (s *State) tryLock(p *participation, h *hold, answerTime int64) bool {
+// tryLock grants a new or waiting hold if it is compatible with the holds of other transactions.
+func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
-	ownCount, _, _ := p.countGranted(operationLock, h.address)
-	if lock.HoldCount > ownCount && (h.exclusive || lock.ExclusiveHoldCount > 0) {
+	if lock.HoldCount > p.sumGrants(h.address).lockCount && (h.exclusive || lock.ExclusiveHoldCount > 0) {
 		return false
 	}
-	s.addLockHold(h)
-	h.position, h.timeoutTime = 0, 0
-	if s.hasOrdering() {
-		s.lockHolders.Insert(s.newHolderItem(p, h))
-	}
-	s.answerHold(p, h, &programpb.Choice{Value: s.data.Get(h.address)}, answerTime)
+	choice := s.scratch.choices.allocateElement()
+	choice.Value = s.accounts.getAccount(h.address).value
+	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getAcceptTime()))
+	s.removeWaiter(p, h)
+	p.grantHold(h, 0)
+	s.addLockHold(p, h)
 	return true
 }
 
-func (s *State) addLockHold(h *hold) {
+func (s *State) addLockHold(p *participation, h *hold) {
+	s.lockHolders.Insert(s.newHolderItem(p, h))
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
 	lock.HoldCount++
@@ -55,18 +56,18 @@ func (s *State) addLockHold(h *hold) {
 // It drops the waiters whose timeout has passed, except newHold: a request gets a free lock however late it arrives.
 func (s *State) serveLockWaiters(address []byte, newHold *hold) {
 	addressHash := s.hashAddress(address)
-	for item, exists := s.lockWaiters.SeekKey(addressHash, 0); exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
+	item, exists := s.lockWaiters.SeekKey(addressHash, 0)
+	for ; exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
 		if !bytes.Equal(h.address, address) {
 			continue
 		}
 		if h != newHold && h.isTooLate(s.getAcceptTime()) {
+			s.removeWaiter(p, h)
 			p.removeHold(h)
-			p.modified = true
-		} else if !s.tryLock(p, h, s.getAnswerTime(h, s.getAcceptTime())) {
+		} else if !s.tryLock(p, h) {
 			return
 		}
-		s.lockWaiters.Delete(item)
 	}
 }
 

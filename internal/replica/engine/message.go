@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -20,48 +19,20 @@ type storedMessage struct {
 	enginepb.StoredMessage
 }
 
-// orderedIndex is a memory.Set or a memory.Multimap.
-type orderedIndex interface {
-	Insert(memory.Item)
-	Delete(memory.Item)
-	SeekKey(key, minimumRank uint64) (memory.Item, bool)
-}
-
 func isTopic(address []byte) bool { return keyspace.GetKind(address) == keyspace.Topic }
 
-func (m *storedMessage) isCold(*State) bool { return m.Listed && !m.Waking }
-
-func (*storedMessage) writeIndexes(*State) {}
+func (m *storedMessage) isCold() bool { return m.Listed && !m.Waking }
 
 func (*storedMessage) initializeFields() {}
 
-func (m *storedMessage) appendEncoding(buffer []byte) []byte { return wire.Append(buffer, m) }
+func (m *storedMessage) appendCell(buffer []byte) []byte { return wire.Append(buffer, m) }
 
-func (m *storedMessage) decodeFields(encoded []byte) { decodeMessage(encoded, m) }
+func (m *storedMessage) decodeCell(content []byte) { decodeMessage(content, m) }
 
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
 func (s *State) hasExpired(m *storedMessage) bool {
 	return !m.HasDefaultTtl && (s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
-}
-
-// matchesCase reports whether content has the address, sender and attributes that c asks for.
-func matchesCase(content *enginepb.MessageContent, c *selectCase) bool {
-	if !bytes.Equal(content.Address, c.address) || (len(c.sender) > 0 && string(c.sender) != content.Sender) {
-		return false
-	}
-	return !c.hasAttributes || hasAttributes(content, *c)
-}
-
-func hasAttributes(content *enginepb.MessageContent, c selectCase) bool {
-	for required := range c.visitAttributes {
-		if !slices.ContainsFunc(content.Attributes, func(attribute *programpb.Attribute) bool {
-			return attribute.Name == required.Name && attribute.Value == required.Value
-		}) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase) *programpb.Choice {
@@ -73,7 +44,8 @@ func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase
 
 func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
-	receipt.Digest, receipt.ExpiryTime = message.Digest, s.acceptMessage(message.Content, message.Ttl, message.Consumers)
+	receipt.Digest, receipt.ExpiryTime = message.Digest,
+		s.acceptMessage(message.Content, message.Ttl, message.Consumers)
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 }
@@ -81,10 +53,8 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 // acceptMessage stores a message for a key that this group owns, and returns its expiry time.
 func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32) int64 {
 	m := s.messages.createRecord(s.takeSequence())
-	m.Content, m.ExpiryTime = content, s.root.Time+s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
-	if s.hasOrdering() {
-		m.AcceptTime, m.HasDefaultTtl = s.getAcceptTime(), ttl <= 0
-	}
+	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
+	m.Content, m.AcceptTime, m.HasDefaultTtl = content, s.getAcceptTime(), ttl <= 0
 	if isTopic(content.Address) {
 		s.setListed(m, true)
 		s.forwardPublication(m)
@@ -95,28 +65,16 @@ func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consu
 	return m.ExpiryTime
 }
 
-func (s *State) getMessageIndex(m *storedMessage) orderedIndex {
-	if m.isCopy() {
-		return &s.copyIndex
-	}
-	return &s.messageIndex
-}
-
-func (s *State) newMessageItem(m *storedMessage) memory.Item {
-	return memory.Item{Key: s.hashAddress(m.Content.Address), Rank: cmp.Or(m.OriginSequence, m.Number), Value: m.Number}
-}
-
 func (s *State) setListed(m *storedMessage, listed bool) {
 	if m.Listed == listed {
 		return
 	}
 	m.Listed, m.modified = listed, true
-	index, item := s.getMessageIndex(m), s.newMessageItem(m)
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
-		index.Insert(item)
+		s.indexes.messages.addMessage(m)
 		s.timers.Insert(timer)
 	} else {
-		index.Delete(item)
+		s.indexes.messages.removeMessage(m)
 		s.timers.Delete(timer)
 	}
 }
@@ -129,42 +87,31 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 	}
 	isAvailable := !s.hasExpired(m) && (m.RemainingCount > 0 || isTopic(m.Content.Address))
 	s.setListed(m, isAvailable)
-	m.deleted = !isAvailable && m.HeldCount == 0
-	if m.deleted {
-		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	if !isAvailable && m.HeldCount == 0 {
+		s.deleteMessage(m)
 	}
 }
 
-// scanMessages calls visit for the messages that index lists for address, from minimumRank on, until it
-// returns false. visit may unlist the message.
-func (s *State) scanMessages(index orderedIndex, address []byte, minimumRank uint64, visit func(*storedMessage) bool) {
-	addressHash := s.hashAddress(address)
-	for item, exists := index.SeekKey(addressHash, minimumRank); exists; item, exists = s.seekNextMessage(index, item) {
-		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) && !visit(m) {
-			return
+func (s *State) deleteMessage(m *storedMessage) {
+	s.setListed(m, false)
+	s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
+	s.messages.deleteRecord(m)
+}
+
+// scanMessages calls visit for the messages that index lists for address. visit may delete the message.
+func (s *State) scanMessages(index *memory.Multimap, address []byte, visit func(*storedMessage)) {
+	item, exists := index.SeekKey(s.hashAddress(address), 0)
+	for ; exists; item, exists = index.Seek(getSuccessor(item)) {
+		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) {
+			visit(m)
 		}
 	}
 }
 
-// seekNextMessage returns the item of index that follows previous under the same address hash. The copies from two
-// owners can have equal ranks, which format version 2 overlooks.
-func (s *State) seekNextMessage(index orderedIndex, previous memory.Item) (next memory.Item, exists bool) {
-	if index != orderedIndex(&s.copyIndex) || !s.hasOrdering() {
-		return index.SeekKey(previous.Key, previous.Rank+1)
-	}
-	previous.Value++
-	next, exists = s.copyIndex.Seek(previous)
-	return next, exists && next.Key == previous.Key
-}
-
 // findMessage returns the earliest listed message that one case of hold can receive, or nil.
 func (s *State) findMessage(p *participation, h *hold, c *selectCase) (found *storedMessage) {
-	index := orderedIndex(&s.messageIndex)
-	if isTopic(c.address) {
-		index = &s.copyIndex
-	}
-	s.scanMessages(index, c.address, uint64(c.afterSequence)+1, func(m *storedMessage) bool {
-		if s.canReceive(p, h, c, m) {
+	s.indexes.messages.visitCandidates(c, func(sequence uint64) bool {
+		if m := s.messages.findRecord(sequence); s.canReceive(p, h, c, m) {
 			found = m
 		}
 		return found == nil
@@ -176,7 +123,7 @@ func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMe
 	precededMessage := h.position != 0 && h.position < m.Number
 	return (precededMessage || !s.hasExpired(m)) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
-		!slices.ContainsFunc(p.holds, func(other *hold) bool { return other.message == m.Number })
+		!p.hasMessage(m.Number)
 }
 
 // tryReceive grants a hold the earliest message of its first case that has one. It leaves out a message that earlier
@@ -205,8 +152,9 @@ func (s *State) requestMessage(p *participation, h *hold) {
 		return
 	}
 	h.position = s.takeSequence()
+	p.insertHold(h)
+	s.indexes.waiters.addWaiter(p.getReference(), h)
 	for c := range h.visitCases {
-		s.messageWaiters.Insert(s.newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.addSubscriptionWaiter(c.address)
 		}
@@ -214,8 +162,8 @@ func (s *State) requestMessage(p *participation, h *hold) {
 }
 
 func (s *State) removeMessageWaiter(p *participation, h *hold) {
+	s.indexes.waiters.removeWaiter(p.getReference(), h)
 	for c := range h.visitCases {
-		s.messageWaiters.Delete(s.newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
 		}
@@ -229,23 +177,41 @@ func (s *State) grantMessage(p *participation, h *hold, c *selectCase, m *stored
 	choice := s.newMessageChoice(m.Content, c)
 	if m.isCopy() {
 		choice.Number = int64(m.OriginSequence)
-		p.removeHold(h)
+		p.dropHold(h)
 	} else {
 		if m.RemainingCount == 0 {
-			s.failAssertion("message %d on %s is granted, but has no remaining consumer", m.Number, describeAddress(m.Content.Address))
+			s.failAssertion("message %d on %s is granted, but has no remaining consumer", m.Number,
+				describeAddress(m.Content.Address))
 		}
-		m.RemainingCount--
-		m.HeldCount++
-		m.modified = true
-		h.position, h.timeoutTime, h.message, h.cases = 0, 0, m.Number, nil
+		p.grantHold(h, m.Number)
+		s.holdMessage(h, m)
 	}
 	s.answerHold(p, h, choice, answerTime)
 }
 
-func (s *State) releaseMessage(sequence uint64, consumed bool) {
-	m := s.messages.modifyRecord(sequence)
+// holdMessage counts h as a consumer of m. If h is the only one, it takes the message over, and the caller's
+// updateMessageIndex deletes the record. A monotonic timer needs the record.
+func (s *State) holdMessage(h *hold, m *storedMessage) {
+	m.RemainingCount, m.modified = m.RemainingCount-1, true
+	if m.RemainingCount == 0 && m.HeldCount == 0 && s.getRemainingTTL(m) == 0 {
+		h.owned = ownedMessage{m.Content, m.ExpiryTime, m.AcceptTime, m.HasDefaultTtl}
+	} else {
+		m.HeldCount++
+	}
+}
+
+func (s *State) releaseMessage(h *hold, consumed bool) {
+	if owned := h.owned; owned.content != nil {
+		if consumed {
+			return
+		}
+		m := s.messages.recreateRecord(h.message)
+		m.Content, m.ExpiryTime, m.AcceptTime = owned.content, owned.expiryTime, owned.acceptTime
+		m.HasDefaultTtl, m.HeldCount, h.owned = owned.hasDefaultTTL, 1, ownedMessage{}
+	}
+	m := s.messages.modifyRecord(h.message)
 	if m == nil || m.HeldCount == 0 {
-		s.failAssertion("message %d is released with consumed=%t, but is not held", sequence, consumed)
+		s.failAssertion("message %d is released with consumed=%t, but is not held", h.message, consumed)
 		return
 	}
 	m.HeldCount--
@@ -262,7 +228,7 @@ func (s *State) releaseMessage(sequence uint64, consumed bool) {
 
 // HasWaiter reports whether a transaction waits for a message on address, or a group subscribes to it.
 func (s *State) HasWaiter(address []byte) bool {
-	_, hasWaiter := s.messageWaiters.SeekKey(s.hashAddress(address), 0)
+	_, hasWaiter := s.indexes.waiters.byAddress.SeekKey(s.hashAddress(address), 0)
 	_, hasSubscriber := s.subscribers.Get(address)
 	return hasWaiter || hasSubscriber
 }

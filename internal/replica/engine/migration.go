@@ -18,28 +18,27 @@ import (
 // ScanCursor is the position of a scan over the undecided transactions, in order of deadline. It is valid on
 // every replica of the group. The scan omits transactions that start after it began, so it ends under any load.
 type ScanCursor struct {
-	// Next is the first timer that the scan has not visited.
+	// Next is the first deadline that the scan has not visited.
 	Next memory.Item
-	// LastTime and LastNumber are the highest timer and transaction number when the scan began.
+	// LastTime and LastNumber are the highest deadline and transaction number when the scan began.
 	LastTime, LastNumber uint64
 }
 
 // BeginScan returns the cursor of a new scan.
 func (s *State) BeginScan() ScanCursor {
-	return ScanCursor{LastTime: s.timers.GetLast().Key, LastNumber: s.root.Sequence}
+	return ScanCursor{LastTime: s.indexes.deadlines.GetLast().Time, LastNumber: s.root.Sequence}
 }
 
-// ContinueScan advances cursor over at most timerLimit timers, and calls visit for each transaction until it
+// ContinueScan advances cursor over at most timerLimit deadlines, and calls visit for each transaction until it
 // returns false. It reports whether the scan is complete.
 func (s *State) ContinueScan(cursor *ScanCursor, timerLimit int, visit func(*Transaction) bool) (isComplete bool) {
 	for range timerLimit {
-		timer, exists := s.timers.Seek(cursor.Next)
+		timer, exists := s.seekDeadline(cursor.Next)
 		if !exists || timer.Key > cursor.LastTime {
 			return true
 		}
-		cursor.Next = timer
-		cursor.Next.Value++
-		if timerKind(timer.Rank>>32) == timerDeadline && timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
+		cursor.Next = getSuccessor(timer)
+		if timer.Value <= cursor.LastNumber && !visit(s.FindTransaction(timer.Value)) {
 			break
 		}
 	}
@@ -72,7 +71,9 @@ func extendCancellationHash(hash uint64, operationIDs []uint32) uint64 {
 // The record proves only the answered operations. The participants also serve the pending ones and have released
 // the cancelled ones, so the target must agree on those too. A suspended transaction must be exactly where it
 // was. A runnable or held one has choices that no step has consumed, so its replay may go further.
-func (t *Transaction) CheckReplay(target uint32, result *programpb.TaskResult) (migration *enginepb.Migration, reason string) {
+func (t *Transaction) CheckReplay(
+	target uint32, result *programpb.TaskResult,
+) (migration *enginepb.Migration, reason string) {
 	var step programpb.Step
 	var completion programpb.Completion
 	switch {
@@ -104,7 +105,8 @@ func (t *Transaction) CheckReplay(target uint32, result *programpb.TaskResult) (
 	case len(step.Completion) > 0:
 		return nil, "the program ends where it was waiting"
 	case len(cancelledIDs) > len(knownIDs):
-		return nil, fmt.Sprintf("the program cancels operation %d, which it had not cancelled", cancelledIDs[len(knownIDs)])
+		return nil,
+			fmt.Sprintf("the program cancels operation %d, which it had not cancelled", cancelledIDs[len(knownIDs)])
 	case len(step.Operations) > 0 && step.Operations[len(step.Operations)-1].Id >= t.OperationCount:
 		return nil, fmt.Sprintf("the program issues more than the %d operations that it had issued", t.OperationCount)
 	}
@@ -117,30 +119,37 @@ func (t *Transaction) CheckReplay(target uint32, result *programpb.TaskResult) (
 // comparePending describes the first pending operation that is not among issued, which is in order of ID.
 func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 	for _, pending := range t.Pending {
-		index, exists := slices.BinarySearchFunc(issued, pending.Id, func(operation *programpb.Operation, id uint32) int {
-			return int(operation.Id) - int(id)
+		index, exists := slices.BinarySearchFunc(issued, pending.Id, func(other *programpb.Operation, id uint32) int {
+			return int(other.Id) - int(id)
 		})
 		switch {
 		case !exists:
-			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id, programtext.FormatEnum(pending.Kind))
+			return fmt.Sprintf("the program does not issue the pending operation %d (%s)", pending.Id,
+				programtext.FormatEnum(pending.Kind))
 		case issued[index].Kind != pending.Kind:
 			return fmt.Sprintf("the pending operation %d is %s, but the program issues %s",
 				pending.Id, programtext.FormatEnum(pending.Kind), programtext.FormatEnum(issued[index].Kind))
-		case issued[index].Digest != pending.Digest && len(issued[index].Address)+len(issued[index].Cases)+len(issued[index].Endpoint)+int(issued[index].Timeout) > 0:
+		case issued[index].Digest != pending.Digest && hasArguments(issued[index]):
 			return fmt.Sprintf("the pending operation %d has other arguments than the program's request, which is %s",
 				pending.Id, programtext.FormatOperation(issued[index]))
 		// A replay with very many requests returns them without arguments.
 		case issued[index].Digest != pending.Digest:
-			return fmt.Sprintf("the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
+			return fmt.Sprintf(
+				"the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
 				pending.Id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
 		}
 	}
 	return ""
 }
 
+func hasArguments(operation *programpb.Operation) bool {
+	return len(operation.Address)+len(operation.Cases)+len(operation.Endpoint)+int(operation.Timeout) > 0
+}
+
 func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	t, target := s.expireOrModifyTransaction(migration.Transaction), s.GetDeployment(migration.Target)
-	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source || t.HashRecord(t.Record) != migration.RecordHash {
+	if t == nil || target == nil || !t.CanMigrate() || t.Deployment != migration.Source ||
+		t.HashRecord(t.Record) != migration.RecordHash {
 		return
 	}
 	source := s.GetDeployment(t.Deployment)
@@ -154,6 +163,6 @@ func (s *State) migrateTransaction(migration *enginepb.Migration) {
 	t.Deployment, t.CancellationDisabled = target.Number, t.CancellationDisabled || migration.CancellationDisabled
 	t.Runnable = t.Runnable || migration.NeedsStep
 	if t.Runnable {
-		s.result.Runnable = append(s.result.Runnable, t)
+		s.reportRunnable(t)
 	}
 }

@@ -15,10 +15,11 @@ import (
 type body = func(*reprise.Tx)
 
 func newRuntime(run body) *execution.Runtime {
-	return execution.NewRuntime(append([]reprise.Program{reprise.NewProgram("program", func(tx *reprise.Tx, _ int) (int, error) {
-		run(tx)
-		return 0, nil
-	})}, settlement.Programs...)...)
+	return execution.NewRuntime(append([]reprise.Program{reprise.NewProgram("program",
+		func(tx *reprise.Tx, _ int) (int, error) {
+			run(tx)
+			return 0, nil
+		})}, settlement.Programs...)...)
 }
 
 // startProgram returns a cluster with the open transaction "t" and the additional deployment 2.
@@ -27,7 +28,8 @@ func startProgram(t *testing.T, run body) *cluster {
 	c.runtime = newRuntime(run)
 	c.depositFunds("account", 100)
 	c.startTransaction("t", "program", 0, 0)
-	c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("target"), Manifest: c.runtime.GetManifest()}}
+	c.next[0].DeploymentChanges =
+		[]*enginepb.DeploymentChange{{Digest: []byte("target"), Manifest: c.runtime.GetManifest()}}
 	c.runUntilIdle()
 	return c
 }
@@ -44,8 +46,10 @@ func (c *cluster) checkReplay(run body) (*enginepb.Migration, string) {
 
 func (c *cluster) requireCounts(deployment uint32, openCount, heldCount uint64) {
 	c.Helper()
-	if d := c.states[0].GetDeployment(deployment); d.OpenTransactionCount != openCount || d.HeldTransactionCount != heldCount {
-		c.Fatalf("deployment %d has %d open and %d held transactions, expected %d and %d", deployment, d.OpenTransactionCount, d.HeldTransactionCount, openCount, heldCount)
+	if d := c.states[0].GetDeployment(deployment); d.OpenTransactionCount != openCount ||
+		d.HeldTransactionCount != heldCount {
+		c.Fatalf("deployment %d has %d open and %d held transactions, expected %d and %d", deployment,
+			d.OpenTransactionCount, d.HeldTransactionCount, openCount, heldCount)
 	}
 }
 
@@ -77,17 +81,27 @@ func TestCheckReplay(t *testing.T) {
 		source, target body
 		expectedReason string
 	}{
-		"later code differs":           {original, func(tx *reprise.Tx) { original(tx); panic("later") }, ""},
-		"answered operation differs":   {original, func(tx *reprise.Tx) { reserveFunds(tx, 11) }, "replay differs at choice 0"},
-		"pending operation differs":    {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Sleep(time.Minute) }, "pending operation 1"},
-		"pending kind differs":         {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Now() }, "issues now"},
-		"pending operation is missing": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10) }, "issued 1 operations"},
-		"additional operation":         {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); startSleeper(tx); tx.Sleep(time.Hour) }, "more than the 2 operations"},
-		"panic":                        {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); panic("bug") }, "panic: bug"},
-		"same cancellation":            {race(0), race(0), ""},
-		"other cancellation":           {race(0), race(1), "had cancelled others"},
-		"no cancellation":              {race(0), race(2), "cancelled 0 operations"},
-		"new cancellation":             {race(2), race(0), "had not cancelled"},
+		"later code differs": {original, func(tx *reprise.Tx) { original(tx); panic("later") }, ""},
+		"answered operation differs": {original, func(tx *reprise.Tx) { reserveFunds(tx, 11) },
+			"replay differs at choice 0"},
+		"pending operation differs": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Sleep(time.Minute) },
+			"pending operation 1"},
+		"pending kind differs": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); tx.Now() },
+			"issues now"},
+		"pending operation is missing": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10) },
+			"issued 1 operations"},
+		"additional operation": {original, func(tx *reprise.Tx) {
+			reserveFunds(tx,
+				10)
+			startSleeper(tx)
+			tx.Sleep(time.Hour)
+		}, "more than the 2 operations"},
+		"panic": {original, func(tx *reprise.Tx) { reserveFunds(tx, 10); panic("bug") },
+			"panic: bug"},
+		"same cancellation":  {race(0), race(0), ""},
+		"other cancellation": {race(0), race(1), "had cancelled others"},
+		"no cancellation":    {race(0), race(2), "cancelled 0 operations"},
+		"new cancellation":   {race(2), race(0), "had not cancelled"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			migration, reason := startProgram(t, test.source).checkReplay(test.target)
@@ -134,7 +148,11 @@ func TestHeldTransaction(t *testing.T) {
 	}
 	for name, end := range map[string]func(*cluster) string{
 		"cancellation": func(c *cluster) string { c.next[0].Cancellations = []string{"t"}; return abortcode.Cancelled },
-		"deadline":     func(c *cluster) string { c.time = c.findTransaction().getDeadline(); return abortcode.Deadline },
+		"deadline": func(c *cluster) string {
+			c.time =
+				c.findTransaction().getDeadline()
+			return abortcode.Deadline
+		},
 		"migration": func(c *cluster) string {
 			if _, reason := c.checkReplay(newBody(true)); !strings.Contains(reason, "panic: bug") {
 				c.Fatalf("the faulty program is refused with %q", reason)
@@ -146,7 +164,8 @@ func TestHeldTransaction(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startProgram(t, newBody(true))
-			if held := c.findTransaction(); !held.IsHeld() || held.OperationCount != 2 || held.CancellationCount != 0 || len(held.Pending) != 1 {
+			if held := c.findTransaction(); !held.IsHeld() || held.OperationCount != 2 || held.CancellationCount != 0 ||
+				len(held.Pending) != 1 {
 				t.Fatalf("the transaction is {%v}", &held.Transaction)
 			}
 			c.requireCounts(1, 1, 1)
@@ -172,7 +191,8 @@ func TestRemovalIsVoidUnlessUnusedAndUnchanged(t *testing.T) {
 	state := c.states[0]
 	remove := func(revisionOffset uint64) (isRemoved bool) {
 		c.next[0].DeploymentChanges = append(c.next[0].DeploymentChanges, &enginepb.DeploymentChange{
-			Digest: []byte("digest"), Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE, Revision: state.GetDeployment(1).Revision - revisionOffset,
+			Digest: []byte("digest"), Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
+			Revision: state.GetDeployment(1).Revision - revisionOffset,
 		})
 		c.runUntilIdle()
 		return state.GetDeployment(1) == nil

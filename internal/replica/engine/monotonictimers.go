@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -9,7 +11,8 @@ import (
 // A deadline, timeout or TTL that is set while the log time may lag has two timers, and ends with the first:
 //
 //   - The ordinary timer includes the entry's margin. It is exact if the log time lags by the whole margin.
-//   - The monotonic timer runs on Root.monotonic_time, which no wall clock affects. It is exact while the group has a leader.
+//   - The monotonic timer runs on Root.monotonic_time, which no wall clock affects. It is exact while the group has a
+//     leader.
 //
 // Neither is early. A monotonic timer is two items of State.timers behind all ordinary ones, and both have the
 // ordinary timer's Rank plus monotonicRankFlag. These values are part of the snapshot format.
@@ -79,13 +82,13 @@ func (s *State) deleteTimer(timer memory.Item) {
 	s.deleteMonotonicTimer(timer)
 }
 
-// HasDueMonotonicTimer reports whether an entry with the given elapsed time and a timer budget would fire a monotonic timer.
-func (s *State) HasDueMonotonicTimer(elapsedTime int64) bool {
+// GetMonotonicTimerDelay returns the least Entry.ElapsedTime with which the next entry fires a timer, or math.MaxInt64.
+func (s *State) GetMonotonicTimerDelay() int64 {
 	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
-		return false
+		return math.MaxInt64
 	}
 	first, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
-	return int64(first.Key-monotonicKeyBase) <= s.root.MonotonicTime+elapsedTime
+	return int64(first.Key-monotonicKeyBase) - s.root.MonotonicTime
 }
 
 // isMonotonicTimerDue lets a command evaluate a deadline or TTL whose timer has not yet fired.
@@ -97,10 +100,11 @@ func (s *State) isMonotonicTimerDue(kind timerKind, subject uint64) bool {
 	return exists && int64(dueTime) <= s.root.MonotonicTime
 }
 
-// removeDeadlineMargin deletes both timers of t, and moves its deadline to the present time.
+// removeDeadlineMargin deletes the monotonic timer of t, and moves its deadline to the present time.
 func (s *State) removeDeadlineMargin(t *Transaction) {
-	s.deleteTimer(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	s.deleteDeadline(t)
 	t.Duration = min(t.Duration, s.root.Time-t.StartTime)
+	s.indexes.deadlines.Insert(t.getDeadlineEvent())
 }
 
 // fireMonotonicTimer removes the rest of the margin from the subject of the first monotonic timer, which then expires.
@@ -116,7 +120,6 @@ func (s *State) fireMonotonicTimer() {
 		m := s.messages.modifyRecord(timer.Value)
 		timer.Key, m.ExpiryTime = uint64(m.ExpiryTime), min(m.ExpiryTime, s.root.Time)
 	}
-	s.deleteTimer(timer)
 	s.fireTimer(timer)
 }
 

@@ -46,7 +46,8 @@ func TestInvalidTimeoutsWithMarginDoNotStopReplica(t *testing.T) {
 			c.executeStep = func(*Transaction) []byte { return nil }
 			entry := c.next[0]
 			entry.LatestTime = c.time + margin
-			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10, Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
+			entry.Starts = []*enginepb.Start{{Id: "sleeping", Deployment: 1, Duration: 10,
+				Step: &enginepb.Step{Progress: wire.Encode(&programpb.Step{Operations: operations})}}}
 			c.runUntilIdle()
 			if number, _ := c.states[0].FindTransactionNumber("sleeping"); len(c.states[0].FindTransaction(number).Record) > 0 {
 				t.Error("the operation has timed out although no time has elapsed")

@@ -99,7 +99,8 @@ func decodeRequest(encoded []byte) request {
 // appendField appends the request as a programpb.Operation under tag.
 func (r *request) appendField(buffer []byte, tag uint64) []byte {
 	buffer, offset := wire.BeginField(buffer, tag)
-	buffer = wire.AppendNumber(wire.AppendNumber(buffer, operationIDTag, uint64(r.id)), operationKindTag, uint64(r.kind))
+	buffer =
+		wire.AppendNumber(wire.AppendNumber(buffer, operationIDTag, uint64(r.id)), operationKindTag, uint64(r.kind))
 	if len(r.address) > 0 {
 		buffer = wire.AppendBytes(buffer, operationAddressTag, r.address)
 	}

@@ -80,8 +80,9 @@ func lockOrders(tx *reprise.Tx, input waitInput) (int, error) {
 
 func newOrderingCluster(t *testing.T, groupCount int) *cluster {
 	c := newCluster(t, groupCount)
-	c.formatVersion, c.checksInvariants = formatversion.Latest, true
-	c.runtime = execution.NewRuntime(reprise.NewProgram("receive", receiveOrders), reprise.NewProgram("lock", lockOrders))
+	c.checksInvariants = true
+	c.runtime =
+		execution.NewRuntime(reprise.NewProgram("receive", receiveOrders), reprise.NewProgram("lock", lockOrders))
 	return c
 }
 
@@ -113,7 +114,8 @@ func runForEachKey(t *testing.T, test func(c *cluster, id string, input waitInpu
 		for owner := range 2 {
 			t.Run(fmt.Sprintf("kind %c, owner %d", kind, owner), func(t *testing.T) {
 				c := newOrderingCluster(t, 2)
-				test(c, c.findKey("id", 0), waitInput{Keys: []string{c.findKey("key", owner)}, Kind: kind, Timeout: time.Minute})
+				test(c, c.findKey("id", 0),
+					waitInput{Keys: []string{c.findKey("key", owner)}, Kind: kind, Timeout: time.Minute})
 				c.requireNoLeak()
 			})
 		}
@@ -123,13 +125,15 @@ func runForEachKey(t *testing.T, test func(c *cluster, id string, input waitInpu
 func TestMessageAfterTimeoutLosesDespiteTimerBacklog(t *testing.T) {
 	for _, initialVersion := range []uint32{2, formatversion.Latest} {
 		runForEachKey(t, func(c *cluster, id string, input waitInput) {
-			c.formatVersion = initialVersion
 			for number := range 500 {
 				c.startTransaction(c.findKey(number, 0), "receive", waitInput{Sleep: time.Second}, 0)
 			}
 			c.startTransaction(id, "receive", input, 0)
 			c.runUntilIdle()
-			c.formatVersion = formatversion.Latest
+			if initialVersion == 2 {
+				c.importAsVersion2(0)
+				c.importAsVersion2(1)
+			}
 			c.time += (input.Timeout + time.Second).Microseconds()
 			c.sendOrder(input.Kind, input.Keys[0], "late")
 			c.advanceTime(time.Minute)
@@ -181,7 +185,8 @@ func TestDeadlineDoesNotWaitForUnreachableOwner(t *testing.T) {
 	c := newOrderingCluster(t, 2)
 	id := c.findKey("id", 0)
 	c.isCutOff[1] = true
-	c.startTransaction(id, "receive", waitInput{Keys: []string{c.findKey("key", 1)}, Timeout: time.Second}, time.Hour.Microseconds())
+	c.startTransaction(id, "receive", waitInput{Keys: []string{c.findKey("key", 1)}, Timeout: time.Second},
+		time.Hour.Microseconds())
 	c.advanceTime(time.Hour - time.Second)
 	c.requireOutcome(id, "")
 	c.advanceTime(10 * time.Second)
@@ -258,7 +263,8 @@ func TestEqualAddressHashesHideNoPublication(t *testing.T) {
 func TestOwnerOfTopicKnowsRemoteWaiter(t *testing.T) {
 	c := newOrderingCluster(t, 2)
 	key := c.findKey("key", 1)
-	c.startTransaction(c.findKey("id", 0), "receive", waitInput{Keys: []string{key}, Kind: keyspace.Topic, Timeout: time.Second}, 0)
+	c.startTransaction(c.findKey("id", 0), "receive",
+		waitInput{Keys: []string{key}, Kind: keyspace.Topic, Timeout: time.Second}, 0)
 	c.runUntilIdle()
 	if !c.states[1].HasWaiter(keyspace.NewAddress(keyspace.Topic, "orders", key)) {
 		t.Error("HasWaiter is false on the owner")
@@ -268,7 +274,8 @@ func TestOwnerOfTopicKnowsRemoteWaiter(t *testing.T) {
 func TestLockIsGrantedOnlyIfReleasedBeforeTimeout(t *testing.T) {
 	for holdTime, expected := range map[time.Duration]string{54 * time.Second: "committed", 66 * time.Second: "lock_timeout"} {
 		c := newOrderingCluster(t, 2)
-		input, waiter := waitInput{Keys: []string{c.findKey("key", 1)}, Timeout: time.Minute, Sleep: holdTime}, c.findKey("waiter", 0)
+		input, waiter := waitInput{Keys: []string{c.findKey("key", 1)}, Timeout: time.Minute, Sleep: holdTime},
+			c.findKey("waiter", 0)
 		c.startTransaction(c.findKey("holder", 1), "lock", input, 0)
 		c.startTransaction(waiter, "lock", input, 0)
 		c.runUntilIdle()
@@ -295,7 +302,8 @@ func TestDeadlockAbortsOnlyAsManyTransactionsAsNecessary(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", groups ", groupCount), func(t *testing.T) {
 				c := newOrderingCluster(t, groupCount)
 				for index, keys := range test.lockOrders {
-					c.startTransaction(fmt.Sprint(index), "lock", waitInput{Keys: keys, Timeout: time.Minute, Sleep: time.Second}, 0)
+					c.startTransaction(fmt.Sprint(index), "lock",
+						waitInput{Keys: keys, Timeout: time.Minute, Sleep: time.Second}, 0)
 				}
 				for range 4 {
 					c.advanceTime(20 * time.Second)
@@ -304,8 +312,10 @@ func TestDeadlockAbortsOnlyAsManyTransactionsAsNecessary(t *testing.T) {
 				for _, outcome := range c.outcomes {
 					counts[outcome]++
 				}
-				if counts["committed"] != test.expectedCommitCount || counts["committed"]+counts["lock_timeout"] != len(test.lockOrders) {
-					t.Errorf("the outcomes are %v, expected %d commits and lock timeouts otherwise", counts, test.expectedCommitCount)
+				if counts["committed"] != test.expectedCommitCount ||
+					counts["committed"]+counts["lock_timeout"] != len(test.lockOrders) {
+					t.Errorf("the outcomes are %v, expected %d commits and lock timeouts otherwise", counts,
+						test.expectedCommitCount)
 				}
 				c.requireNoLeak()
 			})
@@ -345,13 +355,15 @@ func TestRejectedMessageIsReceivedOnceAfterMigration(t *testing.T) {
 		c.startTransaction(id, "receive", input, 0)
 		c.sendInvalidOrder(input)
 		c.sendOrder(input.Kind, key, "valid")
-		c.next[0].DeploymentChanges = []*enginepb.DeploymentChange{{Digest: []byte("next"), Manifest: c.runtime.GetManifest()}}
+		c.next[0].DeploymentChanges =
+			[]*enginepb.DeploymentChange{{Digest: []byte("next"), Manifest: c.runtime.GetManifest()}}
 		c.runUntilIdle()
 
 		acceptsInvalidOrders = true
 		number, _ := c.states[0].FindTransactionNumber(id)
 		transaction := c.states[0].FindTransaction(number)
-		c.next[0].Migrations = []*enginepb.Migration{{Transaction: number, Source: 1, Target: 2, RecordHash: transaction.HashRecord(transaction.Record)}}
+		c.next[0].Migrations = []*enginepb.Migration{{Transaction: number, Source: 1, Target: 2,
+			RecordHash: transaction.HashRecord(transaction.Record)}}
 		c.advanceTime(2 * time.Minute)
 		acceptsInvalidOrders = false
 		c.requireOutcome(id, "valid,invalid,timeout")
@@ -375,7 +387,8 @@ func TestDefaultTTLOutlastsOpenRecipient(t *testing.T) {
 		c := newOrderingCluster(t, 5)
 		input := waitInput{Keys: []string{test.key}, Kind: test.kind, Sleep: 20 * day}
 		c.startTransaction("contract", "receive", input, (30 * day).Microseconds())
-		c.sendMessage(keyspace.NewAddress(test.kind, "orders", strings.Split(test.key, "/")...), "sender", test.ttl.Microseconds())
+		c.sendMessage(keyspace.NewAddress(test.kind, "orders", strings.Split(test.key, "/")...), "sender",
+			test.ttl.Microseconds())
 		c.advanceTime(29 * day)
 		c.requireOutcome("contract", test.expected)
 		c.requireNoLeak()
@@ -384,17 +397,16 @@ func TestDefaultTTLOutlastsOpenRecipient(t *testing.T) {
 
 func TestInvariantCheckerAndAssertionNameDamagedCounter(t *testing.T) {
 	c := newCluster(t, 1)
-	c.formatVersion = formatversion.Latest
 	c.depositFunds("shipper", 100)
 	c.startContract("first", "shipper", "", 0)
 	c.runUntilIdle()
 	testkit.RequireNoError(t, c.states[0].CheckInvariants())
-	c.states[0].data.Put(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, "shipper"), []byte{7})
-	if err := c.states[0].CheckInvariants(); !strings.Contains(fmt.Sprint(err), "value=7, reserved=100") {
+	c.states[0].data.Put(keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, "shipper"), []byte{7, 100})
+	if err := c.states[0].CheckInvariants(); !strings.Contains(fmt.Sprint(err), "amount=7, reserved=100") {
 		t.Errorf("CheckInvariants returns %v, expected the value and the reservation", err)
 	}
 	defer func() {
-		if value := recover(); !strings.Contains(fmt.Sprint(value), "reserved=100 and value=7") {
+		if value := recover(); !strings.Contains(fmt.Sprint(value), "amount=7, reserved=100") {
 			t.Errorf("Apply panics with %v, expected the value and the reservation", value)
 		}
 	}()

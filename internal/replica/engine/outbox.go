@@ -22,7 +22,7 @@ type outgoingChunk []byte
 // sendMessage queues a message. Messages from one group to another arrive exactly once and in order.
 func (s *State) sendMessage(group int, message *groupMessage) {
 	if group == s.group {
-		s.localQueue = append(s.localQueue, message)
+		s.localQueue.messages = append(s.localQueue.messages, message)
 		return
 	}
 	s.outgoing[group] = message.appendField(s.outgoing[group], chunkMessagesTag)
@@ -32,17 +32,12 @@ func (s *State) sendMessage(group int, message *groupMessage) {
 }
 
 // sendOperationMessage sends a message that only names an operation of a transaction.
-func (s *State) sendOperationMessage(group int, kind enginepb.GroupMessageKind, transaction uint64, operationID uint32) {
+func (s *State) sendOperationMessage(
+	group int, kind enginepb.GroupMessageKind, transaction uint64, operationID uint32,
+) {
 	message := s.newGroupMessage(kind, transaction)
 	message.operationID = operationID
 	s.sendMessage(group, message)
-}
-
-func (s *State) drainLocalQueue() {
-	for i := 0; i < len(s.localQueue); i++ {
-		s.handleGroupMessage(s.group, s.localQueue[i])
-	}
-	s.localQueue = truncateSlice(s.localQueue)
 }
 
 type chunkKey [10]byte
@@ -134,9 +129,9 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
 	switch message.kind {
 	case kindRequest:
-		s.handleRequest(transaction, message.request, message.timestamp)
+		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, message.timestamp)
 	case kindRelease:
-		s.handleRelease(transaction, message.operationID)
+		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:
 		s.handlePrepare(transaction, message.effects)
 	case kindCommit:
@@ -144,7 +139,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindAbort:
 		s.handleAbort(transaction)
 	case kindAnswer:
-		s.handleTimedAnswer(source, message)
+		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp)
 	case kindPrepared:
 		s.handlePrepared(source, message)
 	case kindAborted:
@@ -170,7 +165,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindReportRecipient:
 		s.handleRecipientReport(message.recipient)
 	case kindReject:
-		s.handleReject(transaction, message.operationID)
+		s.handleReject(s.modifyParticipation(transaction), message.operationID)
 	default:
 		panic(fmt.Sprintf("engine: group %d sent a message of unknown kind %d", source, message.kind))
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
@@ -13,36 +12,34 @@ import (
 // extendOutputHash makes GetAttestedHash cover everything that a leader derives from this entry and the earlier
 // ones. The outbox already covers the chunks, and the history hash the outcomes.
 func (s *State) extendOutputHash(entry *enginepb.Entry) {
-	if s.GetFormatVersion() < formatversion.Confirmations {
-		return
-	}
 	r, stateHash := &s.result, s.data.GetHash()
 	if entry.FullAudit {
 		stateHash = s.GetHash()
 	}
-	buffer := binary.LittleEndian.AppendUint64(s.encodeBuffer[:0], stateHash)
+	buffer := appendWord(s.encodeBuffer[:0], stateHash)
 	// These counts differ on a replica that voids a step that the others accept.
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(r.Runnable))), uint64(len(r.Replays)))
 	// A step has just verified the other replays. A damaged copy must not count as a mismatch, which would abort.
 	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
-		hash := HashTransaction(s.HashExecutionOf(r.Replays[i]), r.Replays[i].Ending.Completion)
+		hash := HashTransaction(s.hashExecution(r.Replays[i]), r.Replays[i].Ending.Completion)
 		buffer = append(buffer, hash[:]...)
 	}
 	for _, id := range entry.AuditedIds {
 		if number, isOpen := s.FindTransactionNumber(id); isOpen {
 			t := s.FindTransaction(number)
-			buffer = binary.LittleEndian.AppendUint64(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program)))
+			buffer = appendWord(buffer, xxh3.HashSeed(t.Input, xxh3.HashString(t.Program)))
 		}
 	}
 	for _, status := range r.Cancellations {
 		buffer = append(buffer, byte(status))
 	}
 	for i := range r.Changes {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(r.Changes[i].Timestamp))
+		buffer = appendWord(buffer, uint64(r.Changes[i].Timestamp))
 	}
 	for _, fetches := range [...][]Fetch{r.Fetches, r.Claimed} {
 		for _, fetch := range fetches {
-			buffer = binary.LittleEndian.AppendUint64(buffer, fetch.HashRequest())
+			request := fetch.Operation
+			buffer = appendWord(buffer, HashRequest(fetch.Transaction.Id, request.Id, request.Endpoint, request.Body))
 		}
 	}
 	s.encodeBuffer, s.root.OutputHash = buffer, xxh3.HashSeed(buffer, s.root.OutputHash)
@@ -51,10 +48,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 // addCutToOutputHash makes every later hash cover the present state, which is that of a backup's checkpoint. The next
 // entry could otherwise delete a damaged record, and a peer's hash after it would confirm the checkpoint.
 func (s *State) addCutToOutputHash() {
-	if s.GetFormatVersion() >= formatversion.Confirmations {
-		s.flushCaches()
-		s.root.OutputHash = s.GetHash()
-	}
+	s.root.OutputHash = s.GetHash()
 }
 
 // findResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,
@@ -68,22 +62,17 @@ func findResult(completion []byte) (result []byte) {
 	return result
 }
 
-// HashRequest returns a hash of everything that determines the fetch's request.
-func (f Fetch) HashRequest() uint64 {
-	return f.Transaction.HashRequest(f.Operation.Id, f.Operation.Endpoint, f.Operation.Body)
+// HashRequest returns a hash of everything that determines a request of the transaction with the given id.
+func HashRequest(id string, operationID uint32, endpoint string, body []byte) uint64 {
+	return xxh3.HashSeed(body, xxh3.HashStringSeed(endpoint, xxh3.HashStringSeed(id, uint64(operationID))))
 }
 
-// HashRequest is Fetch.HashRequest for a request that need not be pending.
-func (t *Transaction) HashRequest(operationID uint32, endpoint string, body []byte) uint64 {
-	return xxh3.HashSeed(body, xxh3.HashStringSeed(endpoint, xxh3.HashStringSeed(t.Id, uint64(operationID))))
-}
-
-// HashInput returns the input_hash of a step of the transaction, which is not zero.
-func (t *Transaction) HashInput() uint32 {
-	return uint32(xxh3.HashStringSeed(t.Program, xxh3.HashStringSeed(t.Id, xxh3.Hash(t.Input)))) | 1
+// HashInput returns the input_hash of a step of the transaction with the given id. It is not zero.
+func HashInput(id, program string, input []byte) uint32 {
+	return uint32(xxh3.HashStringSeed(program, xxh3.HashStringSeed(id, xxh3.Hash(input)))) | 1
 }
 
 // matchesInputHash is false for a step that a leader ran on a damaged copy of the transaction.
 func (t *Transaction) matchesInputHash(step *enginepb.Step) bool {
-	return step.InputHash == 0 || step.InputHash == t.HashInput()
+	return step.InputHash == 0 || step.InputHash == HashInput(t.Id, t.Program, t.Input)
 }

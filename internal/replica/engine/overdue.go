@@ -46,7 +46,7 @@ func (s *State) BeginOverdueScan(now int64) *OverdueScan {
 // ContinueOverdueScan advances scan over at most timerLimit timers.
 func (s *State) ContinueOverdueScan(scan *OverdueScan, timerLimit int) (isComplete bool) {
 	for range timerLimit {
-		timer, exists := s.timers.Seek(scan.next)
+		timer, exists := s.seekTimer(scan.next)
 		switch {
 		case !exists || timer.Key > monotonicKeyBase+uint64(scan.monotonicTime):
 			return true

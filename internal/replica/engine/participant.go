@@ -14,56 +14,64 @@ const (
 	effectStart   = programpb.EffectKind_EFFECT_KIND_START
 )
 
-func (s *State) modifyOrCreateParticipation(transaction reference) *participation {
-	if p := s.participations.modifyRecord(transaction); p != nil {
-		return p
+// findParticipation returns what a transaction of any group holds in this one, or nil.
+func (s *State) findParticipation(transaction reference) *participation {
+	if home, number := splitReference(transaction); home == s.group {
+		if t := s.transactions.findRecord(number); t != nil {
+			return &t.local
+		}
+	} else if p := s.participations.findRecord(transaction); p != nil {
+		return &p.participation
 	}
-	return s.participations.createRecord(transaction)
+	return nil
 }
 
-func (s *State) newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
-	return memory.Item{Key: s.hashAddress(address), Rank: h.position, Value: p.Number}
+// modifyParticipation is findParticipation for writing.
+func (s *State) modifyParticipation(transaction reference) *participation {
+	p := s.findParticipation(transaction)
+	if p != nil {
+		p.record.modified = true
+	}
+	return p
+}
+
+// modifyOrCreateParticipation is for a transaction of another group.
+func (s *State) modifyOrCreateParticipation(transaction reference) *participation {
+	if p := s.modifyParticipation(transaction); p != nil {
+		return p
+	}
+	return &s.participations.createRecord(transaction).participation
+}
+
+func (s *State) newWaiterItem(p *participation, h *hold) memory.Item {
+	return memory.Item{Key: s.hashAddress(h.address), Rank: h.position, Value: p.getReference()}
 }
 
 // findWaiter resolves an item of one of the waiter sets.
 func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
-	if p := s.participations.findRecord(item.Value); p != nil {
-		for _, h := range p.holds {
-			if h.position == item.Rank {
-				return p, h
-			}
+	if p := s.findParticipation(item.Value); p != nil {
+		if h := p.findWaitingHold(item.Rank); h != nil {
+			return p, h
 		}
 	}
 	panic(fmt.Sprintf("engine: waiter %d of transaction reference %#x has no hold", item.Rank, item.Value))
 }
 
-// modifyHold returns the hold of an operation. h is nil if there is none.
-func (s *State) modifyHold(transaction reference, operationID uint32) (p *participation, h *hold) {
-	p = s.participations.modifyRecord(transaction)
-	if p == nil {
-		return nil, nil
-	}
-	for _, h := range p.holds {
-		if h.id == operationID {
-			return p, h
-		}
-	}
-	return p, nil
-}
-
-// answerHold sends the choice for a hold to the transaction's home group. answerTime is from getAnswerTime, or zero.
+// answerHold passes the choice for a hold to its transaction. answerTime is from getAnswerTime, or zero.
 func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
-	p.modified = true
-	choice.Operation = h.id
-	home, number := splitReference(p.Number)
-	message := s.newGroupMessage(kindAnswer, number)
+	p.record.modified, choice.Operation = true, h.id
+	if p.transaction != nil {
+		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime})
+		return
+	}
+	message := s.newGroupMessage(kindAnswer, p.number)
 	message.choice, message.timestamp = choice, answerTime
-	s.sendMessage(home, message)
+	s.sendMessage(p.home, message)
 }
 
-func (s *State) handleRequest(transaction reference, requested *request, timeoutTime int64) {
-	p := s.modifyOrCreateParticipation(transaction)
-	h := p.addHold()
+// handleRequest creates a hold. It becomes part of p when it starts to wait or is granted.
+func (s *State) handleRequest(p *participation, requested *request, timeoutTime int64) {
+	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
 	switch h.kind {
 	case operationReserve, operationRead:
@@ -75,15 +83,16 @@ func (s *State) handleRequest(transaction reference, requested *request, timeout
 	}
 }
 
-func (s *State) handleRelease(transaction reference, operationID uint32) {
-	p, h := s.modifyHold(transaction, operationID)
+// handleRelease gives up the hold of an operation, if there is one. p may be nil.
+func (s *State) handleRelease(p *participation, operationID uint32) {
+	h := p.findHold(operationID)
 	if h == nil {
 		return
 	}
 	p.removeHold(h)
 	s.removeWaiter(p, h)
 	s.releaseHold(p, h, false)
-	if h.message == 0 || !s.hasOrdering() {
+	if h.message == 0 {
 		return
 	}
 	// The hold has kept the transaction's other waiters from the message, so a wake-up may have passed them.
@@ -92,18 +101,30 @@ func (s *State) handleRelease(transaction reference, operationID uint32) {
 	}
 }
 
+// getKeyWaiters returns the queues of the kind of a RESERVE, READ or LOCK.
+func (s *State) getKeyWaiters(h *hold) *memory.Set {
+	if h.kind == operationLock {
+		return &s.lockWaiters
+	}
+	return &s.blockedWaiters
+}
+
+// addKeyWaiter queues a RESERVE, READ or LOCK. The entry that answers it may not name its address, so the account is
+// retained.
+func (s *State) addKeyWaiter(p *participation, h *hold) {
+	s.getKeyWaiters(h).Insert(s.newWaiterItem(p, h))
+	s.accounts.getAccount(h.address).retain()
+}
+
 // removeWaiter takes a hold out of its queues if it is waiting.
 func (s *State) removeWaiter(p *participation, h *hold) {
-	if h.position == 0 {
-		return
-	}
-	switch h.kind {
-	case operationReserve, operationRead:
-		s.blockedWaiters.Delete(s.newWaiterItem(p, h, h.address))
-	case operationLock:
-		s.lockWaiters.Delete(s.newWaiterItem(p, h, h.address))
-	case operationSelect:
+	switch {
+	case h.position == 0:
+	case h.kind == operationSelect:
 		s.removeMessageWaiter(p, h)
+	default:
+		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
+		s.accounts.getAccount(h.address).release()
 	}
 }
 
@@ -113,9 +134,20 @@ func (s *State) releaseHold(p *participation, h *hold, committed bool) {
 	switch {
 	case h.kind == operationLock:
 		s.releaseLock(p, h, isGranted)
-	case h.kind == operationReserve && isGranted:
-		s.counters.addAmounts(h.address, -h.amount, 0)
+	case h.isReservation():
+		s.accounts.getAccount(h.address).reserved -= h.amount
 	case h.kind == operationSelect && isGranted && !h.isRejected:
-		s.releaseMessage(h.message, committed)
+		s.releaseMessage(h, committed)
+	}
+}
+
+// releaseHolds ends everything that p holds or waits for. It leaves the list of holds as it is.
+func (s *State) releaseHolds(p *participation, committed bool) {
+	// The waiters go first, so that nothing released below is granted to this transaction again.
+	for _, h := range p.holds {
+		s.removeWaiter(p, h)
+	}
+	for _, h := range p.holds {
+		s.releaseHold(p, h, committed)
 	}
 }

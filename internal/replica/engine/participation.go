@@ -3,33 +3,28 @@ package engine
 import (
 	"bytes"
 	"slices"
+	"sort"
 
-	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
-// The tags of the fields of enginepb.Participation and enginepb.Hold.
-const (
-	participationHoldsTag     = 1*wire.TagStride + wire.BytesTag
-	participationTimestampTag = 2*wire.TagStride + wire.VarintTag
-	participationEffectsTag   = 3*wire.TagStride + wire.BytesTag
+// maxScannedHolds is the number of holds up to which a search among them needs no holdIndex.
+const maxScannedHolds = 8
 
-	holdOperationTag = 1*wire.TagStride + wire.BytesTag
-	holdPositionTag  = 2*wire.TagStride + wire.VarintTag
-	holdBlockingTag  = 3*wire.TagStride + wire.VarintTag
-	holdMessageTag   = 4*wire.TagStride + wire.VarintTag
-	holdTimeoutTag   = 5*wire.TagStride + wire.VarintTag
-	holdRejectedTag  = 6*wire.TagStride + wire.VarintTag
-)
-
-// participation is what one transaction holds in this group, stored as an enginepb.Participation. Its Number is
-// the transaction's reference. It ends only by a COMMIT or ABORT from the home group, never by a timeout.
+// participation is what one transaction holds and waits for in this group. It is part of the Transaction in the home
+// group, and a remoteParticipation in any other. It ends only by the transaction's outcome, never by a timeout.
 type participation struct {
-	recordHeader
-	prepareTimestamp int64
-	holds            []*hold
+	// record is the header of the record that contains the participation. transaction is nil unless home is this group.
+	record      *recordHeader
+	transaction *Transaction
+	home        int
+	number      uint64
+	// holds is sorted by operation ID. index is derived from it on demand.
+	holds []*hold
+	index *holdIndex
+	// effects is set once the program has ended. prepareTimestamp stays zero in the home group; see commitIfReady.
 	effects          []effect
-
+	prepareTimestamp int64
 	// The first holds and effects are in the record itself, so that one prefetch reaches them.
 	createdHoldCount int
 	holdPointers     [2]*hold
@@ -37,114 +32,196 @@ type participation struct {
 	effectStorage    [2]effect
 }
 
-// hold is an enginepb.Hold.
+// hold is a request that is granted or waiting. enginepb.Hold documents the fields. While a hold is part of a
+// participation, position and message change only through participation.grantHold.
 type hold struct {
 	request
 	position, message uint64
 	blockingTimestamp int64
 	timeoutTime       int64
-	isRejected        bool
+	// selectors is empty, or has one byte per case of a waiting SELECT; see waiterIndex.
+	selectors  string
+	isRejected bool
+	owned      ownedMessage
 }
 
-func (p *participation) initializeFields() {
-	p.holds, p.effects = p.holdPointers[:0], p.effectStorage[:0]
+// isReservation reports whether h is part of the reserved amount of its counter.
+func (h *hold) isReservation() bool {
+	return h.kind == operationReserve && h.position == 0 && h.amount != 0
 }
 
-// isCold holds for a waiter, and for a reservation or lock of a transaction that goes on in another group.
-func (p *participation) isCold(s *State) bool {
-	if p.prepareTimestamp != 0 || len(p.holds) == 0 {
-		return false
-	}
-	home, _ := splitReference(p.Number)
-	last := p.holds[len(p.holds)-1]
-	return last.position != 0 || (home != s.group && last.message == 0)
+// ownedMessage is a granted message that nothing else refers to. It has a record of its own again only if the
+// transaction gives it back. content is nil if there is none.
+type ownedMessage struct {
+	content                *enginepb.MessageContent
+	expiryTime, acceptTime int64
+	hasDefaultTTL          bool
 }
 
-func (*participation) writeIndexes(*State) {}
+func (p *participation) initializeLists(record *recordHeader) {
+	p.record, p.holds, p.effects = record, p.holdPointers[:0], p.effectStorage[:0]
+}
 
-// addHold returns a zero hold. A removed hold stays valid until the next entry.
-func (p *participation) addHold() (added *hold) {
-	if p.createdHoldCount < len(p.holdStorage) {
-		added = &p.holdStorage[p.createdHoldCount]
-	} else {
-		added = &hold{}
-	}
+func (p *participation) getReference() reference { return newReference(p.home, p.number) }
+
+// allocateHold returns a zero hold, which is valid until the next entry even if it is never inserted.
+func (p *participation) allocateHold() *hold {
 	p.createdHoldCount++
-	p.holds = append(p.holds, added)
-	return added
+	if p.createdHoldCount <= len(p.holdStorage) {
+		return &p.holdStorage[p.createdHoldCount-1]
+	}
+	return &hold{}
+}
+
+func (p *participation) insertHold(h *hold) {
+	p.holds = insertSorted(p.holds, h, func(other *hold) bool { return other.id > h.id })
+	p.index.updateTotals(h, 1)
+}
+
+// searchHolds returns the index of the first hold whose operation ID is at least id.
+func (p *participation) searchHolds(id uint32) int {
+	return sort.Search(len(p.holds), func(i int) bool { return p.holds[i].id >= id })
+}
+
+// findHold returns the hold of an operation, or nil. p may be nil.
+func (p *participation) findHold(id uint32) *hold {
+	if p == nil {
+		return nil
+	}
+	if index := p.searchHolds(id); index < len(p.holds) && p.holds[index].id == id {
+		return p.holds[index]
+	}
+	return nil
 }
 
 func (p *participation) removeHold(h *hold) {
-	position := slices.Index(p.holds, h)
-	p.holds = slices.Delete(p.holds, position, position+1)
+	first := p.searchHolds(h.id)
+	p.holds = deleteElement(p.holds, first+slices.Index(p.holds[first:], h))
+	p.index.updateTotals(h, -1)
+	p.record.modified = true
 }
 
-// countGranted returns the number of granted holds of one kind on address, and the sum of their amounts.
-func (p *participation) countGranted(kind programpb.OperationKind, address []byte) (count, exclusiveCount uint32, amount int64) {
+// grantHold ends the wait of h, or inserts a new h. message is zero unless h is a SELECT.
+func (p *participation) grantHold(h *hold, message uint64) {
+	if h.position == 0 {
+		p.insertHold(h)
+	}
+	p.index.updateTotals(h, -1)
+	h.position, h.timeoutTime, h.blockingTimestamp, h.cases, h.selectors, h.message = 0, 0, 0, nil, "", message
+	p.index.updateTotals(h, 1)
+}
+
+// dropHold removes h if it is waiting. Otherwise h is new, and was never inserted.
+func (p *participation) dropHold(h *hold) {
+	if h.position != 0 {
+		p.removeHold(h)
+	}
+}
+
+// grantTotals sums the granted holds of one participation on one address.
+type grantTotals struct {
+	lockCount, exclusiveCount uint32
+	reserved                  int64
+}
+
+// addHold adds h if sign is 1, and subtracts it if sign is -1.
+func (g grantTotals) addHold(h *hold, sign int) grantTotals {
+	if h.kind == operationReserve {
+		g.reserved += int64(sign) * h.amount
+	} else if h.kind == operationLock {
+		g.lockCount += uint32(sign)
+		if h.exclusive {
+			g.exclusiveCount += uint32(sign)
+		}
+	}
+	return g
+}
+
+// holdIndex keeps the cost of an operation independent of the number of holds.
+type holdIndex struct {
+	// waiters is keyed by position, grants by address, and messageCounts by message sequence.
+	waiters       map[uint64]*hold
+	grants        map[string]grantTotals
+	messageCounts map[uint64]int
+}
+
+// updateTotals takes sign as grantTotals.addHold does. x may be nil.
+func (x *holdIndex) updateTotals(h *hold, sign int) {
+	switch {
+	case x == nil:
+	case h.position != 0 && sign > 0:
+		x.waiters[h.position] = h
+	case h.position != 0:
+		delete(x.waiters, h.position)
+	case h.message != 0:
+		x.messageCounts[h.message] += sign
+	default:
+		x.grants[string(h.address)] = x.grants[string(h.address)].addHold(h, sign)
+	}
+}
+
+// getIndex returns nil if the holds are few.
+func (p *participation) getIndex() *holdIndex {
+	if p.index == nil && len(p.holds) > maxScannedHolds {
+		p.index = &holdIndex{map[uint64]*hold{}, map[string]grantTotals{}, map[uint64]int{}}
+		for _, h := range p.holds {
+			p.index.updateTotals(h, 1)
+		}
+	}
+	return p.index
+}
+
+// findWaitingHold returns the hold at a position of a queue, or nil.
+func (p *participation) findWaitingHold(position uint64) *hold {
+	if index := p.getIndex(); index != nil {
+		return index.waiters[position]
+	}
 	for _, h := range p.holds {
-		if h.position == 0 && h.kind == kind && bytes.Equal(h.address, address) {
-			count++
-			amount += h.amount
-			if h.exclusive {
-				exclusiveCount++
-			}
+		if h.position == position {
+			return h
 		}
 	}
-	return count, exclusiveCount, amount
+	return nil
 }
 
-func (p *participation) appendEncoding(buffer []byte) []byte {
+func (p *participation) sumGrants(address []byte) (totals grantTotals) {
+	if index := p.getIndex(); index != nil {
+		return index.grants[string(address)]
+	}
 	for _, h := range p.holds {
-		var offset int
-		buffer, offset = wire.BeginField(buffer, participationHoldsTag)
-		buffer = wire.AppendNumber(h.appendField(buffer, holdOperationTag), holdPositionTag, h.position)
-		buffer = wire.AppendNumber(buffer, holdBlockingTag, uint64(h.blockingTimestamp))
-		buffer = wire.AppendNumber(buffer, holdMessageTag, h.message)
-		buffer = wire.AppendNumber(buffer, holdTimeoutTag, uint64(h.timeoutTime))
-		if h.isRejected {
-			buffer = wire.AppendNumber(buffer, holdRejectedTag, 1)
+		if h.position == 0 && bytes.Equal(h.address, address) {
+			totals = totals.addHold(h, 1)
 		}
-		buffer = wire.EndField(buffer, offset)
 	}
-	buffer = wire.AppendNumber(buffer, participationTimestampTag, uint64(p.prepareTimestamp))
-	for i := range p.effects {
-		buffer = wire.AppendBytes(buffer, participationEffectsTag, p.effects[i].encoded)
-	}
-	return buffer
+	return totals
 }
 
-func (p *participation) decodeFields(encoded []byte) {
-	reader := wire.NewReader(encoded)
-	for reader.Next() {
-		switch reader.Tag {
-		case participationHoldsTag:
-			p.addHold().decodeFields(reader.Bytes)
-		case participationTimestampTag:
-			p.prepareTimestamp = int64(reader.Number)
-		case participationEffectsTag:
-			p.effects = appendEffect(p.effects, reader.Bytes)
-		}
+// hasMessage reports whether the transaction holds or has rejected the message with the given sequence.
+func (p *participation) hasMessage(sequence uint64) bool {
+	if index := p.getIndex(); index != nil {
+		return index.messageCounts[sequence] > 0
 	}
-	requireWellFormed(!reader.IsMalformed)
+	return slices.ContainsFunc(p.holds, func(h *hold) bool { return h.message == sequence })
 }
 
-func (h *hold) decodeFields(encoded []byte) {
-	reader := wire.NewReader(encoded)
-	for reader.Next() {
-		switch reader.Tag {
-		case holdOperationTag:
-			h.request = decodeRequest(reader.Bytes)
-		case holdPositionTag:
-			h.position = reader.Number
-		case holdBlockingTag:
-			h.blockingTimestamp = int64(reader.Number)
-		case holdMessageTag:
-			h.message = reader.Number
-		case holdTimeoutTag:
-			h.timeoutTime = int64(reader.Number)
-		case holdRejectedTag:
-			h.isRejected = reader.Number != 0
-		}
-	}
-	requireWellFormed(!reader.IsMalformed)
+// remoteParticipation is the record of a transaction whose home is another group. Its Number is the reference.
+type remoteParticipation struct {
+	recordHeader
+	participation
+}
+
+func (p *remoteParticipation) initializeFields() {
+	p.home, p.number = splitReference(p.Number)
+	p.initializeLists(&p.recordHeader)
+}
+
+func (p *remoteParticipation) appendCell(buffer []byte) []byte { return p.appendFields(buffer) }
+
+func (p *remoteParticipation) decodeCell(content []byte) { p.readFields(&cellReader{content: content}) }
+
+// isCold holds for a waiter, and for a reservation or lock of a transaction that goes on in its home group. A large
+// record is evicted only when it is idle, so that a series of entries does not decode it again and again.
+func (p *remoteParticipation) isCold() bool {
+	count := len(p.holds)
+	return p.prepareTimestamp == 0 && count > 0 && count <= maxScannedHolds && p.holds[count-1].message == 0
 }

@@ -21,46 +21,44 @@ func applyPrefetched[T any](s *State, commands []T, prefetch func([]T), apply fu
 	}
 }
 
-// PrefetchStarts prepares for the look-up of their IDs.
-func (s *State) PrefetchStarts(starts []*enginepb.Start) {
-	for _, start := range starts {
-		s.transactionNumbers.AddPrefetch([]byte(start.Id))
+// PrefetchIDs prepares for FindTransactionNumber.
+func (s *State) PrefetchIDs(ids []string) {
+	for _, id := range ids {
+		s.indexes.transactionNumbers.Prefetch(hashID(id))
 	}
-	s.transactionNumbers.Prefetch()
 }
 
 // PrefetchMatches prepares for matching each message with its first waiter.
 func (s *State) PrefetchMatches(messages []*enginepb.Message) {
-	for _, message := range messages {
-		s.messageWaiters.AddPrefetch(s.hashAddress(message.Content.Address))
+	var storage [PrefetchBatchSize]uint64
+	addressHashes, waiters := storage[:0], &s.indexes.waiters.byAddress
+	for i, message := range messages {
+		addressHashes = append(addressHashes, s.hashAddress(message.Content.Address))
+		waiters.Prefetch(addressHashes[i])
 	}
-	s.messageWaiters.Heads.Prefetch()
-	for _, message := range messages {
-		if waiter, exists := s.messageWaiters.SeekKey(s.hashAddress(message.Content.Address), 0); exists {
-			s.addWaiterPrefetch(waiter.Value)
+	for _, addressHash := range addressHashes {
+		first, count := waiters.GetFirst(addressHash)
+		if home, number := splitReference(first.Value); count > 0 && home == s.group {
+			s.transactions.addPrefetch(number)
+		} else if count > 0 {
+			s.participations.addPrefetch(first.Value)
 		}
 	}
 	s.prefetchRecords()
 }
 
-// prefetchWaiters prepares for one turn of a wake-up.
-func (s *State) prefetchWaiters(addressHash, position uint64) {
+// prefetchWaiters prepares for one turn of the wake-up of a copy, whose waiters are all in their home group.
+func (s *State) prefetchWaiters(addressHash uint64, content *enginepb.MessageContent, position uint64) {
 	for range wakeUpQuantum {
-		waiter, exists := s.messageWaiters.SeekKey(addressHash, position)
+		waiter, exists := s.indexes.waiters.seekCandidate(addressHash, content, position)
 		if !exists {
 			break
 		}
-		s.addWaiterPrefetch(waiter.Value)
+		_, number := splitReference(waiter.Value)
+		s.transactions.addPrefetch(number)
 		position = waiter.Rank + 1
 	}
 	s.prefetchRecords()
-}
-
-func (s *State) addWaiterPrefetch(waiter reference) {
-	s.participations.addPrefetch(waiter)
-	if home, number := splitReference(waiter); home == s.group {
-		s.transactions.addPrefetch(number)
-	}
 }
 
 func (s *State) prefetchFetchReplies(replies []*enginepb.FetchReply) {
@@ -72,7 +70,7 @@ func (s *State) prefetchFetchReplies(replies []*enginepb.FetchReply) {
 
 func (s *State) prefetchDecisions(decisions []*enginepb.Decision) {
 	for _, decision := range decisions {
-		s.addWaiterPrefetch(newReference(s.group, decision.Transaction))
+		s.transactions.addPrefetch(decision.Transaction)
 	}
 	s.prefetchRecords()
 }
@@ -86,10 +84,8 @@ func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 		case kindPrepare, kindCommit, kindAbort:
 			s.addEffectPrefetch(message.effects)
 			s.participations.addPrefetch(newReference(source, message.transaction))
-		case kindAnswer:
+		case kindAnswer, kindPrepared:
 			s.transactions.addPrefetch(message.transaction)
-		case kindPrepared:
-			s.addWaiterPrefetch(newReference(s.group, message.transaction))
 		default:
 		}
 	}
@@ -106,73 +102,51 @@ func (s *State) addStepPrefetch(step *decodedStep) {
 func (s *State) addRequestPrefetch(requested *request) {
 	for c := range requested.visitCases {
 		addressHash := s.hashAddress(c.address)
-		s.messageWaiters.AddPrefetch(addressHash)
-		s.messageIndex.AddPrefetch(addressHash)
+		s.indexes.waiters.byAddress.Prefetch(addressHash)
+		s.indexes.messages.getReceivable(c.address).Prefetch(addressHash)
 	}
 	if requested.kind == operationReserve {
-		s.addCounterPrefetch(requested.address)
+		s.addAccountPrefetch(requested.address)
 	}
 }
 
 func (s *State) addEffectPrefetch(effects []effect) {
 	for i := range getFirstElements(effects) {
 		if effects[i].kind == effectAdd {
-			s.addCounterPrefetch(effects[i].address)
+			s.addAccountPrefetch(effects[i].address)
 		}
 	}
 }
 
-func (s *State) addCounterPrefetch(address []byte) {
-	if s.groupCount == 1 || s.getOwner(address) == s.group {
-		s.scratch.addresses = append(s.scratch.addresses, address)
+func (s *State) addAccountPrefetch(address []byte) {
+	if s.getOwner(address) == s.group {
+		s.accounts.addPrefetch(address)
 	}
 }
 
 // prefetchRecords loads everything that has been announced.
 func (s *State) prefetchRecords() {
-	s.participations.table.Prefetch()
-	s.transactions.table.Prefetch()
-	s.messageWaiters.Heads.Prefetch()
-	s.messageIndex.Heads.Prefetch()
-
-	transactions, participations := s.transactions.takePrefetched(), s.participations.takePrefetched()
+	s.accounts.prefetch()
+	transactions := s.transactions.prefetchRecords()
 	for _, t := range transactions {
 		memory.PrefetchSlice(t.Record)
+		memory.PrefetchString(t.Id)
+		memory.PrefetchSlice(t.Input)
 		if t.Ending != nil {
-			memory.PrefetchString(t.Id)
-			memory.PrefetchSlice(t.Input)
 			memory.PrefetchSlice(t.Ending.Completion)
+			s.transactions.cells.PrefetchKey(t.Number)
 		}
 	}
-	for _, p := range participations {
+	for _, p := range s.participations.prefetchRecords() {
+		s.participations.cells.PrefetchKey(p.Number)
 		for _, h := range getFirstElements(p.holds) {
 			memory.PrefetchSlice(h.address)
-			if h.message != 0 && p.prepareTimestamp != 0 {
-				s.messages.addPrefetch(h.message)
-			}
 		}
 		for i := range getFirstElements(p.effects) {
 			memory.PrefetchSlice(p.effects[i].address)
 		}
 	}
-	s.messages.table.Prefetch()
-	for _, m := range s.messages.takePrefetched() {
-		memory.Prefetch(m.Content)
-	}
-	for _, p := range participations {
-		s.addEffectPrefetch(p.effects)
-	}
-	addresses := s.scratch.addresses
-	s.counters.prefetchAddresses(addresses)
-	if s.dataPrefetcher != nil {
-		s.dataPrefetcher.Prefetch(addresses)
-	}
-	s.counters.prefetchMisses(addresses)
-	s.scratch.addresses = addresses[:0]
 }
-
-// dataPrefetcher is a Data that can load the values of addresses into the processor's cache.
-type dataPrefetcher interface{ Prefetch(addresses [][]byte) }
 
 // getFirstElements keeps the cost of prefetching a long transaction constant.
 func getFirstElements[T any](elements []T) []T { return elements[:min(len(elements), 4)] }

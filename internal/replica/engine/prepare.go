@@ -5,39 +5,59 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
+
+// This file has the two-phase commit of a participant that is not the transaction's home.
 
 // handlePrepare promises that the effects can be applied: a later COMMIT cannot fail.
 func (s *State) handlePrepare(transaction reference, effects []effect) {
 	p := s.modifyOrCreateParticipation(transaction)
-	for _, e := range effects {
-		if failure := s.checkEffect(p, &e); failure != nil {
-			s.refusePrepare(transaction, failure)
-			return
-		}
+	if failure := s.checkEffects(p, effects); failure != nil {
+		s.refusePrepare(transaction, failure)
+		return
 	}
 	s.root.Clock++
 	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
-	for _, e := range effects {
-		if e.kind == effectAdd && e.delta > 0 {
-			s.counters.addAmounts(e.address, 0, e.delta)
-		}
-	}
-	s.visitPreparedItems(p, s.prepared.Insert)
+	s.markPrepared(p)
 	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
 	}
 }
 
+// markPrepared makes reads of the addresses of p wait for its outcome.
+func (s *State) markPrepared(p *participation) {
+	s.retainAccounts(p)
+	for address := range p.visitPreparedAddresses {
+		s.accounts.getAccount(address).addPrepared(p.prepareTimestamp, p.getReference())
+	}
+}
+
+// visitPreparedAddresses is an iterator over the addresses whose value or free amount the outcome of a prepared
+// participation can change. An address may occur more than once.
+func (p *participation) visitPreparedAddresses(yield func([]byte) bool) {
+	if p.prepareTimestamp == 0 {
+		return
+	}
+	for i := range p.effects {
+		if e := &p.effects[i]; e.changesAccount() && !yield(e.address) {
+			return
+		}
+	}
+	for _, h := range p.holds {
+		// A reservation is usually followed by a change of the same counter, which is often one of the first effects.
+		isVisited := func(e effect) bool { return e.changesAccount() && bytes.Equal(e.address, h.address) }
+		if h.isReservation() && !slices.ContainsFunc(getFirstElements(p.effects), isVisited) && !yield(h.address) {
+			return
+		}
+	}
+}
+
 func (s *State) confirmPrepare(p *participation) {
-	home, number := splitReference(p.Number)
-	reply := s.newGroupMessage(kindPrepared, number)
+	reply := s.newGroupMessage(kindPrepared, p.number)
 	reply.timestamp = p.prepareTimestamp
-	s.sendMessage(home, reply)
+	s.sendMessage(p.home, reply)
 }
 
 func (s *State) refusePrepare(transaction reference, failure *enginepb.Failure) {
@@ -47,99 +67,32 @@ func (s *State) refusePrepare(transaction reference, failure *enginepb.Failure) 
 	s.sendMessage(home, reply)
 }
 
-func (s *State) checkEffect(p *participation, e *effect) *enginepb.Failure {
-	switch e.kind {
-	case effectAdd:
-		return s.checkCounterChange(p, e)
-	case effectWrite:
-		if _, exclusiveCount, _ := p.countGranted(operationLock, e.address); exclusiveCount == 0 {
-			return newFailure(abortcode.InvalidArgument, "the write to %s has no exclusive lock", describeAddress(e.address))
-		}
-	case effectMessage, effectStart:
-	default:
-		return newFailure(abortcode.InvalidArgument, "an effect has the unknown kind %d", e.kind)
-	}
-	return nil
-}
-
-// visitPreparedItems visits the items that a prepared participation has in State.prepared: one for each
-// address whose value or free amount its outcome can change.
-func (s *State) visitPreparedItems(p *participation, visit func(memory.Item)) {
-	visitAddress := func(address []byte) {
-		visit(memory.Item{Key: s.hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
-	}
-	for _, e := range p.effects {
-		if e.kind == effectAdd || e.kind == effectWrite {
-			visitAddress(e.address)
-		}
-	}
-	for _, h := range p.holds {
-		// A reservation is usually followed by a change of the same counter, which is often one of the first effects.
-		isVisited := func(e effect) bool { return bytes.Equal(e.address, h.address) }
-		if h.kind == operationReserve && !slices.ContainsFunc(p.effects[:min(4, len(p.effects))], isVisited) {
-			visitAddress(h.address)
-		}
-	}
-}
-
 func (s *State) handleCommit(transaction reference, timestamp int64, mayHaveRunInSource bool) {
 	p := s.participations.modifyRecord(transaction)
 	if p == nil || p.prepareTimestamp == 0 {
-		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
+		panic(fmt.Sprintf("engine: transaction reference %#x commits at %d without having prepared", transaction,
+			timestamp))
 	}
-	s.root.Clock = max(s.root.Clock, timestamp)
 	// A COMMIT that the backup contains was sent before its home group knew of the restore.
 	mayHaveRunInSource = mayHaveRunInSource || p.prepareTimestamp <= s.root.Restoration.GetLastClock()
-	hasCheckedStarts := s.endPreparedStarts(transaction, true, mayHaveRunInSource)
-	for _, e := range p.effects {
-		if e.kind == effectAdd {
-			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Delta: e.delta})
-			continue
-		}
-		switch details := e.decodeDetails(); e.kind {
-		case effectWrite:
-			s.commitChange(Change{Address: e.address, Timestamp: timestamp, Value: details.Value})
-		case effectMessage:
-			s.acceptMessage(&enginepb.MessageContent{
-				Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value, Attributes: details.Attributes,
-			}, details.Duration, details.Consumers)
-		case effectStart:
-			if !hasCheckedStarts {
-				s.scheduleStart(decodeStart(e.encoded), mayHaveRunInSource)
-			}
-		}
-	}
+	s.applyEffects(&p.participation, timestamp, mayHaveRunInSource)
 	s.endParticipation(p, true)
 }
 
 func (s *State) handleAbort(transaction reference) {
 	if p := s.participations.modifyRecord(transaction); p != nil {
-		s.endPreparedStarts(transaction, false, false)
+		s.discardEffects(&p.participation)
 		s.endParticipation(p, false)
 	}
 	home, number := splitReference(transaction)
 	s.sendMessage(home, s.newGroupMessage(kindAborted, number))
 }
 
-func (s *State) endParticipation(p *participation, committed bool) {
-	// The waiters go first, so that nothing released below is granted to this transaction again.
-	for _, h := range p.holds {
-		s.removeWaiter(p, h)
+func (s *State) endParticipation(p *remoteParticipation, committed bool) {
+	s.releaseHolds(&p.participation, committed)
+	s.participations.deleteRecord(p)
+	for address := range p.visitPreparedAddresses {
+		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
+		s.resumeBlockedWaiters(address)
 	}
-	p.deleted = true
-	for _, h := range p.holds {
-		s.releaseHold(p, h, committed)
-	}
-	if p.prepareTimestamp == 0 {
-		return
-	}
-	for _, e := range p.effects {
-		if e.kind == effectAdd && e.delta > 0 {
-			s.counters.addAmounts(e.address, 0, -e.delta)
-		}
-	}
-	s.visitPreparedItems(p, func(item memory.Item) {
-		s.prepared.Delete(item)
-		s.resumeBlockedWaiters(item.Key)
-	})
 }

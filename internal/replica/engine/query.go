@@ -3,7 +3,7 @@ package engine
 // GetTime returns the time of the last entry, in microseconds since the Unix epoch.
 func (s *State) GetTime() int64 { return s.root.Time }
 
-// GetClock returns the hybrid logical clock. Every later prepare has a higher timestamp.
+// GetClock returns the hybrid logical clock. Every later prepare or decision to commit has a higher timestamp.
 func (s *State) GetClock() int64 { return s.root.Clock }
 
 // GetHistoryPosition returns the sequence and the hash of the last history block.
@@ -25,14 +25,17 @@ type Usage struct {
 // GetUsage returns the size of the state.
 func (s *State) GetUsage() Usage {
 	usage := Usage{
-		OpenTransactionCount: s.transactionNumbers.GetCount(),
-		ParticipationCount:   s.participations.table.GetCount(),
+		OpenTransactionCount: s.indexes.transactionNumbers.GetCount(),
+		ParticipationCount:   s.participations.cells.GetCount() + s.localParticipationCount,
 		LeaderWorkCount:      s.leaderWork.GetCount(),
-		MessageBytes:         s.messages.table.GetLiveByteCount() + s.messageIndex.Heads.GetLiveByteCount(),
-		RecordBytes:          s.counters.correction.ByteCount,
+		MessageBytes:         s.messages.cells.GetLiveByteCount(),
+		RecordBytes:          s.accounts.getLiveByteCount(),
 		OutboxBytes:          s.outbox.GetLiveByteCount(),
 	}
 	for _, table := range s.listTables() {
+		usage.RecordBytes += table.GetLiveByteCount()
+	}
+	for _, table := range s.listCellTables() {
 		usage.RecordBytes += table.GetLiveByteCount()
 	}
 	return usage

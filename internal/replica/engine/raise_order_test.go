@@ -3,18 +3,16 @@ package engine
 import (
 	"testing"
 	"time"
-
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 func TestLateMessageLosesIfOwnerWasRaisedBeforeHome(t *testing.T) {
 	runForEachKey(t, func(c *cluster, id string, input waitInput) {
-		c.formatVersion = 2
-		c.runUntilIdle()
-		c.next[1].FormatVersion = formatversion.Ordering
 		c.startTransaction(id, "receive", input, 0)
 		c.runUntilIdle()
-		c.formatVersion, c.isCutOff[1] = formatversion.Ordering, true
+		c.importAsVersion2(0)
+		c.importAsVersion2(1)
+		// The request without a timeout time has reached the owner after its conversion.
+		c.states[1].root.LastVersion2Sequence, c.isCutOff[1] = 0, true
 		c.advanceTime(2 * input.Timeout)
 		c.sendOrder(input.Kind, input.Keys[0], "late")
 		c.runUntilIdle()

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -33,7 +32,8 @@ func (g stepGenerator) drawCount() int { return g.IntN([]int{2, 3, 3, 6, 6, 45}[
 
 func (g stepGenerator) drawNumber(limit int64) int64 {
 	if g.drawViolation() {
-		return []int64{-1, math.MinInt64, math.MaxInt64, monotonicKeyBase - initialTime - 1000, int64(g.Uint64())}[g.IntN(5)]
+		return []int64{-1, math.MinInt64, math.MaxInt64, monotonicKeyBase - initialTime - 1000,
+			int64(g.Uint64())}[g.IntN(5)]
 	}
 	return g.Int64N(limit)
 }
@@ -47,12 +47,14 @@ func (g stepGenerator) drawAddress(kinds ...keyspace.Kind) []byte {
 	if g.drawViolation() {
 		return nil
 	}
-	return keyspace.NewAddress(kinds[g.IntN(len(kinds))], "name", strings.Repeat("k", []int{1, 2, 3, 50, 51, 130, 300}[g.IntN(7)]))
+	return keyspace.NewAddress(kinds[g.IntN(len(kinds))], "name",
+		strings.Repeat("k", []int{1, 2, 3, 50, 51, 130, 300}[g.IntN(7)]))
 }
 
 func (g stepGenerator) drawAttributes() (attributes []*programpb.Attribute) {
 	for range g.IntN(5) - 2 {
-		attributes = append(attributes, &programpb.Attribute{Name: fmt.Sprint(g.IntN(2)), Value: strings.Repeat("v", g.IntN(2))})
+		attributes =
+			append(attributes, &programpb.Attribute{Name: fmt.Sprint(g.IntN(2)), Value: strings.Repeat("v", g.IntN(2))})
 	}
 	return attributes
 }
@@ -68,7 +70,8 @@ func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
 	case operationReserve:
 		operation.Address, operation.Amount = g.drawAddress(keyspace.Counter), g.drawNumber(50)
 	case operationLock:
-		operation.Address, operation.Exclusive, operation.Timeout = g.drawAddress(keyspace.Map), g.IntN(2) == 0, g.drawDuration()
+		operation.Address, operation.Exclusive, operation.Timeout = g.drawAddress(keyspace.Map), g.IntN(2) == 0,
+			g.drawDuration()
 	case operationRead:
 		operation.Address = g.drawAddress(keyspace.Counter, keyspace.Map)
 	case operationFetch:
@@ -77,7 +80,8 @@ func (g stepGenerator) drawOperation(id uint32) *programpb.Operation {
 		operation.Timeout = g.drawDuration()
 		for index := range g.drawCount() {
 			operation.Cases = append(operation.Cases, &programpb.SelectCase{
-				Index: uint32(index), Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Sender: g.drawText(), Attributes: g.drawAttributes(),
+				Index: uint32(index), Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Sender: g.drawText(),
+				Attributes: g.drawAttributes(),
 			})
 		}
 	default:
@@ -90,13 +94,16 @@ func (g stepGenerator) drawEffect() *programpb.Effect {
 	case kind == 0:
 		return &programpb.Effect{Kind: effectWrite, Address: g.drawAddress(keyspace.Map), Value: []byte(g.drawText())}
 	case kind == 1:
-		return &programpb.Effect{Kind: effectStart, Id: fmt.Sprint(g.Uint32()), Program: "child", Value: []byte(g.drawText()), Duration: g.drawDuration()}
+		return &programpb.Effect{Kind: effectStart, Id: fmt.Sprint(g.Uint32()), Program: "child",
+			Value: []byte(g.drawText()), Duration: g.drawDuration()}
 	case kind < 12:
 		return &programpb.Effect{Kind: effectAdd, Address: g.drawAddress(keyspace.Counter), Delta: g.drawNumber(40) - 2}
 	default:
 		return &programpb.Effect{
-			Kind: effectMessage, Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Id: fmt.Sprint(g.Uint32()), Sender: g.drawText(),
-			Value: []byte(g.drawText()), Attributes: g.drawAttributes(), Duration: g.drawDuration(), Consumers: g.Uint32N(4),
+			Kind: effectMessage, Address: g.drawAddress(keyspace.Channel, keyspace.Topic), Id: fmt.Sprint(g.Uint32()),
+			Sender: g.drawText(),
+			Value:  []byte(g.drawText()), Attributes: g.drawAttributes(), Duration: g.drawDuration(),
+			Consumers: g.Uint32N(4),
 		}
 	}
 }
@@ -139,37 +146,29 @@ func (g stepGenerator) drawStartCheck(sequence uint64) *enginepb.StartCheck {
 	return &enginepb.StartCheck{Sequence: sequence, Deployment: g.Uint32N(3)}
 }
 
-// runRandomSteps applies random transactions. Each group changes to the format version with margins at another
-// time, or never. From then on, every second entry has a margin. The latest version follows, or never does.
-func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
+// runRandomSteps applies random transactions. It calls finishRound after each round. In each group, every second entry
+// has a margin from a random round on, or none has.
+func runRandomSteps(t *testing.T, generator stepGenerator, finishRound func(*cluster)) *cluster {
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
-	var marginRounds, latestRounds []int
+	var marginRounds []int
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
-		latestRounds = append(latestRounds, generator.IntN(2*roundCount)-roundCount*3/4)
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
-	}
-	if generator.breaksRules {
-		// Version 2 accepts invalid steps, after which the assertions of version 3 do not hold.
-		latestRounds = slices.Repeat([]int{roundCount}, len(c.states))
-		c.formatVersion = []uint32{formatversion.Min, formatversion.Latest}[generator.IntN(2)]
 	}
 	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
 	for round := range roundCount {
 		c.time++
 		for group, entry := range c.next {
 			if round >= marginRounds[group] {
-				if round >= latestRounds[group] {
-					entry.FormatVersion = formatversion.Latest
-				}
 				entry.ElapsedTime, entry.LatestTime = 1, c.time+generator.Int64N(2)*generator.Int64N(60)
 			}
 			for index := range generator.drawCount() / len(c.next) {
 				entry.Starts = append(entry.Starts, &enginepb.Start{
-					Id: fmt.Sprint(group, "-", round, "-", index), Deployment: 1, Duration: generator.Int64N(60), Step: &enginepb.Step{Progress: generator.drawStep(0)},
+					Id: fmt.Sprint(group, "-", round, "-", index), Deployment: 1, Duration: generator.Int64N(60),
+					Step: &enginepb.Step{Progress: generator.drawStep(0)},
 				})
 			}
 			entry.Cancellations = append(entry.Cancellations, fmt.Sprint(group, "-", generator.IntN(round+1), "-0"))
@@ -179,8 +178,10 @@ func runRandomSteps(t *testing.T, generator stepGenerator) *cluster {
 				entry.StartChecks = append(entry.StartChecks, generator.drawStartCheck(sequence))
 			}
 		}
-		c.sendMessage(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(), generator.Int64N(30))
+		c.sendMessage(generator.drawAddress(keyspace.Channel, keyspace.Topic), generator.drawText(),
+			generator.Int64N(30))
 		c.runRound()
+		finishRound(c)
 	}
 	clear(c.isCutOff)
 	c.runUntilIdle()
@@ -194,7 +195,7 @@ func reloadState(t *testing.T, state *State) *State {
 	var dump bytes.Buffer
 	frozen, loaded := state.Freeze(), New(state.group, state.groupCount)
 	defer frozen.Release()
-	loaded.addressHashShift = state.addressHashShift
+	copyAddressHashBits(loaded, state)
 	loaded.AttachData(maps.Clone(state.data.(mapData)))
 	if err := cmp.Or(frozen.Dump(&dump), loaded.Load(&dump)); err != nil {
 		t.Fatal(err)
@@ -202,15 +203,18 @@ func reloadState(t *testing.T, state *State) *State {
 	return loaded
 }
 
-// requireCacheIndependence applies each log to a state that never flushes its caches, and to one that is often reloaded.
+// requireCacheIndependence applies each log to a state that never flushes its caches, and to one that is often
+// reloaded.
 func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 	for group, log := range c.logs {
 		cached, reloaded := New(group, len(c.logs)), New(group, len(c.logs))
-		cached.addressHashShift, reloaded.addressHashShift = c.states[group].addressHashShift, c.states[group].addressHashShift
+		copyAddressHashBits(cached, c.states[group])
+		copyAddressHashBits(reloaded, c.states[group])
 		cached.AttachData(mapData{})
 		reloaded.AttachData(mapData{})
 		for index, entry := range log {
-			if !bytes.Equal(applyEncoded(cached, entry).EncodedBlock, applyEncoded(reloaded, entry).EncodedBlock) || cached.GetAttestedHash() != reloaded.GetAttestedHash() {
+			if !bytes.Equal(applyEncoded(cached, entry).EncodedBlock, applyEncoded(reloaded, entry).EncodedBlock) ||
+				cached.GetAttestedHash() != reloaded.GetAttestedHash() {
 				t.Fatalf("entry %d of group %d has another result after a reload", index, group)
 			}
 			if random.IntN(4) == 0 {
@@ -218,7 +222,8 @@ func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 			}
 		}
 		if expected := c.states[group].GetHash(); cached.GetHash() != expected || reloaded.GetHash() != expected {
-			t.Fatalf("group %d has the final hashes %016x and %016x, expected %016x", group, cached.GetHash(), reloaded.GetHash(), expected)
+			t.Fatalf("group %d has the final hashes %016x and %016x, expected %016x", group, cached.GetHash(),
+				reloaded.GetHash(), expected)
 		}
 	}
 }
@@ -228,7 +233,7 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 		generator := stepGenerator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := runRandomSteps(t, generator)
+			c := runRandomSteps(t, generator, func(*cluster) {})
 			c.requireCacheIndependence(t, generator.Rand)
 			if !generator.breaksRules {
 				c.requireNoLeak()

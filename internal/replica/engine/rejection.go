@@ -12,7 +12,7 @@ import (
 // rejectMessages records the rejections of a step, and reports them to the participants.
 func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
 	for _, encoded := range encodedRejections {
-		if !s.hasOrdering() || t.Phase != phaseRunning {
+		if t.Phase != phaseRunning {
 			return
 		}
 		rejection := &programpb.Rejection{}
@@ -23,17 +23,21 @@ func (s *State) rejectMessages(t *Transaction, encodedRejections [][]byte) {
 		}
 		t.RejectedOperations = append(t.RejectedOperations, rejection.Operation)
 		for _, group := range t.Participants {
-			s.sendOperationMessage(int(group), kindReject, t.Number, rejection.Operation)
+			if int(group) == s.group {
+				s.handleReject(&t.local, rejection.Operation)
+			} else {
+				s.sendOperationMessage(int(group), kindReject, t.Number, rejection.Operation)
+			}
 		}
 		s.extendRecord(t, wire.AppendField(nil, recordChoicesField, &programpb.Choice{Rejection: rejection}))
 	}
 }
 
-func (s *State) handleReject(transaction reference, operationID uint32) {
-	_, h := s.modifyHold(transaction, operationID)
+func (s *State) handleReject(p *participation, operationID uint32) {
+	h := p.findHold(operationID)
 	if h != nil && h.message != 0 && !h.isRejected {
 		h.isRejected = true
-		s.releaseMessage(h.message, false)
+		s.releaseMessage(h, false)
 	}
 }
 

@@ -31,7 +31,7 @@ func TestChildInheritsOnlyForAsLongAsTheSourceCanHaveRun(t *testing.T) {
 			c.runUntilIdle()
 		}
 		c.logStartCheck(&enginepb.StartCheck{Deployment: 1})
-		c.certifyParent(parentID)
+		c.certifyTransaction(parentID)
 		_, sequences := c.states[childGroup].ListLeaderWork()
 		start := c.states[childGroup].GetScheduledStart(sequences[0])
 		if start.MayHaveRunInSource != expected {

@@ -18,14 +18,21 @@ func TestChildOfParentThatFinishedBeforeBackupMayHaveRunInSource(t *testing.T) {
 			t.Run(fmt.Sprintf("version %d, %s", version, backupStage), func(t *testing.T) {
 				c, parentID := newCluster(t, 2), findIDWithHome("parent", parentGroup)
 				c.runtime = execution.NewRuntime(reprise.NewProgram("parent", startDeposit))
+				hasVersion2 := version == 2
 				completeStage := func(stage string) {
 					c.runUntilIdle()
+					if hasVersion2 {
+						c.importAsVersion2(parentGroup)
+						c.importAsVersion2(childGroup)
+						c.runUntilIdle()
+						hasVersion2 = stage != backupStage
+					}
 					if stage == backupStage {
 						c.restoreAndResume()
 					}
 					c.isCutOff[childGroup] = !c.isCutOff[childGroup]
 				}
-				c.withholdDecisions, c.formatVersion, c.isCutOff[childGroup] = true, version, true
+				c.withholdDecisions, c.isCutOff[childGroup] = true, true
 				c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 				completeStage(stages[0])
 				completeStage(stages[1])
@@ -34,7 +41,7 @@ func TestChildOfParentThatFinishedBeforeBackupMayHaveRunInSource(t *testing.T) {
 					c.logStartCheck(&enginepb.StartCheck{Deployment: 1})
 					c.isCutOff[childGroup] = true
 				}
-				c.certifyParent(parentID)
+				c.certifyTransaction(parentID)
 				completeStage(stages[2])
 				completeStage(stages[3])
 
@@ -55,7 +62,6 @@ func startDeposit(tx *reprise.Tx, id string) (int, error) {
 
 func (c *cluster) restoreAndResume() {
 	for group, state := range c.states {
-		state.RaiseVersionForRestore()
 		state.MarkRestored("backup")
 		c.next[group].Resumption = &enginepb.Resumption{}
 	}

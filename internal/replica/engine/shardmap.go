@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
@@ -46,7 +45,7 @@ func (s *State) applyShardMap(entry *enginepb.Entry) bool {
 	if s.result.OwnershipError != nil {
 		return false
 	}
-	if entry.ShardMap != nil && s.GetFormatVersion() >= formatversion.Configuration {
+	if entry.ShardMap != nil {
 		s.root.ShardMap = s.EncodeShardMap()
 	}
 	s.removeForeignCommands(entry)
@@ -58,7 +57,7 @@ func (s *State) recordViolation(err error) bool {
 	if err != nil && s.result.OwnershipError == nil {
 		s.result.OwnershipError = err
 	}
-	return err != nil && s.GetFormatVersion() >= formatversion.Configuration
+	return err != nil
 }
 
 func (s *State) removeForeignCommands(entry *enginepb.Entry) {
@@ -71,8 +70,8 @@ func (s *State) removeForeignCommands(entry *enginepb.Entry) {
 	entry.Chunks = slices.DeleteFunc(entry.Chunks, func(chunk *enginepb.Chunk) bool {
 		return s.recordViolation(s.checkGroupExists(chunk.Group))
 	})
-	entry.Acknowledgments = slices.DeleteFunc(entry.Acknowledgments, func(acknowledgment *enginepb.Acknowledgment) bool {
-		return s.recordViolation(s.checkGroupExists(acknowledgment.Group))
+	entry.Acknowledgments = slices.DeleteFunc(entry.Acknowledgments, func(a *enginepb.Acknowledgment) bool {
+		return s.recordViolation(s.checkGroupExists(a.Group))
 	})
 	// A cancellation stays, because each one has a status in the result. It finds no open transaction.
 	for _, id := range entry.Cancellations {
@@ -100,7 +99,7 @@ func (s *State) checkGroupMessage(source int, message *groupMessage) (err error)
 		}
 	case kindPrepare:
 		for i := range message.effects {
-			if owner := s.getEffectOwner(&message.effects[i]); owner != s.group {
+			if owner := message.effects[i].getOwner(s.shardMap); owner != s.group {
 				return fmt.Errorf("an effect from group %d belongs to group %d, not %d, under the shard map of %v",
 					source, owner, s.group, s.shardMap)
 			}
@@ -113,8 +112,8 @@ func (s *State) checkGroupMessage(source int, message *groupMessage) (err error)
 	return err
 }
 
-// CheckOwnership returns the Result.OwnershipError that Apply would report, without applying entry, which it may modify.
-// The answer depends only on the group and its shard map. The call invalidates the last Result.
+// CheckOwnership returns the Result.OwnershipError that Apply would report, without applying entry, which it may
+// modify. The answer depends only on the group and its shard map. The call invalidates the last Result.
 func (s *State) CheckOwnership(entry *enginepb.Entry) error {
 	s.result.OwnershipError = s.checkShardMap(entry.ShardMap)
 	s.removeForeignCommands(entry)

@@ -20,7 +20,8 @@ import (
 func newShardedState() *State {
 	state := New(0, 3)
 	state.AttachData(mapData{})
-	state.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: initialTime, ShardMap: state.EncodeShardMap()})
+	state.Apply(&enginepb.Entry{FormatVersion: formatversion.Latest, Time: initialTime,
+		ShardMap: state.EncodeShardMap()})
 	return state
 }
 
@@ -49,13 +50,14 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 		"cancellation":   {Cancellations: []string{key}},
 		"chunk":          {Chunks: []*enginepb.Chunk{{Group: 3, Sequence: 1}}},
 		"acknowledgment": {Acknowledgments: []*enginepb.Acknowledgment{{Group: 3}}},
-		"read":           newChunk(groupMessage{kind: kindRequest, request: &request{kind: operationRead, address: counter}}),
-		"select":         newChunk(groupMessage{kind: kindRequest, request: &selection}),
-		"prepare":        newChunk(groupMessage{kind: kindPrepare, effects: appendEffect(nil, credit)}),
-		"subscription":   newChunk(groupMessage{kind: kindSubscribe, topic: topic}),
-		"publication":    newChunk(groupMessage{kind: kindPublication, topic: topic}),
-		"other groups":   {ShardMap: New(0, 2).EncodeShardMap()},
-		"other epoch":    {ShardMap: laterMap},
+		"read": newChunk(groupMessage{kind: kindRequest,
+			request: &request{kind: operationRead, address: counter}}),
+		"select":       newChunk(groupMessage{kind: kindRequest, request: &selection}),
+		"prepare":      newChunk(groupMessage{kind: kindPrepare, effects: appendEffect(nil, credit)}),
+		"subscription": newChunk(groupMessage{kind: kindSubscribe, topic: topic}),
+		"publication":  newChunk(groupMessage{kind: kindPublication, topic: topic}),
+		"other groups": {ShardMap: New(0, 2).EncodeShardMap()},
+		"other epoch":  {ShardMap: laterMap},
 	} {
 		t.Run(name, func(t *testing.T) {
 			state := newShardedState()
@@ -64,7 +66,7 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 			if err == nil || fmt.Sprint(err) != fmt.Sprint(expectedErr) {
 				t.Fatalf("Apply reports %v and CheckOwnership %v, expected the same error", err, expectedErr)
 			}
-			state.flushCaches()
+			state.flushRecords()
 			for index, table := range state.listTables() {
 				if table.GetHash() != 0 {
 					t.Errorf("table %d has the hash %x, expected that of an empty one", index, table.GetHash())

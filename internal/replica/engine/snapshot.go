@@ -31,17 +31,17 @@ type dumpHeader struct {
 	StateHash uint64
 }
 
-func (s *State) listContainers() []memory.Container {
-	var containers []memory.Container
-	tables, sets := s.listTables(), s.listSets()
-	tableCount, setCount := s.countContainers()
-	for _, table := range tables[:tableCount] {
+func (s *State) listContainers() (containers []memory.Container) {
+	for _, table := range s.listCellTables() {
 		containers = append(containers, table)
 	}
-	for _, set := range sets[:setCount] {
+	for _, table := range s.listTables() {
+		containers = append(containers, table)
+	}
+	for _, set := range s.listSets() {
 		containers = append(containers, set)
 	}
-	return containers
+	return append(containers, &s.leaderWork, &s.accounts)
 }
 
 // Snapshot is the frozen memory of a State.
@@ -55,7 +55,7 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	s.flushCaches()
+	s.flushRecords()
 	version := max(s.root.FormatVersion, initialStateVersion)
 	snapshot := &Snapshot{version: version, stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
@@ -70,7 +70,8 @@ func (s *Snapshot) GetHash() uint64 { return s.stateHash }
 // Dump writes the snapshot. It may run on any goroutine.
 func (s *Snapshot) Dump(destination io.Writer) error {
 	writer := bufio.NewWriterSize(destination, dumpBufferBytes)
-	err := binary.Write(writer, binary.LittleEndian, dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
+	err := binary.Write(writer, binary.LittleEndian,
+		dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
 	}
@@ -107,7 +108,8 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 		return err
 	}
 	if header.InvertedVersion != ^header.FormatVersion {
-		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed, header.FormatVersion, header.InvertedVersion)
+		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed,
+			header.FormatVersion, header.InvertedVersion)
 	}
 	versionError := formatversion.CheckSupported(header.FormatVersion)
 	if versionError != nil && header.FormatVersion != initialStateVersion {
@@ -129,6 +131,7 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 			return err
 		}
 	}
+	s.localParticipationCount = s.buildIndexes(&s.indexes)
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
 		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -42,7 +41,7 @@ func decodeStart(encodedEffect []byte) *enginepb.Start {
 // prepareStarts requests a StartCheck for each start effect of p, and reports whether PREPARED has to wait for any.
 func (s *State) prepareStarts(p *participation) bool {
 	isStart := func(e effect) bool { return e.kind == effectStart }
-	if s.GetFormatVersion() < formatversion.StartReservations || !slices.ContainsFunc(p.effects, isStart) {
+	if !slices.ContainsFunc(p.effects, isStart) {
 		return false
 	}
 	parent := &enginepb.PreparedParent{FirstSequence: s.root.Sequence + 1}
@@ -51,12 +50,12 @@ func (s *State) prepareStarts(p *participation) bool {
 			continue
 		}
 		parent.StartCount++
-		sequence, prepared := s.takeSequence(), &enginepb.PreparedStart{Parent: p.Number, Effect: e.encoded}
+		sequence, prepared := s.takeSequence(), &enginepb.PreparedStart{Parent: p.getReference(), Effect: e.encoded}
 		s.storeRecord(&s.startReservations, newPreparedKey(preparedStartPrefix, sequence), prepared)
 		s.leaderWork.Insert(memory.Item{Key: workStartCheck, Rank: sequence})
 		s.result.StartChecks = append(s.result.StartChecks, sequence)
 	}
-	s.storeRecord(&s.startReservations, newPreparedKey(preparedParentPrefix, p.Number), parent)
+	s.storeRecord(&s.startReservations, newPreparedKey(preparedParentPrefix, p.getReference()), parent)
 	return true
 }
 
@@ -110,7 +109,7 @@ func (s *State) applyStartCheck(check *enginepb.StartCheck) {
 	}
 	s.storeRecord(&s.startReservations, parentKey, parent)
 	if parent.AcceptedCount == parent.StartCount {
-		s.confirmPrepare(s.participations.findRecord(prepared.Parent))
+		s.confirmPrepare(s.findParticipation(prepared.Parent))
 	}
 }
 
@@ -184,7 +183,8 @@ func (s *State) releaseID(start *enginepb.Start) {
 	}
 	reservation, deployment := s.FindIDReservation(start.Id), s.GetDeployment(start.Deployment)
 	if reservation.GetStartCount() == 0 || deployment.GetOpenTransactionCount() == 0 {
-		panic(fmt.Sprintf("engine: the ID %q is released with %d reservations, and %d open transactions on deployment %d",
+		panic(fmt.Sprintf(
+			"engine: the ID %q is released with %d reservations, and %d open transactions on deployment %d",
 			start.Id, reservation.GetStartCount(), deployment.GetOpenTransactionCount(), start.Deployment))
 	}
 	deployment.OpenTransactionCount--

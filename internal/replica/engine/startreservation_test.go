@@ -1,12 +1,10 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
@@ -15,23 +13,16 @@ import (
 const parentGroup, childGroup = 0, 1
 
 // prepareParent returns a cluster in which a parent without a decision has sent PREPARE to its child's home.
-func prepareParent(t *testing.T, parentVersion, childVersion uint32) (c *cluster, parentID string) {
+func prepareParent(t *testing.T) (c *cluster, parentID string) {
 	c, parentID = newCluster(t, 2), findIDWithHome("parent", parentGroup)
 	c.runtime = execution.NewRuntime(reprise.NewProgram("parent", func(tx *reprise.Tx, childID string) (int, error) {
 		tx.Start(reprise.StartRequest{ID: childID, Program: "deposit"})
 		return 0, nil
 	}))
-	c.checksInvariants, c.withholdDecisions, c.formatVersion = true, true, 0
-	c.next[parentGroup].FormatVersion, c.next[childGroup].FormatVersion = parentVersion, childVersion
+	c.checksInvariants, c.withholdDecisions = true, true
 	c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 	c.runUntilIdle()
 	return c, parentID
-}
-
-func (c *cluster) certifyParent(id string) {
-	number, _ := c.states[parentGroup].FindTransactionNumber(id)
-	c.next[parentGroup].Decisions = []*enginepb.Decision{{Transaction: number, Attesters: 0b111}}
-	c.runUntilIdle()
 }
 
 func (c *cluster) logStartCheck(check *enginepb.StartCheck) {
@@ -55,35 +46,32 @@ func (c *cluster) resolveChild(expectedDeployment uint32) {
 	c.requireNoLeak()
 }
 
-func TestFailedStartCheckAbortsParentOfEitherVersion(t *testing.T) {
-	for _, parentVersion := range []uint32{2, formatversion.StartReservations} {
-		t.Run(fmt.Sprint(parentVersion), func(t *testing.T) {
-			c, parentID := prepareParent(t, parentVersion, formatversion.StartReservations)
-			c.certifyParent(parentID)
-			c.requireOutcome(parentID, "")
-			c.logStartCheck(&enginepb.StartCheck{FailureCode: abortcode.StartConflict})
-			c.requireOutcome(parentID, abortcode.StartConflict)
-			c.requireNoLeak()
-		})
-	}
+func TestFailedStartCheckAbortsParent(t *testing.T) {
+	c, parentID := prepareParent(t)
+	c.certifyTransaction(parentID)
+	c.requireOutcome(parentID, "")
+	c.logStartCheck(&enginepb.StartCheck{FailureCode: abortcode.StartConflict})
+	c.requireOutcome(parentID, abortcode.StartConflict)
+	c.requireNoLeak()
 }
 
 func TestStartPreparedUnderVersion2IsScheduledAfterRaise(t *testing.T) {
-	c, parentID := prepareParent(t, formatversion.StartReservations, 2)
-	c.formatVersion = formatversion.StartReservations
-	c.certifyParent(parentID)
+	c, parentID := prepareParent(t)
+	c.importAsVersion2(childGroup)
+	c.certifyTransaction(parentID)
 	c.requireOutcome(parentID, "committed")
 	c.resolveChild(0)
 }
 
 func TestCheckedStartKeepsItsDeployment(t *testing.T) {
-	c, parentID := prepareParent(t, formatversion.StartReservations, formatversion.StartReservations)
+	c, parentID := prepareParent(t)
 	state := c.states[childGroup]
 	removeFirstDeployment := func() (isRemoved bool) {
 		first := state.GetDeployment(1)
 		c.next[childGroup].DeploymentChanges = []*enginepb.DeploymentChange{
 			{Digest: []byte("second"), Manifest: first.Manifest}, {Digest: []byte("second")},
-			{Digest: first.Digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE, Revision: first.Revision},
+			{Digest: first.Digest, Action: enginepb.DeploymentAction_DEPLOYMENT_ACTION_REMOVE,
+				Revision: first.Revision},
 		}
 		c.runUntilIdle()
 		return state.GetDeployment(1) == nil
@@ -93,7 +81,7 @@ func TestCheckedStartKeepsItsDeployment(t *testing.T) {
 	if removeFirstDeployment() {
 		t.Fatal("the deployment of a prepared start was removed")
 	}
-	c.certifyParent(parentID)
+	c.certifyTransaction(parentID)
 	if removeFirstDeployment() {
 		t.Fatal("the deployment of a scheduled start was removed")
 	}

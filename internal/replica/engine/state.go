@@ -3,16 +3,14 @@
 //
 // A group has two roles. As the home of a transaction it keeps the choice record and decides the
 // outcome (transaction.go, commit.go). As a participant it grants what transactions request of its
-// keys (participant.go and the files for each kind of key). The roles talk only through group
-// messages, whether they are in the same group or not (outbox.go).
+// keys (participant.go and the files for each kind of key). Between groups, the roles exchange
+// messages (outbox.go). Within a group, a transaction's record contains its holds, the home role calls the
+// participant role directly, and the commit has one phase (localqueue.go, commit.go).
 package engine
 
 import (
-	"encoding/binary"
-
 	"github.com/zeebo/xxh3"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
@@ -32,21 +30,17 @@ type Data interface {
 type State struct {
 	group, groupCount int
 	shardMap          *keyspace.ShardMap
-	addressHashShift  uint8
-	data              Data
-	// dataPrefetcher is data, or nil.
-	dataPrefetcher dataPrefetcher
-	root           *enginepb.Root
+	addressHasher
+	data Data
+	root *enginepb.Root
 
-	// transactions is keyed by transaction number, and transactionNumbers maps IDs to those numbers.
-	transactions       numberedTable[Transaction, *Transaction]
-	transactionNumbers memory.Table
-	// participations is keyed by reference.
-	participations numberedTable[participation, *participation]
-	// messages is keyed by sequence.
-	messages numberedTable[storedMessage, *storedMessage]
-	// counters, locks, subscriptions and subscribers are keyed by address.
-	counters                          counterTable
+	// transactions is keyed by transaction number, participations by reference, and messages by sequence.
+	transactions   recordTable[Transaction, *Transaction]
+	participations recordTable[remoteParticipation, *remoteParticipation]
+	messages       recordTable[storedMessage, *storedMessage]
+	indexes        recordIndexes
+	accounts       accountTable
+	// locks, subscriptions and subscribers are keyed by address.
 	locks, subscriptions, subscribers memory.Table
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
 	idleSubscriptions memory.Table
@@ -57,19 +51,13 @@ type State struct {
 	// startReservations holds the transaction IDs that starts of undecided transactions have reserved.
 	startReservations memory.Table
 
-	// timers holds (time, kind and operation, subject).
+	// timers holds (time, kind and operation, subject) for each timer that is not in indexes.deadlines.
 	timers memory.Set
-	// The three containers of waiters hold (address hash, position, reference) for each waiting Hold.
-	messageWaiters              memory.Multimap
+	// lockWaiters and blockedWaiters hold (address hash, position, reference) for each waiting LOCK, and for each
+	// waiting RESERVE or READ.
 	lockWaiters, blockedWaiters memory.Set
-	// messageIndex holds (address hash, order, sequence) for listed channel messages and retained
-	// publications, and copyIndex the same for a subscriber's copies.
-	messageIndex memory.Multimap
-	copyIndex    memory.Set
 	// wakeUps holds (turn, message sequence, next waiter position) for each unfinished wake-up.
 	wakeUps memory.Set
-	// prepared holds (address hash, prepare timestamp, reference).
-	prepared memory.Set
 	// leaderWork holds (kind, subject) for everything that waits for an action of the leader, so that
 	// a new leader finds it without a scan.
 	leaderWork memory.Set
@@ -80,10 +68,14 @@ type State struct {
 	lockHolders memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
-	routes       map[route]uint32
-	randomSeed   []byte
-	timerMargin  int64
-	localQueue   []*groupMessage
+	routes      map[route]uint32
+	randomSeed  []byte
+	timerMargin int64
+	localQueue  localQueue
+	// localParticipationCount counts the cells of transactions with holds or effects in this group.
+	localParticipationCount int
+	// ended lists the transactions that have got their outcome in this entry.
+	ended        []endedID
 	outgoing     []outgoingChunk
 	result       Result
 	scratch      scratch
@@ -94,9 +86,9 @@ type State struct {
 
 // New returns the initial state of a group.
 func New(group, groupCount int) *State {
-	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, outgoing: make([]outgoingChunk, groupCount)}
-	s.shardMap = keyspace.NewInitialShardMap(groupCount)
-	s.participations.tagBits, s.counters.slots = homeBits, make([]counterSlot, minCounterSlots)
+	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}}
+	s.shardMap, s.outgoing = keyspace.NewInitialShardMap(groupCount), make([]outgoingChunk, groupCount)
+	s.transactions.handleWrite = s.updateSummaries
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
 	}
@@ -106,47 +98,31 @@ func New(group, groupCount int) *State {
 // AttachData sets the data store. It must precede Apply and GetHash.
 func (s *State) AttachData(data Data) {
 	s.data = data
-	s.dataPrefetcher, _ = data.(dataPrefetcher)
+	s.accounts.attachData(data)
 }
 
-// The first containers of listTables and listSets are exact only after flushCaches.
-const cachedTableCount, cachedSetCount = 3, 1
+// The order of listCellTables, listTables and listSets is part of the snapshot format.
+func (s *State) listCellTables() [3]*memory.CellTable {
+	return [...]*memory.CellTable{&s.transactions.cells, &s.participations.cells, &s.messages.cells}
+}
 
-// The order of listTables and listSets is part of the snapshot format.
-func (s *State) listTables() [14]*memory.Table {
+func (s *State) listTables() [7]*memory.Table {
 	return [...]*memory.Table{
-		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
-		&s.counters.table, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
-		&s.scheduledStarts, &s.messageWaiters.Heads, &s.messageIndex.Heads,
+		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations,
 	}
 }
 
-func (s *State) listSets() [11]*memory.Set {
-	return [...]*memory.Set{
-		&s.leaderWork, &s.timers, &s.messageWaiters.Tails, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex.Tails,
-		&s.copyIndex, &s.wakeUps, &s.prepared, &s.wakingMessages, &s.lockHolders,
-	}
+// listSets omits leaderWork, which is exact only after flushRecords.
+func (s *State) listSets() [6]*memory.Set {
+	return [...]*memory.Set{&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders}
 }
 
-// countContainers returns how many of listTables and listSets the active format version has. The others are empty.
-func (s *State) countContainers() (tableCount, setCount int) {
-	if s.GetFormatVersion() < formatversion.Ordering {
-		return 13, 9
-	}
-	return len(s.listTables()), len(s.listSets())
-}
-
-// flushCaches makes every container exact.
-func (s *State) flushCaches() {
-	s.flushRecords()
-	s.counters.flushCache()
-}
-
+// flushRecords makes every container exact.
 func (s *State) flushRecords() {
-	s.transactions.flushCache(s)
-	s.participations.flushCache(s)
-	s.messages.flushCache(s)
+	s.transactions.flushRecords()
+	s.participations.flushRecords()
+	s.messages.flushRecords()
 }
 
 // GetHash returns the hash of the whole state: the memory, the committed data and, through the root's
@@ -156,29 +132,28 @@ func (s *State) GetHash() uint64 {
 	return s.hashState(true)
 }
 
-// GetAttestedHash is cheap enough for every entry. It leaves out only the containers behind a cache; an
+// GetAttestedHash is cheap enough for every entry. It leaves out only the cells and leaderWork; an
 // attestation covers the record of its own transaction anyway.
 func (s *State) GetAttestedHash() uint64 { return s.hashState(false) }
 
-func (s *State) hashState(includeCached bool) uint64 {
-	tables, sets := s.listTables(), s.listSets()
-	tableCount, setCount := s.countContainers()
-	firstTable, firstSet := cachedTableCount, cachedSetCount
-	if includeCached {
-		firstTable, firstSet = 0, 0
-	}
+func (s *State) hashState(includesRecords bool) uint64 {
 	buffer := s.encodeMessage(s.root)
-	for _, table := range tables[firstTable:tableCount] {
-		hash := table.GetHash()
-		if table == &s.counters.table {
-			hash = s.counters.getHash()
+	if includesRecords {
+		for _, table := range s.listCellTables() {
+			buffer = appendWord(buffer, table.GetHash())
 		}
-		buffer = binary.LittleEndian.AppendUint64(buffer, hash)
+		buffer = appendWord(buffer, s.leaderWork.GetHash())
 	}
-	for _, set := range sets[firstSet:setCount] {
-		buffer = binary.LittleEndian.AppendUint64(buffer, set.GetHash())
+	for _, table := range s.listTables() {
+		buffer = appendWord(buffer, table.GetHash())
 	}
-	s.encodeBuffer = binary.LittleEndian.AppendUint64(buffer, s.data.GetHash())
+	for _, set := range s.listSets() {
+		buffer = appendWord(buffer, set.GetHash())
+	}
+	for _, index := range s.indexes.listHashed() {
+		buffer = appendWord(buffer, index.GetHash())
+	}
+	s.encodeBuffer = appendWord(appendWord(buffer, s.accounts.GetHash()), s.data.GetHash())
 	return xxh3.Hash(s.encodeBuffer)
 }
 
@@ -198,10 +173,9 @@ func splitReference(r reference) (home int, number uint64) {
 	return int(r & (1<<homeBits - 1)), r >> homeBits
 }
 
-// hashAddress returns the key of an address in the sets. Collisions cost time only: users of the sets
-// compare the addresses where it matters.
-func (s *State) hashAddress(address []byte) uint64 { return xxh3.Hash(address) >> s.addressHashShift }
-
 // SetAddressHashBits shortens the hashes of addresses, so that tests meet collisions. Every replica of a group must
 // call it with the same bitCount, before Load and Apply.
-func (s *State) SetAddressHashBits(bitCount int) { s.addressHashShift = uint8(64 - bitCount) }
+func (s *State) SetAddressHashBits(bitCount int) {
+	s.addressHasher = addressHasher{shift: uint8(64 - bitCount)}
+	s.indexes.setHasher(s.addressHasher)
+}

@@ -32,11 +32,15 @@ func (s *State) removeSubscriptionWaiter(address []byte) {
 	subscription.WaiterCount--
 	if subscription.WaiterCount == 0 {
 		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
-		var key numberKey
-		s.idleSubscriptions.Put(key.encodeKey(subscription.Generation), address)
-		s.timers.Insert(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
+		s.addIdleSubscription(address, &subscription)
 	}
 	s.storeRecord(&s.subscriptions, address, &subscription)
+}
+
+func (s *State) addIdleSubscription(address []byte, subscription *enginepb.Subscription) {
+	var key numberKey
+	s.idleSubscriptions.Put(key.encodeKey(subscription.Generation), address)
+	s.timers.Insert(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 }
 
 func (s *State) endIdleSubscription(generation uint64) {
@@ -44,12 +48,7 @@ func (s *State) endIdleSubscription(generation uint64) {
 	address, _ := s.idleSubscriptions.Get(key.encodeKey(generation))
 	s.idleSubscriptions.Delete(key.encodeKey(generation))
 	s.subscriptions.Delete(address)
-	s.scanMessages(&s.copyIndex, address, 0, func(m *storedMessage) bool {
-		s.setListed(m, false)
-		m.deleted = true
-		s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
-		return true
-	})
+	s.scanMessages(&s.indexes.messages.copies, address, s.deleteMessage)
 	s.sendSubscriptionChange(kindUnsubscribe, address, generation)
 }
 
@@ -67,11 +66,10 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	loadRecord(&s.subscribers, address, &list)
 	list.Subscribers = append(list.Subscribers, subscriber)
 	s.storeRecord(&s.subscribers, address, &list)
-	s.scanMessages(&s.messageIndex, address, 0, func(m *storedMessage) bool {
+	s.scanMessages(&s.indexes.messages.originals, address, func(m *storedMessage) {
 		if !s.hasExpired(m) {
 			s.sendPublication(subscriber, m)
 		}
-		return true
 	})
 }
 
@@ -97,8 +95,9 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 	s.sendMessage(int(subscriber.Group), &groupMessage{
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
-			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
-			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
+			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime,
+			RemainingTtl: s.getRemainingTTL(m),
+			AcceptTime:   m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
 		},
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
@@ -22,7 +21,8 @@ import (
 
 const (
 	// clockSkewMargin is added to a timeout time that is compared with another group's clock. Without it, a buffered
-	// message could lose against a short timeout because its owner's clock is ahead. EXPIRE usually ends the wait first.
+	// message could lose against a short timeout because its owner's clock is ahead. EXPIRE usually ends the wait
+	// first.
 	clockSkewMargin = 250 * time.Millisecond
 	// confirmationRetryInterval is the time between attempts to confirm a timeout while a wake-up may reach the waiter.
 	confirmationRetryInterval = 10 * time.Millisecond
@@ -46,7 +46,7 @@ func (s *State) getAcceptTime() int64 {
 
 // getRequestTimeoutTime returns the Hold.timeout_time of a request to group.
 func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group int) int64 {
-	if pending.TimeoutTime == 0 || !s.hasOrdering() {
+	if pending.TimeoutTime == 0 {
 		return 0
 	}
 	return pending.TimeoutTime + s.getClockSkewMargin(group)
@@ -57,24 +57,25 @@ func (h *hold) isTooLate(acceptTime int64) bool {
 }
 
 // getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and zero for any other.
-// handleTimedAnswer then applies rule 1 instead. The timeout time is missing if the home group had format version 2
+// recordTimedAnswer then applies rule 1 instead. The timeout time is missing if the home group had format version 2
 // when it sent the request, which may be after this group's raise.
 func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
-	if h.position == 0 || knowsTimeoutTime || !s.hasOrdering() {
+	if h.position == 0 || knowsTimeoutTime {
 		return 0
 	}
 	return acceptTime
 }
 
-func (s *State) handleTimedAnswer(source int, answer *groupMessage) {
-	if answer.timestamp != 0 {
-		_, pending := s.expireOrModifyPending(answer.transaction, answer.choice.Operation)
-		if pending.GetTimeoutTime() != 0 && answer.timestamp >= pending.TimeoutTime+s.getClockSkewMargin(source) {
+// recordTimedAnswer is recordAnswer with a result of getAnswerTime.
+func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64) {
+	if t != nil && answerTime != 0 {
+		timeoutTime := t.FindPending(choice.Operation).GetTimeoutTime()
+		if timeoutTime != 0 && answerTime >= timeoutTime+s.getClockSkewMargin(source) {
 			return // The timeout releases the grant.
 		}
 	}
-	s.handleAnswer(source, answer.transaction, answer.choice)
+	s.recordAnswer(source, t, choice)
 }
 
 // expireOrModifyPending is expireOrModifyTransaction that also returns a pending operation, or nil if there is none.
@@ -88,19 +89,16 @@ func (s *State) expireOrModifyPending(number uint64, operationID uint32) (*Trans
 
 // startOperationTimer sets the timeout of a new operation. One that continues a rejected operation keeps its time.
 func (s *State) startOperationTimer(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
-	index := -1
-	if issued.continuedOperation != 0 {
-		index = slices.IndexFunc(t.StoppedTimers, func(stopped *enginepb.StoppedTimer) bool {
-			return stopped.Operation == issued.continuedOperation-1
-		})
-	}
-	if index < 0 {
+	index, isStopped := slices.BinarySearchFunc(t.StoppedTimers, issued.continuedOperation-1,
+		func(stopped *enginepb.StoppedTimer, id uint32) int { return cmp.Compare(stopped.Operation, id) })
+	if issued.continuedOperation == 0 || !isStopped {
 		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
 	} else {
 		stopped := t.StoppedTimers[index]
 		pending.TimeoutTime = stopped.TimeoutTime
 		if stopped.MonotonicTime != 0 {
-			s.insertMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number), stopped.MonotonicTime-s.root.MonotonicTime)
+			s.insertMonotonicTimer(newTimer(0, timerOperation, pending.Id, t.Number),
+				stopped.MonotonicTime-s.root.MonotonicTime)
 		}
 	}
 	s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
@@ -115,7 +113,9 @@ func (s *State) saveOperationTimer(t *Transaction, pending *enginepb.PendingOper
 	} else if len(pending.UnconfirmedGroups) > 0 && pending.TimeoutTime > s.root.Time {
 		stopped.MonotonicTime = s.root.MonotonicTime // The monotonic timer has already fired.
 	}
-	t.StoppedTimers = append(t.StoppedTimers, stopped)
+	t.StoppedTimers = insertSorted(t.StoppedTimers, stopped, func(other *enginepb.StoppedTimer) bool {
+		return other.Operation > stopped.Operation
+	})
 }
 
 // expireOperation is called when the timer of an operation has fired.
@@ -123,9 +123,9 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	switch {
 	case pending == nil:
-	case IsFetch(pending) && s.GetFormatVersion() >= formatversion.FetchStates:
+	case IsFetch(pending):
 		s.expireFetch(t, pending)
-	case len(pending.Groups) == 0 || !s.hasOrdering():
+	case len(pending.Groups) == 0:
 		s.recordTimeout(t, pending, "")
 	default:
 		// A monotonic timer fires before the margin has passed. The log time alone may lag behind the owners' clocks.
@@ -143,7 +143,7 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 // listKeyOwners returns the groups that were sent a request for an operation, and the owners of its topic keys.
 func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation) []uint32 {
 	owners := slices.Clone(pending.Groups)
-	if _, h := s.modifyHold(newReference(s.group, t.Number), pending.Id); h != nil {
+	if h := t.local.findHold(pending.Id); h != nil {
 		for c := range h.visitCases {
 			owners = append(owners, uint32(s.getOwner(c.address)))
 		}
@@ -154,7 +154,8 @@ func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation
 
 // handleExpire is the owner's side of rule 2.
 func (s *State) handleExpire(transaction reference, operationID uint32) {
-	if p, h := s.modifyHold(transaction, operationID); h != nil && h.position != 0 {
+	p := s.modifyParticipation(transaction)
+	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		// No later message may prolong the attempts below.
 		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
 		// The wake-up of an earlier message may not have reached the waiter yet.
@@ -165,7 +166,7 @@ func (s *State) handleExpire(transaction reference, operationID uint32) {
 			return
 		}
 		if !isGranted {
-			s.handleRelease(transaction, operationID)
+			s.handleRelease(p, operationID)
 		}
 	}
 	home, number := splitReference(transaction)

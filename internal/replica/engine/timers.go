@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -31,27 +32,69 @@ func getDuration(microseconds int64, fallback time.Duration) int64 {
 	return fallback.Microseconds()
 }
 
+// seekDeadline returns the first deadline that is not less than pivot, as a timer.
+func (s *State) seekDeadline(pivot memory.Item) (timer memory.Item, exists bool) {
+	first := memory.Event{Time: pivot.Key, Subject: pivot.Value}
+	if pivot.Rank > 0 {
+		first = memory.Event{Time: pivot.Key + 1}
+	}
+	event, exists := s.indexes.deadlines.Seek(first)
+	return newTimer(int64(event.Time), timerDeadline, 0, event.Subject), exists
+}
+
+// seekTimer returns the first deadline or other timer that is not less than pivot.
+func (s *State) seekTimer(pivot memory.Item) (timer memory.Item, exists bool) {
+	timer, exists = s.timers.Seek(pivot)
+	if deadline, hasDeadline := s.seekDeadline(pivot); hasDeadline && (!exists || deadline.Key <= timer.Key) {
+		return deadline, true
+	}
+	return timer, exists
+}
+
+// deleteDeadline deletes the deadline of t and its monotonic timer.
+func (s *State) deleteDeadline(t *Transaction) {
+	s.indexes.deadlines.Delete(t.getDeadlineEvent())
+	s.deleteMonotonicTimer(newTimer(0, timerDeadline, 0, t.Number))
+}
+
 // HasDueTimer reports whether an entry with the given time and a timer budget would fire a timer.
 func (s *State) HasDueTimer(entryTime int64) bool {
-	timer, exists := s.timers.Seek(memory.Item{})
-	return exists && int64(timer.Key) <= s.limitExpiryTime(entryTime)
+	return s.GetNextTimerTime() <= entryTime
+}
+
+// GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
+func (s *State) GetNextTimerTime() int64 {
+	timer, exists := s.seekTimer(memory.Item{})
+	if !exists || int64(timer.Key) > s.limitExpiryTime(math.MaxInt64) {
+		return math.MaxInt64
+	}
+	if s.root.Restoration.GetHoldsTimers() {
+		return 0
+	}
+	return int64(timer.Key)
 }
 
 func (s *State) fireTimers(budget int) {
-	for ; budget > 0 && s.HasDueMonotonicTimer(0); budget-- {
+	for ; budget > 0 && s.GetMonotonicTimerDelay() <= 0; budget-- {
 		s.fireMonotonicTimer()
 	}
-	for ; budget > 0 && s.HasDueTimer(s.root.Time); budget-- {
-		timer, _ := s.timers.Seek(memory.Item{})
-		s.deleteTimer(timer)
+	for ; budget > 0; budget-- {
+		timer, exists := s.seekTimer(memory.Item{})
+		if !exists || int64(timer.Key) > s.getExpiryTime() {
+			return
+		}
 		s.fireTimer(timer)
 	}
 }
 
+// fireTimer removes a due timer and handles it. A deadline is removed by the abort.
 func (s *State) fireTimer(timer memory.Item) {
+	s.deleteTimer(timer)
 	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
 	case timerDeadline:
-		s.expireOrModifyTransaction(subject)
+		if t := s.expireOrModifyTransaction(subject); t != nil {
+			s.failAssertion("the deadline %d of transaction %d has fired early", t.getDeadline(), subject)
+		}
 	case timerOperation:
 		s.expireOperation(subject, uint32(timer.Rank))
 	case timerRelease:
@@ -65,5 +108,20 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerSubscription:
 		s.endIdleSubscription(subject)
 	}
-	s.drainLocalQueue()
+	s.finishCommand()
+}
+
+// visitTimers is an iterator over the items that t has in State.timers, apart from the monotonic ones.
+func (t *Transaction) visitTimers(yield func(memory.Item) bool) {
+	for _, pending := range t.Pending {
+		isRunning := pending.TimeoutTime != 0 && len(pending.UnconfirmedGroups) == 0
+		if isRunning && !yield(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)) {
+			return
+		}
+	}
+	if t.Phase == phaseAborting {
+		yield(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
+	} else if dueTime := t.DeadlockCheck.GetDueTime(); dueTime != 0 {
+		yield(newTimer(dueTime, timerDeadlock, 0, t.Number))
+	}
 }

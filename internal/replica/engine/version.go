@@ -6,18 +6,8 @@ import "github.com/gendry-freight/reprise/internal/format/formatversion"
 // During Apply it is that of the present entry.
 func (s *State) GetFormatVersion() uint32 { return max(s.root.FormatVersion, formatversion.Min) }
 
-func (s *State) hasOrdering() bool { return s.root.FormatVersion >= formatversion.Ordering }
-
 func (s *State) raiseFormatVersion(version uint32) {
-	if version <= s.root.FormatVersion {
-		return
-	}
-	hadOrdering := s.hasOrdering()
-	s.root.FormatVersion = version
-	if !hadOrdering && s.hasOrdering() {
-		s.root.LastVersion2Sequence, s.root.LastVersion2HistorySequence = s.root.Sequence, s.root.HistorySequence
-		s.queueVersion2WakeUps()
-	}
+	s.root.FormatVersion = max(s.root.FormatVersion, version)
 }
 
 // GetLastVersion2HistorySequence returns the last block of the history that precedes format version 3.

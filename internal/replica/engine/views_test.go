@@ -2,9 +2,7 @@ package engine
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +12,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // fillRandomly sets most fields of the schema, so that a field without a view fails the test.
@@ -29,8 +26,10 @@ func fillRandomly(random *rand.Rand, message protoreflect.Message) {
 			return protoreflect.ValueOfEnum(protoreflect.EnumNumber(number % 8))
 		default:
 			return protoreflect.ValueOf(map[protoreflect.Kind]any{
-				protoreflect.BoolKind: true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text), protoreflect.Uint32Kind: uint32(number),
-				protoreflect.Uint64Kind: number, protoreflect.Fixed64Kind: number, protoreflect.Int64Kind: int64(number), protoreflect.Sint64Kind: -int64(number),
+				protoreflect.BoolKind: true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text),
+				protoreflect.Uint32Kind: uint32(number),
+				protoreflect.Uint64Kind: number, protoreflect.Fixed64Kind: number,
+				protoreflect.Int64Kind: int64(number), protoreflect.Sint64Kind: -int64(number),
 			}[field.Kind()])
 		}
 	}
@@ -84,15 +83,18 @@ func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completi
 			Timeout: o.timeout, Endpoint: string(o.endpoint), Body: o.body, ContinuedOperation: o.continuedOperation,
 		}
 		for c := range o.visitCases {
-			convertedCase := &programpb.SelectCase{Index: c.index, Address: c.address, Sender: string(c.sender), AfterSequence: c.afterSequence}
+			convertedCase := &programpb.SelectCase{Index: c.index, Address: c.address, Sender: string(c.sender),
+				AfterSequence: c.afterSequence}
 			for attribute := range c.visitAttributes {
-				convertedCase.Attributes = append(convertedCase.Attributes, &programpb.Attribute{Name: attribute.Name, Value: attribute.Value})
+				convertedCase.Attributes =
+					append(convertedCase.Attributes, &programpb.Attribute{Name: attribute.Name, Value: attribute.Value})
 			}
 			converted.Cases = append(converted.Cases, convertedCase)
 		}
 		step.Operations = append(step.Operations, converted)
 	}
-	completion := &programpb.Completion{ErrorCode: string(view.errorCode), ErrorMessage: string(view.errorMessage), Result: view.result}
+	completion := &programpb.Completion{ErrorCode: string(view.errorCode), ErrorMessage: string(view.errorMessage),
+		Result: view.result}
 	for _, e := range view.effects {
 		details := e.decodeDetails()
 		details.Kind, details.Address, details.Delta = e.kind, e.address, e.delta
@@ -108,19 +110,9 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 		step := newRandomStep(random)
 		view.decodeFields(wire.Encode(step))
 		converted, completion := convertDecodedStep(&view)
-		if view.isMalformed || view.isCompletionMalformed || !proto.Equal(converted, step) || !bytes.Equal(wire.Encode(completion), step.Completion) {
+		if view.isMalformed || view.isCompletionMalformed || !proto.Equal(converted, step) ||
+			!bytes.Equal(wire.Encode(completion), step.Completion) {
 			t.Fatalf("seed %d: the view of %v is %+v", seed, step, view)
-		}
-
-		stored := newRandomMessage(random, &enginepb.Participation{})
-		for _, h := range stored.Holds {
-			h.Operation = trimToRequest(h.Operation)
-		}
-		var p participation
-		p.initializeFields()
-		p.decodeFields(wire.Encode(stored))
-		if !bytes.Equal(p.appendEncoding(nil), wire.Encode(stored)) {
-			t.Fatalf("seed %d: the participation %v changes its encoding", seed, stored)
 		}
 
 		sent := newRandomMessage(random, &enginepb.GroupMessage{})
@@ -129,7 +121,8 @@ func TestViewsMatchGeneratedCode(t *testing.T) {
 		}
 		var message groupMessage
 		message.decodeFields(wire.Encode(sent), &scratch{})
-		if !bytes.Equal(message.appendField(nil, chunkMessagesTag), wire.Encode(&enginepb.ChunkContent{Messages: []*enginepb.GroupMessage{sent}})) {
+		if !bytes.Equal(message.appendField(nil, chunkMessagesTag),
+			wire.Encode(&enginepb.ChunkContent{Messages: []*enginepb.GroupMessage{sent}})) {
 			t.Fatalf("seed %d: the group message %v changes its encoding", seed, sent)
 		}
 	}
@@ -149,38 +142,13 @@ func FuzzApplyStep(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		c := newCluster(t, 2)
-		c.next[0].Starts = []*enginepb.Start{{Id: "fuzzed", Program: "unknown", Deployment: 1, Step: &enginepb.Step{Progress: encoded}}}
+		c.next[0].Starts = []*enginepb.Start{{Id: "fuzzed", Program: "unknown", Deployment: 1,
+			Step: &enginepb.Step{Progress: encoded}}}
 		for range 5 {
 			c.runRound()
 			for _, state := range c.states {
-				state.flushCaches()
+				state.flushRecords()
 			}
 		}
 	})
-}
-
-func TestCounterCacheMatchesPlainTable(t *testing.T) {
-	cached, expected := &New(0, 1).counters, map[string][2]int64{}
-	var plain memory.Table
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 200_000 {
-		address := fmt.Appendf(bytes.Repeat([]byte{'c'}, 1+90*random.IntN(2)), "%d", random.IntN(1<<random.IntN(16)))
-		previous, next := expected[string(address)], [2]int64{random.Int64N(3), random.Int64N(2)}
-		if reserved, credit := cached.getAmounts(address); [2]int64{reserved, credit} != previous {
-			t.Fatalf("%s has %d and %d, expected %v", address, reserved, credit, previous)
-		}
-		cached.addAmounts(address, next[0]-previous[0], next[1]-previous[1])
-		expected[string(address)] = next
-		plain.Put(address, wire.Encode(&enginepb.CounterState{Reserved: next[0], PreparedCredit: next[1]}))
-		if slices.Max(next[:]) == 0 {
-			plain.Delete(address)
-		}
-		if cached.getHash() != plain.GetHash() {
-			t.Fatalf("the hashes differ after a change of %s", address)
-		}
-	}
-	cached.flushCache()
-	if cached.table.GetHash() != plain.GetHash() || cached.correction != (memory.Contribution{}) {
-		t.Fatal("the flushed table differs")
-	}
 }

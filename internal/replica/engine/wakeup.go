@@ -12,9 +12,8 @@ import (
 const wakeUpQuantum = 32
 
 // startWakeUp offers a channel message or a publication's copy to the waiters of its key, in their order.
-// Under format version 2 a channel message is not listed meanwhile, so a new waiter cannot overtake an older one.
 func (s *State) startWakeUp(m *storedMessage) {
-	if s.usesChannelQueue(m) {
+	if !m.isCopy() {
 		s.startChannelWakeUp(m)
 		return
 	}
@@ -34,13 +33,15 @@ func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int
 }
 
 // visitWaiters offers m to at most visitLimit waiters from position on.
-func (s *State) visitWaiters(m *storedMessage, position uint64, visitLimit int) (nextPosition uint64, visitCount int, isComplete bool) {
+func (s *State) visitWaiters(
+	m *storedMessage, position uint64, visitLimit int,
+) (nextPosition uint64, visitCount int, isComplete bool) {
 	addressHash := s.hashAddress(m.Content.Address)
-	if m.isCopy() || m.RemainingCount > 1 {
-		s.prefetchWaiters(addressHash, position)
+	if m.isCopy() {
+		s.prefetchWaiters(addressHash, m.Content, position)
 	}
 	for m.isCopy() || m.RemainingCount > 0 {
-		item, exists := s.messageWaiters.SeekKey(addressHash, position)
+		item, exists := s.indexes.waiters.seekCandidate(addressHash, m.Content, position)
 		// A waiter that came after a copy has already found it in the index.
 		if !exists || (m.isCopy() && item.Rank > m.Number) {
 			break
@@ -94,12 +95,12 @@ func (s *State) continueWakeUps(budget int) {
 		// A copy is deleted with its subscription.
 		switch m := s.messages.findRecord(turn.Rank); {
 		case m == nil:
-		case s.usesChannelQueue(m):
+		case !m.isCopy():
 			budget -= s.runChannelTurn(s.hashAddress(m.Content.Address))
 		default:
 			budget -= s.runWakeUpTurn(m, turn.Value)
 		}
-		s.drainLocalQueue()
+		s.finishCommand()
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // ErrMalformed is matched by errors for a dump that cannot be parsed.
 var ErrMalformed = errors.New("malformed dump")
 
-// Container is a Table or a Set. It is not safe for concurrent use.
+// Container is a Table, a CellTable or a Set. It is not safe for concurrent use.
 type Container interface {
 	GetHash() uint64
 	// FreezeContent returns a view of the present content, which later writes do not change.

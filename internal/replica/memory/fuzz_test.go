@@ -27,7 +27,8 @@ func FuzzLoad(f *testing.F) {
 		for _, containers := range [][2]Container{{&Table{}, &Table{}}, {&Set{}, &Set{}}} {
 			loaded, reloaded := containers[0], containers[1]
 			var err error
-			testkit.RequireAllocationLimit(t, 4*maxRecordBytes+1000*len(dump), func() { err = loaded.Load(bufio.NewReader(bytes.NewReader(dump))) })
+			testkit.RequireAllocationLimit(t, 4*maxRecordBytes+1000*len(dump),
+				func() { err = loaded.Load(bufio.NewReader(bytes.NewReader(dump))) })
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, ErrMalformed) {
 				continue
 			}

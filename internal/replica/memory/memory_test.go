@@ -122,13 +122,13 @@ func TestMultimapMatchesSet(t *testing.T) {
 			multimap.Delete(item)
 			set.Delete(item)
 		}
-		multimap.AddPrefetch(item.Key)
-		multimap.Heads.Prefetch()
-		multimap.Heads.ReclaimRecords()
+		multimap.Prefetch(item.Key)
 		rank := random.Uint64N(4)
 		expected, expectedExists := set.SeekKey(item.Key, rank)
-		if found, exists := multimap.SeekKey(item.Key, rank); exists != expectedExists || (exists && found != expected) {
-			t.Fatalf("key %d from rank %d: found %v (%t), expected %v (%t)", item.Key, rank, found, exists, expected, expectedExists)
+		if found, exists := multimap.SeekKey(item.Key, rank); exists != expectedExists ||
+			(exists && found != expected) {
+			t.Fatalf("key %d from rank %d: found %v (%t), expected %v (%t)", item.Key, rank, found, exists, expected,
+				expectedExists)
 		}
 	}
 	var rebuilt Multimap
@@ -136,7 +136,7 @@ func TestMultimapMatchesSet(t *testing.T) {
 		rebuilt.Insert(item)
 		return true
 	})
-	if rebuilt.Heads.GetHash() != multimap.Heads.GetHash() || rebuilt.Tails.GetHash() != multimap.Tails.GetHash() {
+	if rebuilt.GetHash() != multimap.GetHash() || set.GetHash() != multimap.GetHash() {
 		t.Fatal("the hashes depend on the order of writes")
 	}
 }

@@ -1,100 +1,106 @@
 package memory
 
-import "encoding/binary"
-
-// Multimap is a Set for items whose keys are hashes and mostly occur once. It has no order between keys, and
-// finds an item with two cache misses, which can be prefetched, instead of a descent through a tree.
+// Multimap is a Set for items whose keys are hashes and mostly occur once. It has no order between keys, and finds the
+// least item of a key with one cache miss, which can be prefetched. It is for derived data, and has no dump. The zero
+// value is empty.
 type Multimap struct {
-	// Heads maps each key to its least item. Tails holds the other items.
-	Heads Table
-	Tails Set
+	// heads has the least item of each key, and tails the other items.
+	heads    hashIndex[head]
+	headHash uint64
+	tails    Set
 }
 
-type head struct {
-	item    Item
-	hasTail bool
-}
+// head has the key, the number of its items, and the rank and the value of the least.
+type head [4]uint64
 
-type headKey [8]byte
+func (h *head) getItem() Item { return Item{h[0], h[2], h[3]} }
 
-func (k *headKey) encodeKey(key uint64) []byte {
-	binary.LittleEndian.PutUint64(k[:], key)
-	return k[:]
-}
+func (h *head) getCount() uint64 { return h[1] & payloadMask }
 
-func (m *Multimap) getHead(key uint64) (h head, exists bool) {
-	var buffer headKey
-	value, exists := m.Heads.Get(buffer.encodeKey(key))
-	if !exists {
-		return h, false
+func (m *Multimap) setHead(h *head, item Item, count uint64) {
+	if item != h.getItem() {
+		m.headHash += item.getHash() - h.getItem().getHash()
 	}
-	rank, rankLength := binary.Uvarint(value)
-	itemValue, valueLength := binary.Uvarint(value[rankLength:])
-	return head{Item{key, rank, itemValue}, len(value) > rankLength+valueLength}, true
-}
-
-func (m *Multimap) putHead(h head) {
-	var key headKey
-	var buffer [2*binary.MaxVarintLen64 + 1]byte
-	value := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], h.item.Rank), h.item.Value)
-	if h.hasTail {
-		value = append(value, 1)
-	}
-	m.Heads.Put(key.encodeKey(h.item.Key), value)
+	*h = head{item.Key, count, item.Rank, item.Value}
+	sealEntry(h)
 }
 
 // Insert adds item if it is absent.
 func (m *Multimap) Insert(item Item) {
-	switch h, exists := m.getHead(item.Key); {
-	case !exists:
-		m.putHead(head{item, false})
-	case isLess(item, h.item):
-		m.Tails.Insert(h.item)
-		m.putHead(head{item, true})
-	case item != h.item:
-		m.Tails.Insert(item)
-		if !h.hasTail {
-			m.putHead(head{h.item, true})
-		}
+	s, position := m.heads.findEntry(item.Key, nil)
+	if s == nil {
+		m.heads.insertEntry(head{item.Key, 1, item.Rank, item.Value})
+		m.headHash += item.getHash()
+		return
 	}
+	h, tailCount := &s.entries[position], m.tails.GetCount()
+	least := h.getItem()
+	if item == least {
+		return
+	}
+	if isLess(item, least) {
+		item, least = least, item
+	}
+	m.tails.Insert(item)
+	m.setHead(h, least, h.getCount()+uint64(m.tails.GetCount()-tailCount))
 }
 
 // Delete removes item if it is present.
 func (m *Multimap) Delete(item Item) {
-	h, exists := m.getHead(item.Key)
-	if !exists {
+	s, position := m.heads.findEntry(item.Key, nil)
+	if s == nil {
 		return
 	}
-	if !h.hasTail {
-		if h.item == item {
-			var key headKey
-			m.Heads.Delete(key.encodeKey(item.Key))
+	h := &s.entries[position]
+	least := h.getItem()
+	if h.getCount() == 1 {
+		if item == least {
+			m.heads.removeEntry(s, position)
+			m.headHash -= item.getHash()
 		}
 		return
 	}
-	next := head{item: h.item}
-	if h.item == item {
-		next.item, _ = m.Tails.SeekKey(item.Key, 0)
-		item = next.item
+	if item == least {
+		least, _ = m.tails.SeekKey(item.Key, 0)
+		item = least
 	}
-	m.Tails.Delete(item)
-	_, next.hasTail = m.Tails.SeekKey(item.Key, 0)
-	if next != h {
-		m.putHead(next)
+	tailCount := m.tails.GetCount()
+	m.tails.Delete(item)
+	m.setHead(h, least, h.getCount()-uint64(tailCount-m.tails.GetCount()))
+}
+
+// GetFirst returns the least item of key, and the number of its items.
+func (m *Multimap) GetFirst(key uint64) (least Item, count int) {
+	s, position := m.heads.findEntry(key, nil)
+	if s == nil {
+		return Item{}, 0
 	}
+	return s.entries[position].getItem(), int(s.entries[position].getCount())
+}
+
+// Seek returns the first item that has the key of pivot and is not less than it.
+func (m *Multimap) Seek(pivot Item) (Item, bool) {
+	least, count := m.GetFirst(pivot.Key)
+	if count > 1 && isLess(least, pivot) {
+		item, exists := m.tails.Seek(pivot)
+		return item, exists && item.Key == pivot.Key
+	}
+	return least, count > 0 && !isLess(least, pivot)
 }
 
 // SeekKey returns the first item with the given key and a rank of at least minimumRank.
 func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
-	h, exists := m.getHead(key)
-	if h.hasTail && h.item.Rank < minimumRank {
-		return m.Tails.SeekKey(key, minimumRank)
-	}
-	return h.item, exists && h.item.Rank >= minimumRank
+	return m.Seek(Item{Key: key, Rank: minimumRank})
 }
 
-// AddPrefetch announces a use of key. Heads.Prefetch performs it.
-func (m *Multimap) AddPrefetch(key uint64) {
-	var buffer headKey
-	m.Heads.AddPrefetch(buffer.encodeKey(key))
-}
+// Prefetch starts loading the least item of key into the processor's cache.
+func (m *Multimap) Prefetch(key uint64) { m.heads.prefetchKey(key) }
+
+// GetCount returns the number of items.
+func (m *Multimap) GetCount() int { return m.heads.count + m.tails.GetCount() }
+
+// GetHash returns a hash of the content that does not depend on the order of writes.
+func (m *Multimap) GetHash() uint64 { return m.headHash + m.tails.GetHash() }
+
+// ScanTails is Set.Scan for the items that are not the least of their key.
+func (m *Multimap) ScanTails(visit func(Item) bool) { m.tails.Scan(visit) }

@@ -17,7 +17,8 @@ func Prefetch[T any](value *T) {
 // PrefetchSlice starts loading the first elements of a slice.
 func PrefetchSlice[T any](elements []T) {
 	if len(elements) > 0 {
-		prefetchLines(unsafe.Pointer(&elements[0]), min(maxPrefetchBytes, uintptr(len(elements))*unsafe.Sizeof(elements[0])))
+		prefetchLines(unsafe.Pointer(&elements[0]),
+			min(maxPrefetchBytes, uintptr(len(elements))*unsafe.Sizeof(elements[0])))
 	}
 }
 
@@ -54,7 +55,8 @@ func (t *Table) Prefetch() {
 	}
 	for _, probe := range p.probes {
 		s := probe.segment
-		for position := s.getHome(probe.keyHash); len(s.entries) > 0 && s.entries[position] != 0; position = s.getNext(position) {
+		for position := s.getHome(probe.keyHash); len(s.entries) > 0 && s.entries[position] != 0; position =
+			s.getNext(position) {
 			if entry := s.entries[position]; uint32(entry>>32) == probe.keyHash {
 				chunkIndex, _ := handle(entry).getPosition()
 				Prefetch(&t.records.chunks[chunkIndex])

@@ -18,9 +18,6 @@ func (t *Table) ScanPart(part int, visit func(key, value []byte)) {
 	}
 }
 
-// ScanFrom is like Scan for the items that are not less than pivot.
-func (s *Set) ScanFrom(pivot Item, visit func(Item) bool) { s.getTree().Ascend(pivot, visit) }
-
 // Scan calls visit for each record, in no particular order. visit must not modify the table.
 func (t *Table) Scan(visit func(key, value []byte)) {
 	for i := range t.segments {

@@ -3,7 +3,12 @@
 // content; and they can be frozen cheaply for a snapshot while writes continue.
 package memory
 
-import "math/bits"
+import (
+	"bufio"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+)
 
 const (
 	chunkBytes = 64 << 10
@@ -48,6 +53,8 @@ type slab struct {
 	retired    []handle
 	byteCount  int
 }
+
+func (s *slab) getChunk(h handle) *chunk { return &s.chunks[h>>slotBits] }
 
 func (s *slab) getRecord(h handle) []byte {
 	chunkIndex, slot := h.getPosition()
@@ -172,3 +179,44 @@ func (s *slab) copyLiveChunks() []chunk {
 	}
 	return copies
 }
+
+func visitLiveSlots(chunks []chunk) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for i := range chunks {
+			c := &chunks[i]
+			for wordIndex, word := range c.live {
+				for ; word != 0; word &= word - 1 {
+					if !yield(c.getSlot(wordIndex*64 + bits.TrailingZeros64(word))) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// slabView is the View of a container whose records are in a slab.
+type slabView struct {
+	freezeCount *int
+	chunks      []chunk
+	count       int
+	// verifyRecord returns the bytes of a slot that belong in a dump, or nil if they are damaged.
+	verifyRecord func(slot []byte) []byte
+}
+
+func (v *slabView) Dump(writer *bufio.Writer) error {
+	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.count)))
+	for slot := range visitLiveSlots(v.chunks) {
+		if err != nil {
+			break
+		}
+		record := v.verifyRecord(slot)
+		if record == nil {
+			return newDamageError(slot)
+		}
+		_, err = writer.Write(record)
+	}
+	return err
+}
+
+func (v *slabView) Release() { *v.freezeCount-- }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -84,8 +83,7 @@ func (s *segment) resizeIndex(size int) {
 // removeEntry clears a position and moves later entries of its probe run back over the gap.
 func (s *segment) removeEntry(gap int) {
 	for position := s.getNext(gap); s.entries[position] != 0; position = s.getNext(position) {
-		home := s.getHome(uint32(s.entries[position] >> 32))
-		if (gap < position && (home <= gap || home > position)) || (gap > position && home <= gap && home > position) {
+		if canMoveBack(gap, position, s.getHome(uint32(s.entries[position]>>32))) {
 			s.entries[gap] = s.entries[position]
 			gap = position
 		}
@@ -130,25 +128,15 @@ func (t *Table) findRecord(key []byte) lookup {
 
 // Get returns the value of key, which the caller must not modify.
 func (t *Table) Get(key []byte) (value []byte, exists bool) {
+	if t.count == 0 {
+		return nil, false
+	}
 	found := t.findRecord(key)
 	return found.value, found.record != nil
 }
 
 func appendHeader(buffer, key, value []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(key))), uint64(len(value)))
-}
-
-// Contribution is what one record adds to a table's hash and live byte count.
-type Contribution struct {
-	Hash      uint64
-	ByteCount int
-}
-
-// MeasureRecord returns the contribution of a key and its value.
-func MeasureRecord(key, value []byte) Contribution {
-	var buffer [128]byte
-	record := append(append(appendHeader(buffer[:0], key, value), key...), value...)
-	return Contribution{xxh3.Hash(record), len(record)}
 }
 
 // Put copies key and value into the table.
@@ -220,7 +208,10 @@ func (t *Table) GetHash() uint64 { return t.hash }
 // FreezeContent implements Container.
 func (t *Table) FreezeContent() View {
 	t.freezeCount++
-	return &tableView{table: t, chunks: t.records.copyLiveChunks(), count: t.count}
+	return &slabView{&t.freezeCount, t.records.copyLiveChunks(), t.count, func(slot []byte) []byte {
+		record, _, _, _ := tryParseRecord(slot)
+		return record
+	}}
 }
 
 // Load implements Container.
@@ -244,7 +235,8 @@ func (t *Table) Load(reader *bufio.Reader) error {
 			break
 		}
 		if keyLength > maxRecordBytes || valueLength > maxRecordBytes {
-			return fmt.Errorf("%w: a record has a key of %d bytes and a value of %d bytes", ErrMalformed, keyLength, valueLength)
+			return fmt.Errorf("%w: a record has a key of %d bytes and a value of %d bytes", ErrMalformed, keyLength,
+				valueLength)
 		}
 		start, size := len(buffer), int(keyLength+valueLength)
 		buffer, lengths = slices.Grow(buffer, size)[:start+size], append(lengths, [2]int{int(keyLength), size})
@@ -273,29 +265,3 @@ func (t *Table) growIndex(keyCount int) {
 		}
 	}
 }
-
-type tableView struct {
-	table  *Table
-	chunks []chunk
-	count  int
-}
-
-func (v *tableView) Dump(writer *bufio.Writer) error {
-	_, err := writer.Write(binary.AppendUvarint(nil, uint64(v.count)))
-	for i := range v.chunks {
-		c := &v.chunks[i]
-		for wordIndex, word := range c.live {
-			for ; word != 0 && err == nil; word &= word - 1 {
-				slot := c.getSlot(wordIndex*64 + bits.TrailingZeros64(word))
-				record, _, _, _ := tryParseRecord(slot)
-				if record == nil {
-					return newDamageError(slot)
-				}
-				_, err = writer.Write(record)
-			}
-		}
-	}
-	return err
-}
-
-func (v *tableView) Release() { v.table.freezeCount-- }

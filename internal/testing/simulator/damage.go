@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"encoding/binary"
 	"reflect"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
@@ -26,7 +28,7 @@ const (
 	DamagedBalances Damage = "balances"
 	// DamagedCachedValues changes the bytes of cached balances in place.
 	DamagedCachedValues Damage = "cached values"
-	// DamagedReservedTotals lowers the reserved amounts of the cached counters.
+	// DamagedReservedTotals lowers the reserved amounts of counters, in the data store and in the engine.
 	DamagedReservedTotals Damage = "reserved totals"
 	// DamagedParticipations raises the amounts of cached reservations and prepared effects.
 	DamagedParticipations Damage = "participations"
@@ -34,6 +36,8 @@ const (
 	DamagedInputs  Damage = "inputs"
 	DamagedRecords Damage = "records"
 	DamagedResults Damage = "results"
+	// DamagedCells changes the stored transactions, participations and messages in place.
+	DamagedCells Damage = "cells"
 	// DamagedChunks changes the unacknowledged chunks in place.
 	DamagedChunks Damage = "chunks"
 	// DamagedStreams raises the number of chunks that were received from each group.
@@ -48,6 +52,7 @@ const (
 var Damages = []Damage{
 	DamagedBalances, DamagedCachedValues, DamagedReservedTotals, DamagedParticipations,
 	DamagedInputs, DamagedRecords, DamagedResults, DamagedChunks, DamagedStreams, DamagedRequests, DamagedHistory,
+	DamagedCells,
 }
 
 func (f *faultInjector) damageState(node *Node) {
@@ -91,10 +96,9 @@ func (n *Node) DamageState(damage Damage, damagedAccounts ...string) {
 		case DamagedBalances, DamagedCachedValues:
 			n.damageAccounts(damage, damagedAccounts)
 		case DamagedReservedTotals:
-			for _, slot := range getField(reflect.ValueOf(n.state), "counters", "slots").Seq2() {
-				reserved := getField(slot, "reserved")
-				reserved.SetInt(reserved.Int() - 1 - n.cluster.random.Int64N(100))
-			}
+			n.damageReservedTotals(damagedAccounts)
+		case DamagedCells:
+			n.damageCells()
 		case DamagedParticipations:
 			n.damageParticipations()
 		case DamagedInputs, DamagedRecords, DamagedResults, DamagedRequests:
@@ -130,17 +134,63 @@ func (n *Node) flipBit(content []byte) []byte {
 
 func (n *Node) damageAccounts(damage Damage, damagedAccounts []string) {
 	for _, account := range damagedAccounts {
-		change := engine.Change{Address: newAccountAddress(account), Delta: 1000 + n.cluster.random.Int64N(1<<30)}
-		if value := n.data.Get(change.Address); damage == DamagedCachedValues {
-			n.flipBit(value)
+		if address := newAccountAddress(account); damage == DamagedCachedValues {
+			n.flipBit(n.data.(*datastore.Store).View(address))
 		} else {
-			n.data.Put(change.Address, change.ApplyTo(value))
+			n.addToStoredCounter(address, 1000+n.cluster.random.Int64N(1<<30), 0)
+		}
+	}
+}
+
+// addToStoredCounter changes a counter consistently with its checksum.
+func (n *Node) addToStoredCounter(address []byte, amountDelta, reservedDelta int64) {
+	stored := n.data.Get(address)
+	amount, amountLength := binary.Uvarint(stored)
+	reserved, _ := binary.Uvarint(stored[max(0, amountLength):])
+	damaged := binary.AppendUvarint(nil, amount+uint64(amountDelta))
+	if remaining := int64(reserved) + reservedDelta; remaining != 0 {
+		damaged = binary.AppendUvarint(damaged, uint64(remaining))
+	}
+	n.data.Put(address, damaged)
+}
+
+func (n *Node) damageReservedTotals(damagedAccounts []string) {
+	for _, account := range damagedAccounts {
+		n.addToStoredCounter(newAccountAddress(account), 0, -1-n.cluster.random.Int64N(100))
+	}
+	for _, account := range getField(reflect.ValueOf(n.state), "accounts", "accounts").Seq2() {
+		reserved := getField(account, "reserved")
+		reserved.SetInt(reserved.Int() - 1 - n.cluster.random.Int64N(100))
+	}
+}
+
+// listCachedRecords returns the decoded records of one of the state's tables.
+func (n *Node) listCachedRecords(tableName string) (records []reflect.Value) {
+	for _, record := range getField(reflect.ValueOf(n.state), tableName, "pool").Seq2() {
+		if getField(record, "isCached").Bool() {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (n *Node) damageCells() {
+	for _, tableName := range []string{"transactions", "participations", "messages"} {
+		for _, chunk := range getField(reflect.ValueOf(n.state), tableName, "cells", "cells", "chunks").Seq2() {
+			slotSize := int(getField(chunk, "slotSize").Int())
+			for slot := range slices.Chunk(getField(chunk, "bytes").Bytes(), max(1, slotSize)) {
+				n.flipBit(slot)
+			}
 		}
 	}
 }
 
 func (n *Node) damageParticipations() {
-	for _, participation := range getField(reflect.ValueOf(n.state), "participations", "cachedRecords").Seq2() {
+	participations := n.listCachedRecords("participations")
+	for _, transaction := range n.listCachedRecords("transactions") {
+		participations = append(participations, getField(transaction, "local"))
+	}
+	for _, participation := range participations {
 		for _, names := range [][2]string{{"holds", "amount"}, {"effects", "delta"}} {
 			for _, element := range getField(participation, names[0]).Seq2() {
 				amount := getField(element, names[1])
@@ -152,16 +202,19 @@ func (n *Node) damageParticipations() {
 
 // damageTransactions changes copies of the fields, which share memory with log entries.
 func (n *Node) damageTransactions(damage Damage) {
-	for _, t := range getField(reflect.ValueOf(n.state), "transactions", "cachedRecords").Interface().([]*engine.Transaction) {
+	for _, record := range n.listCachedRecords("transactions") {
+		t := record.Interface().(*engine.Transaction)
 		// These kinds always reach the table and the next snapshot. The others may stay in the cache.
 		if damage == DamagedInputs || damage == DamagedRequests {
-			getField(reflect.ValueOf(t), "modified").SetBool(true)
+			n.state.FindTransaction(t.Number)
+			getField(record, "modified").SetBool(true)
 		}
 		switch {
 		case damage == DamagedInputs:
 			t.Input = n.flipBit(slices.Clone(t.Input))
 		case damage == DamagedRecords:
 			t.Record = n.flipBit(slices.Clone(t.Record))
+			getField(record, "recordBuffer").SetZero()
 		case damage == DamagedRequests:
 			for _, operation := range t.Pending {
 				operation.Body = n.flipBit(slices.Clone(operation.Body))

@@ -60,7 +60,7 @@ func (s *scenario) payWithDamage(damaged *simulator.Node, damage simulator.Damag
 // failApply makes the nodes fail the assertion 0 <= reserved at the reservation of a payment, whose ID it returns.
 func (s *scenario) failApply(accounts []string, nodes ...*simulator.Node) (id string) {
 	for _, node := range nodes {
-		node.DamageState(simulator.DamagedReservedTotals)
+		node.DamageState(simulator.DamagedReservedTotals, accounts[0])
 	}
 	id = s.startScript(0, newTransfer(accounts[0], accounts[1], 70))
 	s.runUntil("Apply has failed", func() bool {

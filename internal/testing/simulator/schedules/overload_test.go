@@ -179,13 +179,14 @@ func TestPublicationsForUnreachableSubscriberAreBounded(t *testing.T) {
 }
 
 func TestReadOfBusyKeyEndsWhileCommitsAreSlow(t *testing.T) {
-	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		payer, payee := s.createAccount(0, 1000), s.newName("payee", 0)
 
-		// Each transfer stays prepared for 0.9 s, and some always are. The read has to wait for them twice.
-		s.delayAttestations(900*time.Millisecond, s.GetGroup(0)...)
+		// Each transfer of group 1 stays prepared in group 0 for 0.9 s, and some always are. The read has to wait for
+		// them twice.
+		s.delayAttestations(900*time.Millisecond, s.GetGroup(1)...)
 		for i := range 160 {
-			s.Schedule(time.Duration(i)*50*time.Millisecond, func() { s.startScript(0, newTransfer(payer, payee, 1)) })
+			s.Schedule(time.Duration(i)*50*time.Millisecond, func() { s.startScript(1, newTransfer(payer, payee, 1)) })
 		}
 		s.World.RunFor(time.Second)
 		startTime := s.World.Now()

@@ -1,0 +1,117 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// The flags of a transaction.
+const (
+	transactionIsRunnable = 1 << iota
+	transactionHasCancellationDisabled
+	transactionMayHaveRunInSource
+	transactionHasEnding
+	// transactionHasExtension announces an enginepb.Transaction with the fields that are usually absent.
+	transactionHasExtension
+)
+
+// The flags of a pending operation.
+const (
+	pendingIsClaimed = 1 << iota
+	pendingHasRequest
+	pendingHasFetchState
+)
+
+// appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
+func (t *Transaction) appendCell(buffer []byte) []byte {
+	hasExtension := len(t.StoppedTimers)+len(t.RejectedOperations) > 0 || t.DeadlockCheck != nil
+	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
+		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
+		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
+		encodeFlag(transactionHasEnding, t.Ending != nil) |
+		encodeFlag(transactionHasExtension, hasExtension)
+	buffer = appendWord(appendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
+	buffer = appendBytes(appendBytes(buffer, t.Id), t.Program)
+	buffer = appendBytes(appendBytes(buffer, t.Input), t.Record)
+	buffer = appendNumber(appendNumber(buffer, t.Deployment), t.OperationCount)
+	buffer = appendNumber(appendNumber(buffer, t.CancellationCount), t.CancellationHash)
+	buffer = appendNumber(appendNumbers(buffer, t.Participants), len(t.Pending))
+	for _, pending := range t.Pending {
+		buffer = appendPending(buffer, pending)
+	}
+	if t.Ending != nil {
+		buffer = appendMessage(buffer, t.Ending)
+	}
+	if hasExtension {
+		buffer = appendMessage(buffer, &enginepb.Transaction{
+			StoppedTimers: t.StoppedTimers, RejectedOperations: t.RejectedOperations, DeadlockCheck: t.DeadlockCheck,
+		})
+	}
+	return t.local.appendFields(appendNumber(buffer, t.local.home))
+}
+
+func (t *Transaction) decodeCell(content []byte) {
+	r := &cellReader{content: content}
+	flags := r.readByte()
+	t.Runnable = flags&transactionIsRunnable != 0
+	t.CancellationDisabled = flags&transactionHasCancellationDisabled != 0
+	t.MayHaveRunInSource = flags&transactionMayHaveRunInSource != 0
+	t.Phase, t.StartTime, t.Duration = enginepb.Phase(r.readByte()), int64(r.readWord()), int64(r.readWord())
+	t.Id, t.Program, t.Input, t.Record = r.readString(), r.readString(), r.readBytes(), r.readBytes()
+	t.Deployment, t.OperationCount = r.readUint32(), r.readUint32()
+	t.CancellationCount, t.CancellationHash = r.readUint32(), r.readNumber()
+	t.Participants = r.readNumbers(t.Participants)
+	for range r.readNumber() {
+		pending := t.allocatePending()
+		readPending(r, pending)
+		t.Pending = append(t.Pending, pending)
+	}
+	if flags&transactionHasEnding != 0 {
+		t.Ending = &t.endingStorage
+		decodeMessage(r.readBytes(), t.Ending)
+	}
+	if flags&transactionHasExtension != 0 {
+		extension := readMessage[enginepb.Transaction](r)
+		t.StoppedTimers, t.RejectedOperations = extension.StoppedTimers, extension.RejectedOperations
+		t.DeadlockCheck = extension.DeadlockCheck
+	}
+	t.local.home = int(r.readNumber())
+	t.local.readFields(r)
+	t.stored = t.getSummary()
+}
+
+// readTransactionID returns the first field behind the header of a cell.
+func readTransactionID(content []byte) string {
+	const headerBytes = 18
+	return (&cellReader{content, headerBytes}).readString()
+}
+
+func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
+	hasRequest := len(pending.Endpoint)+len(pending.Body) > 0
+	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
+		encodeFlag(pendingHasFetchState, pending.Fetch != nil))
+	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
+	buffer = appendNumber(buffer, pending.TimeoutTime)
+	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
+	if hasRequest {
+		buffer = appendBytes(appendBytes(buffer, pending.Endpoint), pending.Body)
+	}
+	if pending.Fetch != nil {
+		buffer = appendMessage(buffer, pending.Fetch)
+	}
+	return buffer
+}
+
+func readPending(r *cellReader, pending *enginepb.PendingOperation) {
+	flags := r.readByte()
+	pending.Claimed = flags&pendingIsClaimed != 0
+	pending.Id, pending.Kind, pending.Digest = r.readUint32(), programpb.OperationKind(r.readNumber()), r.readWord()
+	pending.TimeoutTime = r.readInt64()
+	pending.Groups, pending.UnconfirmedGroups = r.readNumbers(pending.Groups), r.readNumbers(nil)
+	if flags&pendingHasRequest != 0 {
+		pending.Endpoint, pending.Body = r.readString(), r.readBytes()
+	}
+	if flags&pendingHasFetchState != 0 {
+		pending.Fetch = readMessage[enginepb.FetchState](r)
+	}
+}

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+func newCounterAddress(key string) []byte {
+	return keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, key)
+}
+
+// A remote prepare is a promise, so the home group's own credit yields to it, even if its program ended first.
+func TestHomeGroupChecksOverflowAtTheCommit(t *testing.T) {
+	c := newCluster(t, 2)
+	c.checksInvariants, c.withholdDecisions = true, true
+	account, localID, remoteID := c.findKey("account", 0), c.findKey("local", 0), c.findKey("remote", 1)
+	for _, id := range []string{localID, remoteID} {
+		c.startTransaction(id, settlement.DepositProgram, settlement.Deposit{Account: account, Amount: 1 << 62}, 0)
+		c.runUntilIdle()
+	}
+	c.certifyTransaction(localID)
+	c.requireOutcome(localID, abortcode.Overflow)
+	c.certifyTransaction(remoteID)
+	c.requireBalance(account, 1<<62)
+	c.requireNoLeak()
+}
+
+// A read does not wait for an undecided transaction of the group itself, which must then commit above its timestamp.
+func TestHomeGroupCommitsAboveCompletedReads(t *testing.T) {
+	c := newCluster(t, 2)
+	shipper, id := c.findKey("shipper", 1-keyspace.GetHome("carrier", 2)), c.findKey("contract", 0)
+	c.depositFunds(shipper, 100)
+	c.withholdDecisions = true
+	c.startContract(id, shipper, "", 0)
+	c.sendProof(id, "carrier")
+	c.runUntilIdle()
+	readTimestamp := c.time + second
+	c.next[0].MinimumClock = readTimestamp
+	c.runUntilIdle()
+
+	var timestamps []int64
+	c.applyEntry = func(state *State, encoded []byte) *Result {
+		result := applyEncoded(state, encoded)
+		for _, change := range result.Changes {
+			timestamps = append(timestamps, change.Timestamp)
+		}
+		return result
+	}
+	c.certifyTransaction(id)
+	if expected := []int64{readTimestamp + 1, readTimestamp + 1}; !slices.Equal(timestamps, expected) {
+		t.Errorf("the changes have the timestamps %v, expected %v", timestamps, expected)
+	}
+}
+
+func TestSecondStartInOneEntryIsVoidAfterAnImmediateAbort(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startWithOperations("id", &programpb.Operation{})
+	c.startWithOperations("id", &programpb.Operation{Kind: operationSelect})
+	c.runUntilIdle()
+	c.requireOutcome("id", abortcode.InvalidArgument)
+	c.requireNoLeak()
+}

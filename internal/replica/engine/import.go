@@ -1,0 +1,206 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// importBatchSize is the number of records after which an Importer writes the accounts and reuses its memory.
+const importBatchSize = 1024
+
+// Importer fills a new State from the records of state.proto, which do not depend on the layout of its memory. It
+// derives the indexes, the ordinary timers, the locks and the tentative amounts. The data store must have the committed
+// values and no reserved amounts; the import writes those. No method keeps a reference to its arguments.
+type Importer struct {
+	state       *State
+	recordCount int
+	buffer      []byte
+	// prepared holds (prepare timestamp, reference), because accounts need their prepares in order of time.
+	prepared []memory.Event
+}
+
+// BeginImport starts to fill a new State whose data store is attached. The state is usable after Importer.Finish.
+func (s *State) BeginImport(root *enginepb.Root) *Importer {
+	s.root = proto.CloneOf(root)
+	s.root.MonotonicTimerCount = 0
+	return &Importer{state: s}
+}
+
+func (im *Importer) countRecord() {
+	im.recordCount++
+	if im.recordCount%importBatchSize == 0 {
+		im.state.endEntry()
+		im.state.beginEntry()
+	}
+}
+
+// AddMessage adds a channel message, a retained publication or a copy of one.
+func (im *Importer) AddMessage(sequence uint64, message *enginepb.StoredMessage) {
+	s := im.state
+	m := s.messages.createRecord(sequence)
+	m.decodeCell(wire.Encode(message))
+	m.Listed = false
+	s.setListed(m, message.Listed)
+	s.messages.evictRecord(m)
+	im.countRecord()
+}
+
+// AddTransaction adds a transaction of this group, with its participation in this group or nil. The home group does not
+// prepare, so it ignores the prepare timestamp of local.
+func (im *Importer) AddTransaction(number uint64, source *enginepb.Transaction, local *enginepb.Participation) {
+	s := im.state
+	t := s.createTransaction(number)
+	copyTransactionFields(&t.Transaction, source)
+	// A faulty worker may have issued its operations in another order.
+	t.Pending = append(t.pendingPointers[:0], source.Pending...)
+	slices.SortStableFunc(t.Pending, func(a, b *enginepb.PendingOperation) int { return cmp.Compare(a.Id, b.Id) })
+	im.fillParticipation(&t.local, local)
+	s.retainAccounts(&t.local)
+	s.indexes.addTransaction(t)
+	for timer := range t.visitTimers {
+		s.timers.Insert(timer)
+	}
+	s.transactions.evictRecord(t)
+	im.countRecord()
+}
+
+// copyTransactionFields makes a shallow copy.
+func copyTransactionFields(t, source *enginepb.Transaction) {
+	t.Id, t.Program, t.Input, t.Record = source.Id, source.Program, source.Input, source.Record
+	t.Deployment, t.StartTime, t.Duration = source.Deployment, source.StartTime, source.Duration
+	t.Phase, t.Runnable, t.Pending, t.Ending = source.Phase, source.Runnable, source.Pending, source.Ending
+	t.OperationCount, t.CancellationCount = source.OperationCount, source.CancellationCount
+	t.CancellationDisabled, t.CancellationHash = source.CancellationDisabled, source.CancellationHash
+	t.Participants, t.MayHaveRunInSource = source.Participants, source.MayHaveRunInSource
+	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
+	t.DeadlockCheck = source.DeadlockCheck
+}
+
+// AddParticipation adds what a transaction of another group holds in this one.
+func (im *Importer) AddParticipation(home int, number uint64, source *enginepb.Participation) {
+	s := im.state
+	p := s.participations.createRecord(newReference(home, number))
+	im.fillParticipation(&p.participation, source)
+	p.prepareTimestamp = source.PrepareTimestamp
+	if p.prepareTimestamp != 0 {
+		im.prepared = append(im.prepared, memory.Event{Time: uint64(p.prepareTimestamp), Subject: p.Number})
+	}
+	s.indexes.addParticipation(&p.participation)
+	s.participations.evictRecord(p)
+	im.countRecord()
+}
+
+// fillParticipation leaves p pointing into the buffer, which the next call overwrites.
+func (im *Importer) fillParticipation(p *participation, source *enginepb.Participation) {
+	s := im.state
+	im.buffer = im.buffer[:0]
+	encodePart := func(part wire.Message) []byte {
+		start := len(im.buffer)
+		im.buffer = wire.Append(im.buffer, part)
+		return im.buffer[start:]
+	}
+	for _, effect := range source.GetEffects() {
+		p.effects = appendEffect(p.effects, encodePart(effect))
+	}
+	for _, stored := range source.GetHolds() {
+		h := p.allocateHold()
+		h.importFields(stored, encodePart(stored.Operation))
+		p.insertHold(h)
+		switch {
+		case h.kind == operationSelect:
+		case h.position != 0:
+			s.addKeyWaiter(p, h)
+		case h.kind == operationLock:
+			s.addLockHold(p, h)
+		case h.isReservation():
+			s.accounts.getAccount(h.address).reserved += h.amount
+		}
+	}
+}
+
+func (h *hold) importFields(stored *enginepb.Hold, encodedOperation []byte) {
+	h.request, h.position, h.message = decodeRequest(encodedOperation), stored.Position, stored.Message
+	h.blockingTimestamp, h.timeoutTime, h.isRejected = stored.BlockingTimestamp, stored.TimeoutTime, stored.IsRejected
+}
+
+// AddSubscription adds this group's subscription to a topic key.
+func (im *Importer) AddSubscription(address []byte, subscription *enginepb.Subscription) {
+	im.state.storeRecord(&im.state.subscriptions, address, subscription)
+	if subscription.WaiterCount == 0 {
+		im.state.addIdleSubscription(address, subscription)
+	}
+}
+
+// AddSubscribers adds the subscribers to a topic key of this group.
+func (im *Importer) AddSubscribers(address []byte, subscribers *enginepb.Subscribers) {
+	im.state.storeRecord(&im.state.subscribers, address, subscribers)
+}
+
+// AddWakeUp adds the next turn of an unfinished wake-up. It follows AddMessage.
+func (im *Importer) AddWakeUp(turn, messageSequence, nextPosition uint64) {
+	s := im.state
+	s.wakeUps.Insert(memory.Item{Key: turn, Rank: messageSequence, Value: nextPosition})
+	if m := s.messages.findRecord(messageSequence); m != nil && !m.isCopy() {
+		s.queueMessage(m, nextPosition)
+	}
+	im.countRecord()
+}
+
+// AddChunk adds a chunk that group has not acknowledged.
+func (im *Importer) AddChunk(group int, sequence uint64, content []byte) {
+	var key chunkKey
+	im.state.outbox.Put(key.encodeKey(group, sequence), content)
+}
+
+// AddScheduledStart adds a start that a committed transaction has requested.
+func (im *Importer) AddScheduledStart(sequence uint64, start *enginepb.Start) {
+	im.state.storeScheduledStart(sequence, start)
+}
+
+// AddMonotonicTimer adds the second timer of a subject with a margin. kind is a value of timerKind.
+func (im *Importer) AddMonotonicTimer(kind, operationID uint32, subject uint64, dueTime int64) {
+	s := im.state
+	s.insertMonotonicTimer(newTimer(0, timerKind(kind), operationID, subject), dueTime-s.root.MonotonicTime)
+}
+
+// Finish completes the state. It returns an error if the root belongs to another topology.
+func (im *Importer) Finish() error {
+	s := im.state
+	if len(s.root.Streams) != s.groupCount {
+		return fmt.Errorf("the imported state has streams for %d groups, but the topology has %d",
+			len(s.root.Streams), s.groupCount)
+	}
+	slices.SortFunc(im.prepared, func(a, b memory.Event) int { return cmp.Compare(a.Time, b.Time) })
+	for _, prepare := range im.prepared {
+		s.markPrepared(s.findParticipation(prepare.Subject))
+		im.countRecord()
+	}
+	im.chooseSelectors()
+	s.endEntry()
+	s.flushRecords()
+	s.buildRoutes()
+	return s.checkShardMap(s.root.ShardMap)
+}
+
+// chooseSelectors gives selectors to the waiters that are not the first of their address.
+func (im *Importer) chooseSelectors() {
+	var waiters []memory.Item
+	im.state.indexes.waiters.byAddress.ScanTails(func(waiter memory.Item) bool {
+		waiters = append(waiters, waiter)
+		return true
+	})
+	for _, waiter := range waiters {
+		if p, h := im.state.findWaiter(waiter); h.selectors == "" {
+			im.state.indexes.waiters.addWaiter(waiter.Value, h)
+			p.record.modified = true
+		}
+		im.countRecord()
+	}
+}

@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+// recordIndexes is derived from the records. It is in no snapshot: Load rebuilds it. The state hash covers all of it
+// except transactionNumbers, whose keys differ between processes and whose entries have a parity instead.
+type recordIndexes struct {
+	// transactionNumbers holds (hashID, number) for each open transaction.
+	transactionNumbers memory.Index
+	// deadlines holds (deadline, number) for each transaction that is not aborting.
+	deadlines memory.Timeline
+	waiters   waiterIndex
+	messages  messageIndex
+}
+
+func (x *recordIndexes) setHasher(hasher addressHasher) {
+	x.waiters.hasher, x.messages.hasher = hasher, hasher
+}
+
+func (x *recordIndexes) addTransaction(t *Transaction) {
+	x.transactionNumbers.Insert(hashID(t.Id), t.Number)
+	if t.Phase != phaseAborting {
+		x.deadlines.Insert(t.getDeadlineEvent())
+	}
+	x.addParticipation(&t.local)
+}
+
+func (x *recordIndexes) addParticipation(p *participation) {
+	for _, h := range p.holds {
+		if h.kind == operationSelect && h.position != 0 {
+			x.waiters.restoreWaiter(p.getReference(), h)
+		}
+	}
+}
+
+// hashedContainer is a container with a hash of its content.
+type hashedContainer interface {
+	GetCount() int
+	GetHash() uint64
+}
+
+// The order of listHashed is part of the state hash.
+func (x *recordIndexes) listHashed() [6]hashedContainer {
+	return [...]hashedContainer{
+		&x.deadlines, &x.waiters.byAddress, &x.waiters.bySelector,
+		&x.messages.originals, &x.messages.copies, &x.messages.byTerm,
+	}
+}
+
+// buildIndexes fills empty indexes from the cells, and returns the value for State.localParticipationCount.
+func (s *State) buildIndexes(indexes *recordIndexes) (localParticipationCount int) {
+	indexes.setHasher(s.addressHasher)
+	s.transactions.scanRecords(func(t *Transaction) {
+		indexes.addTransaction(t)
+		localParticipationCount += int(t.stored.participationCount)
+	})
+	s.participations.scanRecords(func(p *remoteParticipation) { indexes.addParticipation(&p.participation) })
+	s.messages.scanRecords(func(m *storedMessage) {
+		if m.Listed {
+			indexes.messages.addMessage(m)
+		}
+	})
+	return localParticipationCount
+}

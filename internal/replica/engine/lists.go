@@ -1,0 +1,30 @@
+package engine
+
+import (
+	"slices"
+	"sort"
+)
+
+// truncateSlice empties a slice for reuse without keeping its elements reachable.
+func truncateSlice[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+// insertSorted inserts added before the first element of a sorted list that is greater.
+func insertSorted[T any](elements []*T, added *T, isGreater func(*T) bool) []*T {
+	if len(elements) == 0 || !isGreater(elements[len(elements)-1]) {
+		return append(elements, added)
+	}
+	index := sort.Search(len(elements), func(i int) bool { return isGreater(elements[i]) })
+	return slices.Insert(elements, index, added)
+}
+
+// deleteElement moves the shorter side, so that emptying a list from either end takes linear time.
+func deleteElement[T any](elements []*T, index int) []*T {
+	if index >= len(elements)/2 {
+		return slices.Delete(elements, index, index+1)
+	}
+	copy(elements[1:], elements[:index])
+	return elements[1:]
+}

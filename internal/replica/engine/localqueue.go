@@ -1,0 +1,39 @@
+package engine
+
+import "github.com/gendry-freight/reprise/internal/format/pb/programpb"
+
+// Within a group, a transaction requests, releases, commits and aborts by direct calls. The other direction cannot be a
+// call: an answer may abort its transaction, and thereby change the queue of waiters that the caller is serving.
+//
+// localQueue therefore defers the answers to the end of the command. It does the same for the protocols that are rare
+// enough to treat this group like any other: subscriptions, timeouts, deadlock probes, recipients and start checks.
+type localQueue struct {
+	answers  []localAnswer
+	messages []*groupMessage
+}
+
+type localAnswer struct {
+	transaction *Transaction
+	choice      *programpb.Choice
+	answerTime  int64
+}
+
+// drainLocalQueue records every queued answer before it handles a message, so EXPIRED never overtakes an answer.
+func (s *State) drainLocalQueue() {
+	q := &s.localQueue
+	s.recordLocalAnswers()
+	for i := 0; i < len(q.messages); i++ {
+		s.handleGroupMessage(s.group, q.messages[i])
+		s.recordLocalAnswers()
+	}
+	q.messages = truncateSlice(q.messages)
+}
+
+func (s *State) recordLocalAnswers() {
+	q := &s.localQueue
+	for i := 0; i < len(q.answers); i++ {
+		answer := q.answers[i]
+		s.recordTimedAnswer(s.group, s.expireTransaction(answer.transaction), answer.choice, answer.answerTime)
+	}
+	q.answers = q.answers[:0]
+}

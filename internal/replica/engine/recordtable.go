@@ -1,0 +1,279 @@
+package engine
+
+import (
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
+
+const (
+	// A decoded record is evicted once maxIdleEntries entries have not used it.
+	maxIdleEntries = 32
+	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has used.
+	maxSweepCount = 256
+	// maxFreeRecords bounds the memory that a burst leaves behind.
+	maxFreeRecords = 2048
+)
+
+// recordHeader is embedded in each record of a recordTable.
+type recordHeader struct {
+	// Number is the record's key.
+	Number uint64
+	// cell is the stored version of the record, if there is one. modified is set if that is absent or outdated.
+	cell              memory.Cell
+	modified, deleted bool
+	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table. A discarded
+	// record will not be reused.
+	isCached, isTouched, isUnflushed, isDiscarded bool
+	lastUsedEntry                                 uint32
+}
+
+func (h *recordHeader) getHeader() *recordHeader { return h }
+
+type decodedRecord[T any] interface {
+	*T
+	getHeader() *recordHeader
+	// initializeFields prepares a record that is zero apart from its header.
+	initializeFields()
+	// decodeCell fills an initialized record, which then shares memory with content.
+	decodeCell(content []byte)
+	appendCell(buffer []byte) []byte
+	// isCold reports whether the record will probably not be used in the next few entries.
+	isCold() bool
+}
+
+// recordTable keeps each record in one cell, and the records in use also decoded. A transaction passes through several
+// entries in quick succession, so it is encoded only when it suspends, or for a full audit.
+//
+// Which records are decoded differs between replicas and must not affect any result. The cells and their hash are exact
+// after flushRecords. A record that findRecord returns is valid until the next entry starts.
+type recordTable[T any, P decodedRecord[T]] struct {
+	cells memory.CellTable
+	// cached has the decoded records, including those that the present entry has deleted.
+	cached map[uint64]P
+	// handleWrite, unless it is nil, is called when a cell is written or deleted.
+	handleWrite func(P)
+	// pool lists the cached records and the free ones. sweepIndex rotates through it.
+	pool       []P
+	sweepIndex int
+	// touched lists the records that were used since the end of the previous entry. Any other modified record is in
+	// unflushed, so a flush takes time in proportion to the changes.
+	touched, unflushed []P
+	// released lists the records that become free when the next entry starts.
+	released, freeList []P
+	entryCount         uint32
+	copies             allocator.Bytes
+	buffer             []byte
+	// prefetched lists the announced records that are cached, and prefetchedKeys the others.
+	prefetched     []P
+	prefetchedKeys []uint64
+}
+
+// createRecord adds a record under a number that is not in use.
+func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
+	header := recordHeader{Number: number, modified: true, isCached: true, isTouched: true}
+	if last := len(t.freeList) - 1; last >= 0 {
+		memory.Prefetch((*T)(t.freeList[max(0, last-2)]))
+		record, t.freeList = t.freeList[last], t.freeList[:last]
+		header.isUnflushed = record.getHeader().isUnflushed
+		var zero T
+		*record = zero
+	} else {
+		record = new(T)
+		t.pool = append(t.pool, record)
+	}
+	*record.getHeader() = header
+	record.initializeFields()
+	if t.cached == nil {
+		t.cached = map[uint64]P{}
+	}
+	t.cached[number], t.touched = record, append(t.touched, record)
+	return record
+}
+
+// recreateRecord is createRecord for a number that may have been deleted in this entry.
+func (t *recordTable[T, P]) recreateRecord(number uint64) P {
+	if deleted := t.cached[number]; deleted != nil {
+		t.releaseRecord(deleted)
+	}
+	return t.createRecord(number)
+}
+
+// findRecord returns the record for reading, or nil.
+func (t *recordTable[T, P]) findRecord(number uint64) P {
+	if record := t.cached[number]; record != nil {
+		if header := record.getHeader(); header.deleted {
+			return nil
+		} else if !header.isTouched {
+			header.isTouched, t.touched = true, append(t.touched, record)
+		}
+		return record
+	}
+	content, cell := t.cells.Get(number)
+	if content == nil {
+		return nil
+	}
+	record := t.createRecord(number)
+	header := record.getHeader()
+	header.cell, header.modified = cell, false
+	// Parts of the record may outlive its cell.
+	record.decodeCell(t.copies.Clone(content))
+	return record
+}
+
+// modifyRecord returns the record for writing, or nil.
+func (t *recordTable[T, P]) modifyRecord(number uint64) P {
+	record := t.findRecord(number)
+	if record != nil {
+		record.getHeader().modified = true
+	}
+	return record
+}
+
+// peekRecord is findRecord without an effect on the cache. It decodes into storage if necessary.
+func (t *recordTable[T, P]) peekRecord(number uint64, storage P) P {
+	if record := t.cached[number]; record != nil {
+		return record
+	}
+	if content, _ := t.cells.Get(number); content != nil {
+		return decodeRecord(storage, number, content)
+	}
+	return nil
+}
+
+// scanRecords calls visit for each cell, in an order that must not affect replicated state. The record is valid only
+// during the call.
+func (t *recordTable[T, P]) scanRecords(visit func(P)) {
+	storage := P(new(T))
+	t.cells.Scan(func(number uint64, content []byte) { visit(decodeRecord(storage, number, content)) })
+}
+
+func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
+	var zero T
+	*storage = zero
+	storage.getHeader().Number = number
+	storage.initializeFields()
+	storage.decodeCell(content)
+	return storage
+}
+
+// deleteRecord removes a record that this entry has found or created. It stays readable until the next entry starts.
+func (t *recordTable[T, P]) deleteRecord(record P) {
+	header := record.getHeader()
+	header.deleted, header.modified = true, false
+	if t.handleWrite != nil {
+		t.handleWrite(record)
+	}
+	t.cells.Delete(header.Number, header.cell)
+}
+
+func (t *recordTable[T, P]) releaseRecord(record P) {
+	header := record.getHeader()
+	header.isCached, t.released = false, append(t.released, record)
+	delete(t.cached, header.Number)
+}
+
+func (t *recordTable[T, P]) writeRecord(record P) {
+	header := record.getHeader()
+	if !header.modified || !header.isCached {
+		return
+	}
+	if t.handleWrite != nil {
+		t.handleWrite(record)
+	}
+	t.buffer = record.appendCell(t.buffer[:0])
+	header.cell, header.modified = t.cells.Put(header.Number, header.cell, t.buffer), false
+}
+
+func (t *recordTable[T, P]) evictRecord(record P) {
+	t.writeRecord(record)
+	t.releaseRecord(record)
+}
+
+// beginEntry invalidates every record that findRecord has returned.
+func (t *recordTable[T, P]) beginEntry() {
+	t.entryCount++
+	t.cells.ReclaimRecords()
+	freeCount := min(len(t.released), maxFreeRecords-len(t.freeList))
+	t.freeList = append(t.freeList, t.released[:freeCount]...)
+	for _, record := range t.released[freeCount:] {
+		record.getHeader().isDiscarded = true
+	}
+	t.released = truncateSlice(t.released)
+}
+
+// endEntry evicts the cold records while they are still in the processor's cache, and some idle ones.
+func (t *recordTable[T, P]) endEntry() {
+	cold := t.touched[:0]
+	for _, record := range t.touched {
+		header := record.getHeader()
+		header.isTouched, header.lastUsedEntry = false, t.entryCount
+		switch {
+		case !header.isCached:
+		case header.deleted:
+			t.releaseRecord(record)
+		// A record that was only read may be that of a prediction, whose command follows in a later entry.
+		case header.modified && record.isCold():
+			t.cells.PrefetchKey(header.Number)
+			cold = append(cold, record)
+		case header.modified && !header.isUnflushed:
+			header.isUnflushed, t.unflushed = true, append(t.unflushed, record)
+		}
+	}
+	for _, record := range cold {
+		t.evictRecord(record)
+	}
+	t.sweepPool(min(len(t.pool)/maxIdleEntries+1, maxSweepCount+2*len(t.touched)))
+	t.touched = truncateSlice(t.touched)
+}
+
+// sweepPool evicts the idle records among the next recordCount, and drops the discarded ones.
+func (t *recordTable[T, P]) sweepPool(recordCount int) {
+	for ; recordCount > 0 && len(t.pool) > 0; recordCount-- {
+		t.sweepIndex %= len(t.pool)
+		record, last := t.pool[t.sweepIndex], len(t.pool)-1
+		memory.Prefetch(t.pool[min(t.sweepIndex+8, last)].getHeader())
+		header := record.getHeader()
+		if header.isDiscarded {
+			t.pool[t.sweepIndex], t.pool[last], t.pool = t.pool[last], nil, t.pool[:last]
+			continue
+		}
+		if header.isCached && t.entryCount-header.lastUsedEntry > maxIdleEntries {
+			t.evictRecord(record)
+		}
+		t.sweepIndex++
+	}
+}
+
+// flushRecords makes the cells exact. It is called between entries.
+func (t *recordTable[T, P]) flushRecords() {
+	for _, record := range t.touched {
+		t.writeRecord(record)
+	}
+	for _, record := range t.unflushed {
+		header := record.getHeader()
+		header.isUnflushed = false
+		t.cells.PrefetchKey(header.Number)
+	}
+	for _, record := range t.unflushed {
+		t.writeRecord(record)
+	}
+	t.unflushed = truncateSlice(t.unflushed)
+}
+
+// addPrefetch announces a call of findRecord soon after the next prefetchRecords.
+func (t *recordTable[T, P]) addPrefetch(number uint64) {
+	if record := t.cached[number]; record != nil {
+		memory.Prefetch((*T)(record))
+		t.prefetched = append(t.prefetched, record)
+	} else {
+		t.cells.PrefetchKey(number)
+		t.prefetchedKeys = append(t.prefetchedKeys, number)
+	}
+}
+
+// prefetchRecords starts loading the announced cells. It returns the announced records that are already decoded.
+func (t *recordTable[T, P]) prefetchRecords() (decoded []P) {
+	t.cells.PrefetchCells(t.prefetchedKeys)
+	decoded, t.prefetched, t.prefetchedKeys = t.prefetched, t.prefetched[:0], t.prefetchedKeys[:0]
+	return decoded
+}

@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+)
+
+func (s *State) applyStarts(starts []*enginepb.Start) {
+	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
+		for i, start := range batch {
+			s.indexes.transactionNumbers.Prefetch(hashID(start.Id))
+			s.scratch.steps[i].decodeFields(start.Step.GetProgress())
+			s.addStepPrefetch(&s.scratch.steps[i])
+		}
+		s.prefetchRecords()
+		for i, start := range batch {
+			s.startTransaction(start, &s.scratch.steps[i])
+			s.finishCommand()
+		}
+	}
+}
+
+func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) {
+	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
+		return
+	}
+	t := s.createTransaction(s.takeSequence())
+	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
+	t.MayHaveRunInSource = start.MayHaveRunInSource
+	t.StartTime = s.root.Time
+	t.Duration = s.addMargin(getDuration(start.Duration, limits.DefaultDeadline), timerDeadline, 0, t.Number)
+	s.indexes.addTransaction(t)
+	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
+		deployment.OpenTransactionCount++
+		if s.isPaused(deployment) && start.Step.Failure == nil {
+			// Another transaction requested the start, or it was admitted before the pause. The step is
+			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
+			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
+			return
+		}
+	}
+	s.advanceTransaction(t, start.Step.Failure, step)
+}
+
+func (s *State) cancelTransaction(id string) {
+	status := CancelNotOpen
+	if number, isOpen := s.FindTransactionNumber(id); isOpen {
+		if t := s.expireOrModifyTransaction(number); t != nil && t.CancellationDisabled {
+			status = CancelDisabled
+		} else if t != nil {
+			status = CancelAccepted
+			s.abortTransaction(t, abortcode.Cancelled, "a client cancelled the transaction")
+		}
+	}
+	s.result.Cancellations = append(s.result.Cancellations, status)
+}
+
+func (s *State) applySteps(steps []*enginepb.Step) {
+	for batch := range slices.Chunk(steps, PrefetchBatchSize) {
+		for i, step := range batch {
+			s.transactions.addPrefetch(step.Transaction)
+			s.scratch.steps[i].decodeFields(step.Progress)
+			s.addStepPrefetch(&s.scratch.steps[i])
+		}
+		s.prefetchRecords()
+		for i, step := range batch {
+			s.applyStep(step, &s.scratch.steps[i])
+			s.finishCommand()
+		}
+	}
+}
+
+func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
+	t := s.expireOrModifyTransaction(step.Transaction)
+	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
+		return
+	}
+	if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
+		s.advanceTransaction(t, step.Failure, decoded)
+	} else {
+		s.reportRunnable(t)
+	}
+}
+
+// advanceTransaction applies a step that ran on the transaction's present record.
+func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *decodedStep) {
+	t.Runnable = false
+	if failure != nil {
+		s.abortTransaction(t, failure.Code, failure.Message)
+		return
+	}
+	if step.isMalformed {
+		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step that does not decode")
+		return
+	}
+	if !step.hasValidAddresses() {
+		s.abortTransaction(t, abortcode.WorkerCrash, "the worker returned a step with an invalid or repeated address")
+		return
+	}
+	t.CancellationDisabled = t.CancellationDisabled || step.cancellationDisabled
+	if step.held {
+		t.Phase, t.Ending = phaseHeld, &enginepb.Ending{Diagnostic: string(step.diagnostic)}
+		s.GetDeployment(t.Deployment).HeldTransactionCount++
+		s.result.LastHeld = t
+		return
+	}
+	// An owner must learn of a rejection before the request that continues the wait.
+	s.rejectMessages(t, step.rejections)
+	for i := range step.operations {
+		if t.Phase == phaseRunning {
+			s.issueOperation(t, &step.operations[i])
+		}
+	}
+	t.StoppedTimers = nil
+	if t.Phase != phaseRunning {
+		return
+	}
+	for _, id := range step.cancelledOperations {
+		s.cancelOperation(t, id)
+	}
+	if len(step.completion) > 0 {
+		// The counts stay as they were, so that every replay is the same task as this step.
+		s.finishTransaction(t, step)
+		return
+	}
+	t.OperationCount += uint32(len(step.operations))
+	t.CancellationCount += uint32(len(step.cancelledOperations))
+	t.CancellationHash = extendCancellationHash(t.CancellationHash, step.cancelledOperations)
+	s.scheduleDeadlockProbe(t, firstProbeInterval)
+}
+
+// reportRunnable lists t once per entry, although one entry can answer thousands of its operations.
+func (s *State) reportRunnable(t *Transaction) {
+	if runnable := s.result.Runnable; int(t.runnableIndex) >= len(runnable) || runnable[t.runnableIndex] != t {
+		t.runnableIndex, s.result.Runnable = uint32(len(runnable)), append(runnable, t)
+	}
+}

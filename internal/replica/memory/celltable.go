@@ -1,0 +1,229 @@
+package memory
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+)
+
+// The offsets in a cell, which is the same in memory and in a dump. It begins with 4 bytes of the hash of the rest.
+// The size includes this header. Numbers are little-endian.
+const (
+	cellSizeOffset  = 4
+	cellKeyOffset   = 8
+	cellHeaderBytes = 16
+)
+
+// CellTable stores immutable, checksummed byte strings under numeric keys. A cell is self-contained, and the index is
+// rebuilt by Load. Unlike a Table, it replaces and deletes a cell without reading it. The zero value is empty.
+type CellTable struct {
+	cells slab
+	// index maps each key to its handle.
+	index Index
+	// obsolete lists the cells that have been replaced or deleted. They are retired together, so that the cache
+	// misses overlap.
+	obsolete    []handle
+	hash        uint64
+	liveBytes   int
+	freezeCount int
+}
+
+// Cell describes the present cell of a key. The zero value stands for none.
+type Cell struct {
+	hash   uint64
+	handle handle
+	size   uint32
+}
+
+// parseCell returns a nil cell if the one at the start of slot is damaged.
+func parseCell(slot []byte) (cell []byte, hash uint64) {
+	size := int(binary.LittleEndian.Uint32(slot[cellSizeOffset:]))
+	if size < cellHeaderBytes || size > len(slot) {
+		return nil, 0
+	}
+	hash = xxh3.Hash(slot[cellSizeOffset:size])
+	if uint32(hash) != binary.LittleEndian.Uint32(slot) {
+		return nil, 0
+	}
+	return slot[:size:size], hash
+}
+
+func getCellKey(cell []byte) uint64 { return binary.LittleEndian.Uint64(cell[cellKeyOffset:]) }
+
+// Get returns the content of key, or nil. It stays valid until the first ReclaimRecords after the cell's end. Get
+// panics with platform.ErrDamagedMemory unless the cell matches its checksum.
+func (t *CellTable) Get(key uint64) (content []byte, present Cell) {
+	h, exists := t.index.Find(key, nil)
+	if !exists {
+		return nil, Cell{}
+	}
+	slot := t.cells.getRecord(handle(h))
+	cell, hash := parseCell(slot)
+	if cell == nil || getCellKey(cell) != key {
+		panic(newDamageError(slot))
+	}
+	return cell[cellHeaderBytes:], Cell{hash, handle(h), uint32(len(cell))}
+}
+
+// Put copies content into a cell that replaces previous.
+func (t *CellTable) Put(key uint64, previous Cell, content []byte) Cell {
+	h, cell := t.cells.allocateRecord(cellHeaderBytes + len(content))
+	binary.LittleEndian.PutUint32(cell[cellSizeOffset:], uint32(len(cell)))
+	binary.LittleEndian.PutUint64(cell[cellKeyOffset:], key)
+	copy(cell[cellHeaderBytes:], content)
+	added := Cell{xxh3.Hash(cell[cellSizeOffset:]), h, uint32(len(cell))}
+	binary.LittleEndian.PutUint32(cell, uint32(added.hash))
+	t.replaceCell(key, previous, added)
+	return added
+}
+
+// Delete removes the present cell of key.
+func (t *CellTable) Delete(key uint64, present Cell) {
+	if present.size > 0 {
+		t.replaceCell(key, present, Cell{})
+	}
+}
+
+func (t *CellTable) replaceCell(key uint64, removed, added Cell) {
+	t.hash += added.hash - removed.hash
+	t.liveBytes += int(added.size) - int(removed.size)
+	switch {
+	case removed.size == 0:
+		t.index.Insert(key, uint64(added.handle))
+		return
+	case added.size == 0:
+		t.index.Delete(key, uint64(removed.handle))
+	default:
+		t.index.Replace(key, uint64(removed.handle), uint64(added.handle))
+	}
+	t.obsolete = append(t.obsolete, removed.handle)
+}
+
+// PrefetchKey starts loading the index entry of key into the processor's cache.
+func (t *CellTable) PrefetchKey(key uint64) { t.index.Prefetch(key) }
+
+// PrefetchCells starts loading the cells of keys, for which PrefetchKey has been called. It overwrites keys.
+func (t *CellTable) PrefetchCells(keys []uint64) {
+	handles := keys[:0]
+	for _, key := range keys {
+		if h, exists := t.index.Find(key, nil); exists {
+			Prefetch(t.cells.getChunk(handle(h)))
+			handles = append(handles, h)
+		}
+	}
+	for _, h := range handles {
+		PrefetchSlice(t.cells.getRecord(handle(h)))
+	}
+}
+
+func (t *CellTable) retireObsoleteCells() {
+	for _, h := range t.obsolete {
+		Prefetch(t.cells.getChunk(h))
+	}
+	for _, h := range t.obsolete {
+		c := t.cells.getChunk(h)
+		PrefetchSlice(c.used)
+		PrefetchSlice(c.live)
+	}
+	for _, h := range t.obsolete {
+		t.cells.retireRecord(h)
+	}
+	t.obsolete = t.obsolete[:0]
+}
+
+// ReclaimRecords frees the cells that were replaced or deleted, unless a frozen view needs them.
+func (t *CellTable) ReclaimRecords() {
+	t.retireObsoleteCells()
+	if t.freezeCount == 0 {
+		t.cells.reclaimSlots(maxReclaimCount)
+	}
+}
+
+// Scan calls visit for each cell, in an order that must not affect replicated state. visit must not modify the table.
+func (t *CellTable) Scan(visit func(key uint64, content []byte)) {
+	t.retireObsoleteCells()
+	for slot := range visitLiveSlots(t.cells.chunks) {
+		cell, _ := parseCell(slot)
+		if cell == nil {
+			panic(newDamageError(slot))
+		}
+		visit(getCellKey(cell), cell[cellHeaderBytes:])
+	}
+}
+
+// GetCount returns the number of keys.
+func (t *CellTable) GetCount() int { return t.index.GetCount() }
+
+// GetLiveByteCount returns the size of the current cells.
+func (t *CellTable) GetLiveByteCount() int { return t.liveBytes }
+
+// GetHash returns a hash of the content that does not depend on the order of writes.
+func (t *CellTable) GetHash() uint64 { return t.hash }
+
+// FreezeContent implements Container.
+func (t *CellTable) FreezeContent() View {
+	t.retireObsoleteCells()
+	t.freezeCount++
+	return &slabView{&t.freezeCount, t.cells.copyLiveChunks(), t.GetCount(), func(slot []byte) []byte {
+		cell, _ := parseCell(slot)
+		return cell
+	}}
+}
+
+// Load implements Container.
+func (t *CellTable) Load(reader *bufio.Reader) error {
+	count, err := readUvarint(reader)
+	// Cells are read in batches, so that their positions in the index can be prefetched.
+	var batch []Cell
+	for ; err == nil && count > 0; count-- {
+		var added Cell
+		added, err = t.readCell(reader)
+		batch = append(batch, added)
+		if err == nil && (len(batch) == loadBatchSize || count == 1) {
+			for _, added := range batch {
+				t.replaceCell(getCellKey(t.cells.getRecord(added.handle)), Cell{}, added)
+			}
+			batch = batch[:0]
+		}
+	}
+	return err
+}
+
+func (t *CellTable) readCell(reader *bufio.Reader) (Cell, error) {
+	header, err := reader.Peek(cellHeaderBytes)
+	if err != nil {
+		return Cell{}, err
+	}
+	t.PrefetchKey(getCellKey(header))
+	size := binary.LittleEndian.Uint32(header[cellSizeOffset:])
+	encoded, err := readBytes(reader, int(max(size, cellHeaderBytes)))
+	if err != nil {
+		return Cell{}, err
+	}
+	cell, hash := parseCell(encoded)
+	if cell == nil {
+		return Cell{}, fmt.Errorf("%w: a cell of %d bytes does not match its checksum", ErrMalformed, size)
+	}
+	h, slot := t.cells.allocateRecord(len(cell))
+	copy(slot, cell)
+	return Cell{hash, h, size}, nil
+}
+
+// readBytes returns bytes that are valid until the next read. A damaged byteCount causes no allocation beyond the
+// size of the input.
+func readBytes(reader *bufio.Reader, byteCount int) ([]byte, error) {
+	if byteCount > reader.Size() {
+		var buffer bytes.Buffer
+		_, err := io.CopyN(&buffer, reader, int64(byteCount))
+		return buffer.Bytes(), err
+	}
+	content, err := reader.Peek(byteCount)
+	if err == nil {
+		_, err = reader.Discard(byteCount)
+	}
+	return content, err
+}

@@ -1,0 +1,47 @@
+package memory
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// Index is an unordered set of pairs of a key and a value of at most 55 bits. It is for derived data, and has neither
+// a hash nor a dump. The zero value is empty.
+type Index struct{ entries hashIndex[[2]uint64] }
+
+// Insert adds a pair that is absent.
+func (x *Index) Insert(key, value uint64) { x.entries.insertEntry([2]uint64{key, value}) }
+
+// Find returns a value of key. If accepts is not nil, it selects the value. It must not modify the index.
+func (x *Index) Find(key uint64, accepts func(value uint64) bool) (value uint64, exists bool) {
+	s, position := x.entries.findEntry(key, accepts)
+	if s == nil {
+		return 0, false
+	}
+	return s.entries[position][1] & payloadMask, true
+}
+
+func (x *Index) findPair(key, value uint64) (s *indexSegment[[2]uint64], position int) {
+	s, position = x.entries.findEntry(key, func(found uint64) bool { return found == value })
+	if s == nil {
+		panic(fmt.Errorf("%w: the index lacks the value %d of key %#x", platform.ErrDamagedMemory, value, key))
+	}
+	return s, position
+}
+
+// Replace changes the value of a pair that is present.
+func (x *Index) Replace(key, previousValue, value uint64) {
+	s, position := x.findPair(key, previousValue)
+	s.entries[position][1] = value
+	sealEntry(&s.entries[position])
+}
+
+// Delete removes a pair that is present.
+func (x *Index) Delete(key, value uint64) { x.entries.removeEntry(x.findPair(key, value)) }
+
+// Prefetch starts loading the entries of key into the processor's cache.
+func (x *Index) Prefetch(key uint64) { x.entries.prefetchKey(key) }
+
+// GetCount returns the number of pairs.
+func (x *Index) GetCount() int { return x.entries.count }
