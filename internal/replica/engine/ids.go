@@ -28,10 +28,10 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 
 // getTransactionID does not decode the transaction. The result is valid until the next entry.
 func (s *State) getTransactionID(number uint64) string {
-	if t := s.transactions.cached[number]; t != nil {
+	if t := s.transactions.cached.Get(number); t != nil {
 		return t.Id
 	}
-	if content, _ := s.transactions.cells.Get(number); content != nil {
+	if content := s.transactions.cells.Get(number); content != nil {
 		return readTransactionID(content)
 	}
 	return ""

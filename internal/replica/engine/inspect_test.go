@@ -30,7 +30,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 	c.withholdDecisions = true
 	c.depositFunds("account", 1)
 	s := c.states[0]
-	cachedCount := len(s.transactions.cached)
+	cachedCount := s.transactions.cached.GetCount()
 	for _, limits := range [][2]int{{1, 1 << 20}, {7, 1 << 20}, {100, 300}, {5000, 1 << 20}} {
 		var ids []string
 		for cursor, isComplete := s.BeginScan(), false; !isComplete; {
@@ -51,7 +51,7 @@ func TestCopyScannedTransactionsVisitsEachOnceAndCachesNone(t *testing.T) {
 				transactionCount)
 		}
 	}
-	if count := len(s.transactions.cached); count != cachedCount {
+	if count := s.transactions.cached.GetCount(); count != cachedCount {
 		t.Errorf("the cache has %d records, expected %d", count, cachedCount)
 	}
 }

@@ -134,11 +134,9 @@ func (s *State) prefetchRecords() {
 		memory.PrefetchSlice(t.Input)
 		if t.Ending != nil {
 			memory.PrefetchSlice(t.Ending.Completion)
-			s.transactions.cells.PrefetchKey(t.Number)
 		}
 	}
 	for _, p := range s.participations.prefetchRecords() {
-		s.participations.cells.PrefetchKey(p.Number)
 		for _, h := range getFirstElements(p.holds) {
 			memory.PrefetchSlice(h.address)
 		}

@@ -49,7 +49,7 @@ type decodedRecord[T any] interface {
 type recordTable[T any, P decodedRecord[T]] struct {
 	cells memory.CellTable
 	// cached has the decoded records, including those that the present entry has deleted.
-	cached map[uint64]P
+	cached memory.PointerMap[T]
 	// handleWrite, unless it is nil, is called when a cell is written or deleted.
 	handleWrite func(P)
 	// pool lists the cached records and the free ones. sweepIndex rotates through it.
@@ -63,7 +63,7 @@ type recordTable[T any, P decodedRecord[T]] struct {
 	entryCount         uint32
 	copies             allocator.Bytes
 	buffer             []byte
-	// prefetched lists the announced records that are cached, and prefetchedKeys the others.
+	// prefetchedKeys lists the announced numbers, and prefetched those of their records that are decoded.
 	prefetched     []P
 	prefetchedKeys []uint64
 }
@@ -83,16 +83,14 @@ func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
 	}
 	*record.getHeader() = header
 	record.initializeFields()
-	if t.cached == nil {
-		t.cached = map[uint64]P{}
-	}
-	t.cached[number], t.touched = record, append(t.touched, record)
+	t.cached.Insert(number, record)
+	t.touched = append(t.touched, record)
 	return record
 }
 
 // recreateRecord is createRecord for a number that may have been deleted in this entry.
 func (t *recordTable[T, P]) recreateRecord(number uint64) P {
-	if deleted := t.cached[number]; deleted != nil {
+	if deleted := P(t.cached.Get(number)); deleted != nil {
 		t.releaseRecord(deleted)
 	}
 	return t.createRecord(number)
@@ -100,7 +98,7 @@ func (t *recordTable[T, P]) recreateRecord(number uint64) P {
 
 // findRecord returns the record for reading, or nil.
 func (t *recordTable[T, P]) findRecord(number uint64) P {
-	if record := t.cached[number]; record != nil {
+	if record := P(t.cached.Get(number)); record != nil {
 		if header := record.getHeader(); header.deleted {
 			return nil
 		} else if !header.isTouched {
@@ -108,7 +106,7 @@ func (t *recordTable[T, P]) findRecord(number uint64) P {
 		}
 		return record
 	}
-	content, cell := t.cells.Get(number)
+	content, cell := t.cells.Take(number)
 	if content == nil {
 		return nil
 	}
@@ -131,10 +129,10 @@ func (t *recordTable[T, P]) modifyRecord(number uint64) P {
 
 // peekRecord is findRecord without an effect on the cache. It decodes into storage if necessary.
 func (t *recordTable[T, P]) peekRecord(number uint64, storage P) P {
-	if record := t.cached[number]; record != nil {
+	if record := P(t.cached.Get(number)); record != nil {
 		return record
 	}
-	if content, _ := t.cells.Get(number); content != nil {
+	if content := t.cells.Get(number); content != nil {
 		return decodeRecord(storage, number, content)
 	}
 	return nil
@@ -163,13 +161,13 @@ func (t *recordTable[T, P]) deleteRecord(record P) {
 	if t.handleWrite != nil {
 		t.handleWrite(record)
 	}
-	t.cells.Delete(header.Number, header.cell)
+	t.cells.Delete(header.cell)
 }
 
 func (t *recordTable[T, P]) releaseRecord(record P) {
 	header := record.getHeader()
 	header.isCached, t.released = false, append(t.released, record)
-	delete(t.cached, header.Number)
+	t.cached.Delete(header.Number)
 }
 
 func (t *recordTable[T, P]) writeRecord(record P) {
@@ -186,13 +184,14 @@ func (t *recordTable[T, P]) writeRecord(record P) {
 
 func (t *recordTable[T, P]) evictRecord(record P) {
 	t.writeRecord(record)
+	header := record.getHeader()
+	t.cells.Return(header.Number, header.cell)
 	t.releaseRecord(record)
 }
 
 // beginEntry invalidates every record that findRecord has returned.
 func (t *recordTable[T, P]) beginEntry() {
 	t.entryCount++
-	t.cells.ReclaimRecords()
 	freeCount := min(len(t.released), maxFreeRecords-len(t.freeList))
 	t.freeList = append(t.freeList, t.released[:freeCount]...)
 	for _, record := range t.released[freeCount:] {
@@ -219,6 +218,8 @@ func (t *recordTable[T, P]) endEntry() {
 			header.isUnflushed, t.unflushed = true, append(t.unflushed, record)
 		}
 	}
+	// The new cells mostly take the slots that this frees, whose bookkeeping is then in the cache too.
+	t.cells.ReclaimRecords()
 	for _, record := range cold {
 		t.evictRecord(record)
 	}
@@ -250,11 +251,7 @@ func (t *recordTable[T, P]) flushRecords() {
 		t.writeRecord(record)
 	}
 	for _, record := range t.unflushed {
-		header := record.getHeader()
-		header.isUnflushed = false
-		t.cells.PrefetchKey(header.Number)
-	}
-	for _, record := range t.unflushed {
+		record.getHeader().isUnflushed = false
 		t.writeRecord(record)
 	}
 	t.unflushed = truncateSlice(t.unflushed)
@@ -262,18 +259,23 @@ func (t *recordTable[T, P]) flushRecords() {
 
 // addPrefetch announces a call of findRecord soon after the next prefetchRecords.
 func (t *recordTable[T, P]) addPrefetch(number uint64) {
-	if record := t.cached[number]; record != nil {
-		memory.Prefetch((*T)(record))
-		t.prefetched = append(t.prefetched, record)
-	} else {
-		t.cells.PrefetchKey(number)
-		t.prefetchedKeys = append(t.prefetchedKeys, number)
-	}
+	t.cached.Prefetch(number)
+	t.prefetchedKeys = append(t.prefetchedKeys, number)
 }
 
 // prefetchRecords starts loading the announced cells. It returns the announced records that are already decoded.
 func (t *recordTable[T, P]) prefetchRecords() (decoded []P) {
-	t.cells.PrefetchCells(t.prefetchedKeys)
-	decoded, t.prefetched, t.prefetchedKeys = t.prefetched, t.prefetched[:0], t.prefetchedKeys[:0]
+	decoded, storedKeys := t.prefetched[:0], t.prefetchedKeys[:0]
+	for _, number := range t.prefetchedKeys {
+		if record := t.cached.Get(number); record != nil {
+			memory.Prefetch(record)
+			decoded = append(decoded, record)
+		} else {
+			t.cells.PrefetchKey(number)
+			storedKeys = append(storedKeys, number)
+		}
+	}
+	t.cells.PrefetchCells(storedKeys)
+	t.prefetched, t.prefetchedKeys = decoded, t.prefetchedKeys[:0]
 	return decoded
 }

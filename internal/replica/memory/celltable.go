@@ -19,17 +19,21 @@ const (
 )
 
 // CellTable stores immutable, checksummed byte strings under numeric keys. A cell is self-contained, and the index is
-// rebuilt by Load. Unlike a Table, it replaces and deletes a cell without reading it. The zero value is empty.
+// rebuilt by Load. The zero value is empty.
+//
+// A caller takes a cell before changing it. A taken cell is part of the table's hash, scans and dumps, but not of the
+// index, so replacing or deleting it reads neither the index nor the cell.
 type CellTable struct {
 	cells slab
 	// index maps each key to its handle.
 	index Index
 	// obsolete lists the cells that have been replaced or deleted. They are retired together, so that the cache
 	// misses overlap.
-	obsolete    []handle
-	hash        uint64
-	liveBytes   int
-	freezeCount int
+	obsolete         []handle
+	hash             uint64
+	count, liveBytes int
+	freezeCount      int
+	buffer           []byte
 }
 
 // Cell describes the present cell of a key. The zero value stands for none.
@@ -54,9 +58,14 @@ func parseCell(slot []byte) (cell []byte, hash uint64) {
 
 func getCellKey(cell []byte) uint64 { return binary.LittleEndian.Uint64(cell[cellKeyOffset:]) }
 
-// Get returns the content of key, or nil. It stays valid until the first ReclaimRecords after the cell's end. Get
-// panics with platform.ErrDamagedMemory unless the cell matches its checksum.
-func (t *CellTable) Get(key uint64) (content []byte, present Cell) {
+// Get returns the content of key, or nil if it is absent or taken. The content stays valid until the first
+// ReclaimRecords after the cell's end. Get panics with platform.ErrDamagedMemory unless the cell matches its checksum.
+func (t *CellTable) Get(key uint64) (content []byte) {
+	content, _ = t.findCell(key)
+	return content
+}
+
+func (t *CellTable) findCell(key uint64) (content []byte, found Cell) {
 	h, exists := t.index.Find(key, nil)
 	if !exists {
 		return nil, Cell{}
@@ -69,38 +78,42 @@ func (t *CellTable) Get(key uint64) (content []byte, present Cell) {
 	return cell[cellHeaderBytes:], Cell{hash, handle(h), uint32(len(cell))}
 }
 
-// Put copies content into a cell that replaces previous.
+// Take is Get that also takes the cell.
+func (t *CellTable) Take(key uint64) (content []byte, taken Cell) {
+	content, taken = t.findCell(key)
+	if content != nil {
+		t.index.Delete(key, uint64(taken.handle))
+	}
+	return content, taken
+}
+
+// Return puts a taken cell back into the index.
+func (t *CellTable) Return(key uint64, taken Cell) { t.index.Insert(key, uint64(taken.handle)) }
+
+// Put replaces the taken cell previous, or none, by a taken cell with a copy of content.
 func (t *CellTable) Put(key uint64, previous Cell, content []byte) Cell {
-	h, cell := t.cells.allocateRecord(cellHeaderBytes + len(content))
-	binary.LittleEndian.PutUint32(cell[cellSizeOffset:], uint32(len(cell)))
-	binary.LittleEndian.PutUint64(cell[cellKeyOffset:], key)
-	copy(cell[cellHeaderBytes:], content)
-	added := Cell{xxh3.Hash(cell[cellSizeOffset:]), h, uint32(len(cell))}
-	binary.LittleEndian.PutUint32(cell, uint32(added.hash))
-	t.replaceCell(key, previous, added)
-	return added
+	t.Delete(previous)
+	// The cell is hashed in the buffer, because reading its slot would wait for a cache miss.
+	cell := binary.LittleEndian.AppendUint32(append(t.buffer[:0], 0, 0, 0, 0), uint32(cellHeaderBytes+len(content)))
+	t.buffer = append(binary.LittleEndian.AppendUint64(cell, key), content...)
+	hash := xxh3.Hash(t.buffer[cellSizeOffset:])
+	binary.LittleEndian.PutUint32(t.buffer, uint32(hash))
+	return t.storeCell(t.buffer, hash)
 }
 
-// Delete removes the present cell of key.
-func (t *CellTable) Delete(key uint64, present Cell) {
-	if present.size > 0 {
-		t.replaceCell(key, present, Cell{})
-	}
+func (t *CellTable) storeCell(cell []byte, hash uint64) Cell {
+	h, slot := t.cells.allocateRecord(len(cell))
+	copy(slot, cell)
+	t.count, t.hash, t.liveBytes = t.count+1, t.hash+hash, t.liveBytes+len(cell)
+	return Cell{hash, h, uint32(len(cell))}
 }
 
-func (t *CellTable) replaceCell(key uint64, removed, added Cell) {
-	t.hash += added.hash - removed.hash
-	t.liveBytes += int(added.size) - int(removed.size)
-	switch {
-	case removed.size == 0:
-		t.index.Insert(key, uint64(added.handle))
-		return
-	case added.size == 0:
-		t.index.Delete(key, uint64(removed.handle))
-	default:
-		t.index.Replace(key, uint64(removed.handle), uint64(added.handle))
+// Delete removes a taken cell, or none.
+func (t *CellTable) Delete(taken Cell) {
+	if taken.size > 0 {
+		t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
+		t.obsolete = append(t.obsolete, taken.handle)
 	}
-	t.obsolete = append(t.obsolete, removed.handle)
 }
 
 // PrefetchKey starts loading the index entry of key into the processor's cache.
@@ -156,7 +169,7 @@ func (t *CellTable) Scan(visit func(key uint64, content []byte)) {
 }
 
 // GetCount returns the number of keys.
-func (t *CellTable) GetCount() int { return t.index.GetCount() }
+func (t *CellTable) GetCount() int { return t.count }
 
 // GetLiveByteCount returns the size of the current cells.
 func (t *CellTable) GetLiveByteCount() int { return t.liveBytes }
@@ -185,7 +198,7 @@ func (t *CellTable) Load(reader *bufio.Reader) error {
 		batch = append(batch, added)
 		if err == nil && (len(batch) == loadBatchSize || count == 1) {
 			for _, added := range batch {
-				t.replaceCell(getCellKey(t.cells.getRecord(added.handle)), Cell{}, added)
+				t.Return(getCellKey(t.cells.getRecord(added.handle)), added)
 			}
 			batch = batch[:0]
 		}
@@ -208,9 +221,7 @@ func (t *CellTable) readCell(reader *bufio.Reader) (Cell, error) {
 	if cell == nil {
 		return Cell{}, fmt.Errorf("%w: a cell of %d bytes does not match its checksum", ErrMalformed, size)
 	}
-	h, slot := t.cells.allocateRecord(len(cell))
-	copy(slot, cell)
-	return Cell{hash, h, size}, nil
+	return t.storeCell(cell, hash), nil
 }
 
 // readBytes returns bytes that are valid until the next read. A damaged byteCount causes no allocation beyond the

@@ -27,16 +27,16 @@ func TestFrozenCellTableIgnoresLaterWrites(t *testing.T) {
 	writeRandomly := func() {
 		for range 5000 {
 			key := random.Uint64N(1000) << 52
-			content, cell := table.Get(key)
+			content, cell := table.Take(key)
 			if string(content) != expected[key] {
 				t.Fatalf("key %#x has %q, expected %q", key, content, expected[key])
 			}
 			if random.IntN(3) == 0 {
-				table.Delete(key, cell)
+				table.Delete(cell)
 				delete(expected, key)
 			} else {
 				expected[key] = strings.Repeat(fmt.Sprint(random.IntN(10)), random.IntN(1<<random.IntN(17)))
-				table.Put(key, cell, []byte(expected[key]))
+				table.Return(key, table.Put(key, cell, []byte(expected[key])))
 			}
 			table.ReclaimRecords()
 		}
@@ -61,6 +61,7 @@ func TestEveryFlippedBitOfACellIsDetected(t *testing.T) {
 	for bit := range 8 * (cellHeaderBytes + len(content)) {
 		var table CellTable
 		cell := table.Put(7, Cell{}, []byte(content))
+		table.Return(7, cell)
 		dump := dumpView(t, table.FreezeContent())
 		dump[1+bit/8] ^= 1 << (bit % 8)
 		if new(CellTable).Load(bufio.NewReader(bytes.NewReader(dump))) == nil {

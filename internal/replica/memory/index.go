@@ -30,13 +30,6 @@ func (x *Index) findPair(key, value uint64) (s *indexSegment[[2]uint64], positio
 	return s, position
 }
 
-// Replace changes the value of a pair that is present.
-func (x *Index) Replace(key, previousValue, value uint64) {
-	s, position := x.findPair(key, previousValue)
-	s.entries[position][1] = value
-	sealEntry(&s.entries[position])
-}
-
 // Delete removes a pair that is present.
 func (x *Index) Delete(key, value uint64) { x.entries.removeEntry(x.findPair(key, value)) }
 

@@ -48,3 +48,22 @@ func TestEveryFlippedBitOfAnIndexEntryIsDetected(t *testing.T) {
 		requireDamagePanic(t, func() { index.Find(7, nil) })
 	}
 }
+
+func TestPointerMapMatchesMap(t *testing.T) {
+	random, expected := rand.New(rand.NewPCG(1, 2)), map[uint64]*int{}
+	var pointers PointerMap[int]
+	for operation := range 400_000 {
+		key := random.Uint64N(20_000)
+		pointers.Prefetch(key)
+		if pointers.Get(key) != expected[key] || pointers.GetCount() != len(expected) {
+			t.Fatalf("key %d has %p, expected %p", key, pointers.Get(key), expected[key])
+		}
+		if expected[key] != nil {
+			pointers.Delete(key)
+			delete(expected, key)
+		} else if operation < 200_000 {
+			expected[key] = new(int)
+			pointers.Insert(key, expected[key])
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package memory
+
+const (
+	minPointerSlots = 16
+	// A map does not shrink below keptPointerSlots, because it may be filled and emptied by every log entry.
+	keptPointerSlots = 2048
+)
+
+// PointerMap maps numbers to pointers by linear probing. Unlike Go's map it can be prefetched, usually reads one cache
+// line, and shrinks after a burst. The zero value is empty.
+type PointerMap[T any] struct {
+	// slots has a power of two as its length, and is at most half full.
+	slots []pointerSlot[T]
+	count int
+}
+
+type pointerSlot[T any] struct {
+	key   uint64
+	value *T
+}
+
+func (m *PointerMap[T]) getHome(key uint64) int { return int(mixKey(key)) & (len(m.slots) - 1) }
+
+func (m *PointerMap[T]) getNext(position int) int { return (position + 1) & (len(m.slots) - 1) }
+
+// findSlot returns the position of key, or that of the unused slot that ends its probe run.
+func (m *PointerMap[T]) findSlot(key uint64) int {
+	position := m.getHome(key)
+	for m.slots[position].value != nil && m.slots[position].key != key {
+		position = m.getNext(position)
+	}
+	return position
+}
+
+// Get returns the value of key, or nil.
+func (m *PointerMap[T]) Get(key uint64) *T {
+	if m.count == 0 {
+		return nil
+	}
+	return m.slots[m.findSlot(key)].value
+}
+
+// Insert adds a key that is absent. value must not be nil.
+func (m *PointerMap[T]) Insert(key uint64, value *T) {
+	m.count++
+	if m.count*2 > len(m.slots) {
+		m.resizeSlots(max(minPointerSlots, 2*len(m.slots)))
+	}
+	m.slots[m.findSlot(key)] = pointerSlot[T]{key, value}
+}
+
+// Delete removes a key that is present.
+func (m *PointerMap[T]) Delete(key uint64) {
+	gap := m.findSlot(key)
+	for position := m.getNext(gap); m.slots[position].value != nil; position = m.getNext(position) {
+		if canMoveBack(gap, position, m.getHome(m.slots[position].key)) {
+			m.slots[gap] = m.slots[position]
+			gap = position
+		}
+	}
+	m.slots[gap] = pointerSlot[T]{}
+	m.count--
+	if len(m.slots) > keptPointerSlots && m.count*32 < len(m.slots) {
+		m.resizeSlots(len(m.slots) / 2)
+	}
+}
+
+func (m *PointerMap[T]) resizeSlots(size int) {
+	previous := m.slots
+	m.slots = make([]pointerSlot[T], size)
+	for _, slot := range previous {
+		if slot.value != nil {
+			m.slots[m.findSlot(slot.key)] = slot
+		}
+	}
+}
+
+// Prefetch starts loading the slot of key into the processor's cache.
+func (m *PointerMap[T]) Prefetch(key uint64) {
+	if m.count > 0 {
+		Prefetch(&m.slots[m.getHome(key)])
+	}
+}
+
+// GetCount returns the number of keys.
+func (m *PointerMap[T]) GetCount() int { return m.count }
