@@ -10,6 +10,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -21,7 +22,8 @@ const (
 	initialStateVersion = 1
 )
 
-// dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow.
+// dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow as one
+// compressed stream, so that any release can read the version.
 type dumpHeader struct {
 	FormatVersion uint32
 	// InvertedVersion tells a damaged version from a newer one.
@@ -55,7 +57,6 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	s.flushRecords()
 	version := max(s.root.FormatVersion, initialStateVersion)
 	snapshot := &Snapshot{version: version, stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
@@ -69,8 +70,9 @@ func (s *Snapshot) GetHash() uint64 { return s.stateHash }
 
 // Dump writes the snapshot. It may run on any goroutine.
 func (s *Snapshot) Dump(destination io.Writer) error {
-	writer := bufio.NewWriterSize(destination, dumpBufferBytes)
-	err := binary.Write(writer, binary.LittleEndian,
+	compressor := disk.NewCompressingWriter(destination)
+	writer := bufio.NewWriterSize(compressor, dumpBufferBytes)
+	err := binary.Write(destination, binary.LittleEndian,
 		dumpHeader{s.version, ^s.version, uint32(len(s.root)), s.stateHash})
 	if err == nil {
 		_, err = writer.Write(s.root)
@@ -83,7 +85,7 @@ func (s *Snapshot) Dump(destination io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return writer.Flush()
+	return errors.Join(writer.Flush(), compressor.Close())
 }
 
 // Release must be called on the State's goroutine after Dump has returned.
@@ -95,16 +97,16 @@ func (s *Snapshot) Release() {
 
 // Load fills a new State, whose data store is attached, from a dump, and verifies the state hash.
 func (s *State) Load(source io.Reader) error {
-	err := s.loadDump(bufio.NewReaderSize(source, dumpBufferBytes))
+	err := s.loadDump(source)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, memory.ErrMalformed) {
 		return fmt.Errorf("%w: reading the memory dump: %w", platform.ErrCorrupt, err)
 	}
 	return err
 }
 
-func (s *State) loadDump(reader *bufio.Reader) error {
+func (s *State) loadDump(source io.Reader) error {
 	var header dumpHeader
-	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+	if err := binary.Read(source, binary.LittleEndian, &header); err != nil {
 		return err
 	}
 	if header.InvertedVersion != ^header.FormatVersion {
@@ -115,6 +117,7 @@ func (s *State) loadDump(reader *bufio.Reader) error {
 	if versionError != nil && header.FormatVersion != initialStateVersion {
 		return fmt.Errorf("reading the memory dump: %w", versionError)
 	}
+	reader := bufio.NewReaderSize(disk.NewDecompressingReader(source), dumpBufferBytes)
 	root := make([]byte, min(header.RootBytes, maxRootBytes))
 	if _, err := io.ReadFull(reader, root); err != nil {
 		return err
