@@ -180,8 +180,7 @@ func (m *applyMeter) measureEntry(state *State, encoded []byte) *Result {
 }
 
 func (m *applyMeter) applyEntry(state *State, encoded []byte) *Result {
-	m.entry.ResetVT()
-	decodeMessage(encoded, &m.entry)
+	requireDecoded(DecodeEntry(&m.entry, encoded))
 	m.entry.FullAudit = m.hasFullAudits
 	result := state.Apply(&m.entry)
 	state.GetAttestedHash()

@@ -126,8 +126,7 @@ func (s *State) addAccountPrefetch(address []byte) {
 
 // prefetchRecords loads everything that has been announced.
 func (s *State) prefetchRecords() {
-	s.accounts.prefetch()
-	transactions := s.transactions.prefetchRecords()
+	transactions, participations := s.transactions.prefetchRecords(), s.participations.prefetchRecords()
 	for _, t := range transactions {
 		memory.PrefetchSlice(t.Record)
 		memory.PrefetchString(t.Id)
@@ -136,12 +135,28 @@ func (s *State) prefetchRecords() {
 			memory.PrefetchSlice(t.Ending.Completion)
 		}
 	}
-	for _, p := range s.participations.prefetchRecords() {
+	for _, p := range participations {
 		for _, h := range getFirstElements(p.holds) {
 			memory.PrefetchSlice(h.address)
 		}
 		for i := range getFirstElements(p.effects) {
 			memory.PrefetchSlice(p.effects[i].address)
+		}
+	}
+	// The next command of a record with effects is usually its commit.
+	for _, t := range transactions {
+		s.addOutcomePrefetch(&t.local)
+	}
+	for _, p := range participations {
+		s.addOutcomePrefetch(&p.participation)
+	}
+	s.accounts.prefetch()
+}
+
+func (s *State) addOutcomePrefetch(p *participation) {
+	for i := range getFirstElements(p.effects) {
+		if e := &p.effects[i]; e.changesAccount() {
+			s.accounts.addPrefetch(e.address)
 		}
 	}
 }

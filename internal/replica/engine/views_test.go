@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -26,7 +27,8 @@ func fillRandomly(random *rand.Rand, message protoreflect.Message) {
 			return protoreflect.ValueOfEnum(protoreflect.EnumNumber(number % 8))
 		default:
 			return protoreflect.ValueOf(map[protoreflect.Kind]any{
-				protoreflect.BoolKind: true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text),
+				protoreflect.Fixed32Kind: uint32(number),
+				protoreflect.BoolKind:    true, protoreflect.StringKind: text, protoreflect.BytesKind: []byte(text),
 				protoreflect.Uint32Kind: uint32(number),
 				protoreflect.Uint64Kind: number, protoreflect.Fixed64Kind: number,
 				protoreflect.Int64Kind: int64(number), protoreflect.Sint64Kind: -int64(number),
@@ -151,4 +153,21 @@ func FuzzApplyStep(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestDecodeEntryKeepsNothingOfThePreviousEntry(t *testing.T) {
+	var entry enginepb.Entry
+	for seed := range uint64(500) {
+		expected := newRandomMessage(rand.New(rand.NewPCG(seed, 0)), &enginepb.Entry{})
+		// A leader always sets these two fields.
+		for _, start := range expected.Starts {
+			start.Step = cmp.Or(start.Step, &enginepb.Step{})
+		}
+		for _, reply := range expected.FetchReplies {
+			reply.Choice = cmp.Or(reply.Choice, &programpb.Choice{})
+		}
+		if err := DecodeEntry(&entry, wire.Encode(expected)); err != nil || !proto.Equal(&entry, expected) {
+			t.Fatalf("seed %d: DecodeEntry returned %v and %v, expected %v", seed, err, &entry, expected)
+		}
+	}
 }
