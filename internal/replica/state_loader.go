@@ -138,7 +138,7 @@ func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint { return c.machine.d
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
 func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
 	if c.machine.version2 != nil {
-		if err := c.machine.convertVersion2(); err != nil {
+		if err := c.convertVersion2(); err != nil {
 			return err
 		}
 	}
@@ -147,6 +147,18 @@ func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
 	frozen := state.Freeze()
 	defer frozen.Release()
 	return c.loader.dumpMemory(frozen, c.directory)
+}
+
+// convertVersion2 also replaces the checkpoint of the data store, to which the conversion writes.
+func (c *LoadedCheckpoint) convertVersion2() error {
+	if err := c.machine.convertVersion2(); err != nil {
+		return err
+	}
+	directory := filepath.Join(c.directory, checkpointDirectoryName)
+	if err := c.loader.storeConfig.FileSystem.RemoveAll(directory); err != nil {
+		return err
+	}
+	return c.machine.data.WriteCheckpoint(directory)
 }
 
 // Close deletes the working copy.

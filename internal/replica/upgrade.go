@@ -6,6 +6,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/version2"
 )
 
 // A group of format version 2 is upgraded by restarting its nodes on this release:
@@ -14,7 +15,7 @@ import (
 //     empty state, so the components treat the group as a new one, which serves nothing and writes no snapshot.
 //  2. An elected replica waits, as in a new group, until a majority of every other group has confirmed the shard map.
 //     Only nodes of this release can, so the first release remains usable until the whole cluster has been restarted.
-//  3. It proposes an entry of conversionVersion without commands. Each replica converts its state before that entry.
+//  3. It proposes an entry of version 3 without commands. Each replica converts its state before that entry.
 //
 // The conversion depends only on the log. A replica that restarts before its next snapshot repeats it.
 
@@ -60,7 +61,7 @@ func (r *Replica) convertState(index uint64) error {
 // proposeConversion proposes one entry per term. It is a full audit, so replicas compare the converted states at once.
 func (r *Replica) proposeConversion(status consensus.Status) {
 	if replay := r.machine.version2; status.Serving && replay.proposalTerm != status.Term {
-		entry := &enginepb.Entry{FormatVersion: conversionVersion, FullAudit: true}
+		entry := &enginepb.Entry{FormatVersion: version2.NextFormatVersion, FullAudit: true}
 		if r.consensus.Propose(wire.Encode(entry)) == nil {
 			replay.proposalTerm = status.Term
 		}

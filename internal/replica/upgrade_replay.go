@@ -9,12 +9,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/version2"
 )
 
-const (
-	// conversionVersion is the format version to which a state of version 2 is converted.
-	conversionVersion = version2.FormatVersion + 1
-	// formatVersionTag is the tag of Entry.format_version in every version.
-	formatVersionTag = 1*wire.TagStride + wire.VarintTag
-)
+// formatVersionTag is the tag of Entry.format_version in every version.
+const formatVersionTag = 1*wire.TagStride + wire.VarintTag
 
 // version2Replay is the state of a replica that has not yet reached the end of its group's log of format version 2.
 type version2Replay struct {
@@ -68,7 +64,9 @@ func (m *stateMachine) replayVersion2Entry(data []byte) error {
 func (m *stateMachine) convertVersion2() error {
 	source := m.version2.state
 	m.version2 = nil
-	err := importVersion2(m.state, source)
+	importer := m.state.BeginImport(source.ExportRoot())
+	source.ExportRecords(importer)
+	err := importer.Finish()
 	// A failed read of the data store may have caused the other error.
 	if err := cmp.Or(m.data.Err(), err); err != nil {
 		return fmt.Errorf("converting the state from format version 2: %w", err)

@@ -3,11 +3,12 @@ package version2
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 )
 
-// table maps byte strings to byte strings. The zero value is empty. A stored value is never modified.
+// table maps byte strings to byte strings. A stored value is never modified.
 type table struct {
 	values map[string][]byte
 }
@@ -19,13 +20,16 @@ func (t *table) getValue(key []byte) (value []byte, exists bool) {
 
 // putValue copies key and value.
 func (t *table) putValue(key, value []byte) {
-	if t.values == nil {
-		t.values = map[string][]byte{}
-	}
 	t.values[string(key)] = slices.Clone(value)
 }
 
 func (t *table) deleteKey(key []byte) { delete(t.values, string(key)) }
+
+func (t *table) resetElements(count uint64) { t.values = make(map[string][]byte, count) }
+
+func (t *table) loadElement(key, value []byte) {
+	t.values[unsafe.String(unsafe.SliceData(key), len(key))] = value
+}
 
 // setItem is an element of an orderedSet. Items are ordered by Key, then Rank, then Value.
 type setItem struct {

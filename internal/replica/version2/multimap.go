@@ -5,7 +5,7 @@ import "encoding/binary"
 // multimap is an orderedSet for items whose keys are hashes and mostly occur once. It has no order between keys.
 type multimap struct {
 	// heads maps each key to its least item. tails holds the other items.
-	heads table
+	heads map[uint64]head
 	tails orderedSet
 }
 
@@ -14,37 +14,23 @@ type head struct {
 	hasTail bool
 }
 
-type headKey [8]byte
+func (m *multimap) putHead(h head) { m.heads[h.item.Key] = h }
 
-func (k *headKey) encodeKey(key uint64) []byte {
-	binary.LittleEndian.PutUint64(k[:], key)
-	return k[:]
-}
+func (m *multimap) resetElements(count uint64) { m.heads = make(map[uint64]head, count) }
 
-func (m *multimap) getHead(key uint64) (h head, exists bool) {
-	var buffer headKey
-	value, exists := m.heads.getValue(buffer.encodeKey(key))
-	if !exists {
-		return h, false
-	}
-	rank, rankLength := binary.Uvarint(value)
-	itemValue, valueLength := binary.Uvarint(value[rankLength:])
-	return head{setItem{key, rank, itemValue}, len(value) > rankLength+valueLength}, true
-}
-
-func (m *multimap) putHead(h head) {
-	var key headKey
-	var buffer [2*binary.MaxVarintLen64 + 1]byte
-	value := binary.AppendUvarint(binary.AppendUvarint(buffer[:0], h.item.Rank), h.item.Value)
-	if h.hasTail {
-		value = append(value, 1)
-	}
-	m.heads.putValue(key.encodeKey(h.item.Key), value)
+// loadElement adds a head. key is its little-endian Key. value has its uvarint Rank and Value, and a further byte if
+// hasTail is set. Load refuses a damaged element by the state hash.
+func (m *multimap) loadElement(key, value []byte) {
+	var paddedKey [8]byte
+	copy(paddedKey[:], key)
+	reader := dumpReader{remaining: value}
+	item := setItem{binary.LittleEndian.Uint64(paddedKey[:]), reader.readUvarint(), reader.readUvarint()}
+	m.putHead(head{item, len(reader.remaining) > 0})
 }
 
 // insertItem adds item if it is absent.
 func (m *multimap) insertItem(item setItem) {
-	switch h, exists := m.getHead(item.Key); {
+	switch h, exists := m.heads[item.Key]; {
 	case !exists:
 		m.putHead(head{item, false})
 	case isLess(item, h.item):
@@ -60,14 +46,13 @@ func (m *multimap) insertItem(item setItem) {
 
 // deleteItem removes item if it is present.
 func (m *multimap) deleteItem(item setItem) {
-	h, exists := m.getHead(item.Key)
+	h, exists := m.heads[item.Key]
 	if !exists {
 		return
 	}
 	if !h.hasTail {
 		if h.item == item {
-			var key headKey
-			m.heads.deleteKey(key.encodeKey(item.Key))
+			delete(m.heads, item.Key)
 		}
 		return
 	}
@@ -84,7 +69,7 @@ func (m *multimap) deleteItem(item setItem) {
 
 // seekKey returns the first item with the given key and a rank of at least minimumRank.
 func (m *multimap) seekKey(key, minimumRank uint64) (setItem, bool) {
-	h, exists := m.getHead(key)
+	h, exists := m.heads[key]
 	if h.hasTail && h.item.Rank < minimumRank {
 		return m.tails.seekKey(key, minimumRank)
 	}

@@ -1,5 +1,7 @@
 package version2
 
+import "slices"
+
 // maxDecodedRecordCount is the number of decoded records at which an entry ends with flushRecords.
 const maxDecodedRecordCount = 1 << 14
 
@@ -7,7 +9,7 @@ const maxDecodedRecordCount = 1 << 14
 type recordHeader struct {
 	// Number is the record's key.
 	Number uint64
-	// stored is set if the table has a version of the record.
+	// stored is set if the table has an encoded version of the record.
 	stored, deleted bool
 }
 
@@ -24,17 +26,20 @@ type numberedRecord[T any] interface {
 // numberedTable is a table of records with numeric keys. A transaction passes through several entries in quick
 // succession, so a record stays decoded until flushRecords, whose timing affects no result.
 type numberedTable[T any, P numberedRecord[T]] struct {
-	table table
-	// records lists the decoded records, and decoded indexes them by number. They supersede those in table.
+	encoded map[uint64][]byte
+	// records lists the decoded records, and decoded indexes them by number. They supersede the encoded ones.
 	records []P
 	decoded map[uint64]P
 }
 
+func (t *numberedTable[T, P]) resetElements(count uint64) {
+	t.encoded, t.decoded = make(map[uint64][]byte, count), map[uint64]P{}
+}
+
+func (t *numberedTable[T, P]) loadElement(key, value []byte) { t.encoded[decodeNumberKey(key)] = value }
+
 // createRecord adds a record under a number that is not in use.
 func (t *numberedTable[T, P]) createRecord(number uint64) P {
-	if t.decoded == nil {
-		t.decoded = map[uint64]P{}
-	}
 	record := P(new(T))
 	record.getHeader().Number = number
 	t.decoded[number], t.records = record, append(t.records, record)
@@ -49,8 +54,7 @@ func (t *numberedTable[T, P]) findRecord(number uint64) P {
 		}
 		return record
 	}
-	var key numberKey
-	encoded, exists := t.table.getValue(key.encodeKey(number))
+	encoded, exists := t.encoded[number]
 	if !exists {
 		return nil
 	}
@@ -60,16 +64,15 @@ func (t *numberedTable[T, P]) findRecord(number uint64) P {
 	return record
 }
 
-// flushRecords makes table exact. It is called between entries.
+// flushRecords makes encoded exact. It is called between entries.
 func (t *numberedTable[T, P]) flushRecords() {
-	var key numberKey
 	var buffer []byte
 	for _, record := range t.records {
 		if header := record.getHeader(); !header.deleted {
 			buffer = record.appendEncoding(buffer[:0])
-			t.table.putValue(key.encodeKey(header.Number), buffer)
+			t.encoded[header.Number] = slices.Clone(buffer)
 		} else if header.stored {
-			t.table.deleteKey(key.encodeKey(header.Number))
+			delete(t.encoded, header.Number)
 		}
 	}
 	t.records = nil

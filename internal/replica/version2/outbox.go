@@ -47,6 +47,10 @@ func (k *chunkKey) encodeKey(group int, sequence uint64) []byte {
 	return k[:]
 }
 
+func (k chunkKey) decodeKey() (group int, sequence uint64) {
+	return int(binary.BigEndian.Uint16(k[:])), binary.BigEndian.Uint64(k[2:])
+}
+
 func (s *State) sealChunk(group int) {
 	if len(s.outgoing[group]) == 0 {
 		return

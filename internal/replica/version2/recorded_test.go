@@ -100,7 +100,7 @@ func (r recordedEntry) replayEntry(state *State) error {
 	// Schedules from unit tests start transactions outside their home groups.
 	state.isGroupCountVerified = true
 	_, block, err := state.Apply(r.Entry)
-	dump, stateHash := state.EncodeDump()
+	dump, stateHash := state.encodeDump()
 	// The order of a table's records may differ, but the header and the size of a dump may not.
 	headerBytes := binary.Size(dumpHeader{})
 	switch {
@@ -135,7 +135,7 @@ func TestDamagedDumpIsRefused(t *testing.T) {
 			}
 		}
 		if state.root.FormatVersion == FormatVersion && len(state.transactionNumbers.values) > 0 {
-			dump, _ = state.EncodeDump()
+			dump, _ = state.encodeDump()
 			loaded = state
 			break
 		}

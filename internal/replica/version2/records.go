@@ -50,3 +50,8 @@ func (s *State) storeRecord(table *table, key []byte, message wire.Message) {
 type numberKey [binary.MaxVarintLen64]byte
 
 func (k *numberKey) encodeKey(number uint64) []byte { return k[:binary.PutUvarint(k[:], number)] }
+
+func decodeNumberKey(key []byte) uint64 {
+	number, _ := binary.Uvarint(key)
+	return number
+}

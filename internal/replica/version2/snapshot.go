@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -41,11 +40,19 @@ func IsDump(prefix [DumpPrefixBytes]byte) bool {
 	return invertedVersion == ^version && (version == FormatVersion || version == initialStateVersion)
 }
 
-func (s *State) listTables() []*table {
-	return []*table{
-		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
+// dumpedTable is a container that a dump has as a table.
+type dumpedTable interface {
+	// resetElements empties the container, and allocates memory for count elements.
+	resetElements(count uint64)
+	// loadElement retains key and value.
+	loadElement(key, value []byte)
+}
+
+func (s *State) listTables() []dumpedTable {
+	return []dumpedTable{
+		&s.transactions, &s.participations, &s.messages, &s.transactionNumbers,
 		&s.counters, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
-		&s.scheduledStarts, &s.messageWaiters.heads, &s.messageIndex.heads,
+		&s.scheduledStarts, &s.messageWaiters, &s.messageIndex,
 	}
 }
 
@@ -109,26 +116,35 @@ func (r *dumpReader) readBytes(length uint64) (content []byte) {
 	return content
 }
 
-// readCount reads the number of the following elements, each of which has at least minElementBytes.
-func (r *dumpReader) readCount(minElementBytes int) uint64 {
-	count, length := binary.Uvarint(r.remaining)
-	if length <= 0 || count > uint64((len(r.remaining)-length)/minElementBytes) {
+func (r *dumpReader) readUvarint() uint64 {
+	number, length := binary.Uvarint(r.remaining)
+	if length <= 0 {
 		r.markMalformed()
 		return 0
 	}
 	r.remaining = r.remaining[length:]
+	return number
+}
+
+// readCount reads the number of the following elements, each of which has at least minElementBytes.
+func (r *dumpReader) readCount(minElementBytes int) uint64 {
+	count := r.readUvarint()
+	if count > uint64(len(r.remaining)/minElementBytes) {
+		r.markMalformed()
+		return 0
+	}
 	return count
 }
 
 // readTable fills destination with keys and values that share memory with the dump.
-func (r *dumpReader) readTable(destination *table) (hash uint64) {
+func (r *dumpReader) readTable(destination dumpedTable) (hash uint64) {
 	count := r.readCount(minTableElementBytes)
-	destination.values = make(map[string][]byte, count)
+	destination.resetElements(count)
 	for ; count > 0 && !r.isMalformed; count-- {
 		element := r.remaining
 		keyLength, valueLength := r.readCount(1), r.readCount(1)
 		key, value := r.readBytes(keyLength), r.readBytes(valueLength)
-		destination.values[unsafe.String(unsafe.SliceData(key), len(key))] = value
+		destination.loadElement(key, value)
 		hash += xxh3.Hash(element[:len(element)-len(r.remaining)])
 	}
 	return hash

@@ -96,6 +96,9 @@ func New(group, groupCount int, data Data) *State {
 		group: group, shardMap: keyspace.NewInitialShardMap(groupCount), data: data,
 		root: &version2pb.Root{}, outgoing: make([]outgoingChunk, groupCount),
 	}
+	for _, table := range s.listTables() {
+		table.resetElements(0)
+	}
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &version2pb.Stream{})
 	}

@@ -2,7 +2,6 @@ package version2
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -17,26 +16,19 @@ const (
 	workScheduledStart = 1
 )
 
-func (t *table) listKeys() []string { return slices.Sorted(maps.Keys(t.values)) }
-
-func decodeNumberKey(key string) uint64 {
-	number, _ := binary.Uvarint([]byte(key))
-	return number
-}
-
 // buildLeaderWork returns the index of everything that waits for an action of the leader.
 func (s *State) buildLeaderWork() *orderedSet {
 	work := &orderedSet{}
 	isFetch := func(operation *version2pb.PendingOperation) bool { return operation.Kind == operationFetch }
-	for _, key := range s.transactions.table.listKeys() {
+	for number, encoded := range s.transactions.encoded {
 		var t openTransaction
-		t.decodeFields(s.transactions.table.values[key])
+		t.decodeFields(encoded)
 		if t.isRunnable() || t.needsVerdict() || slices.ContainsFunc(t.Pending, isFetch) {
-			work.insertItem(setItem{Key: workTransaction, Rank: decodeNumberKey(key)})
+			work.insertItem(setItem{Key: workTransaction, Rank: number})
 		}
 	}
-	for _, key := range s.scheduledStarts.listKeys() {
-		work.insertItem(setItem{Key: workScheduledStart, Rank: decodeNumberKey(key)})
+	for key := range s.scheduledStarts.values {
+		work.insertItem(setItem{Key: workScheduledStart, Rank: decodeNumberKey([]byte(key))})
 	}
 	return work
 }
@@ -46,8 +38,8 @@ func (t *openTransaction) needsVerdict() bool {
 	return t.Phase == phaseFinished && t.Ending.Attesters == 0
 }
 
-// EncodeDump returns the memory dump and the state hash that the first release would have for the state.
-func (s *State) EncodeDump() (dump []byte, stateHash uint64) {
+// encodeDump returns the memory dump and the state hash that the first release would have for the state.
+func (s *State) encodeDump() (dump []byte, stateHash uint64) {
 	s.flushRecords()
 	root := wire.Encode(s.root)
 	body, hashed := slices.Clone(root), slices.Clone(root)
@@ -60,7 +52,7 @@ func (s *State) EncodeDump() (dump []byte, stateHash uint64) {
 		hashed = binary.LittleEndian.AppendUint64(hashed, hash)
 	}
 	for _, table := range s.listTables() {
-		addContainer(table.encodeElements())
+		addContainer(encodeTableElements(table))
 	}
 	for _, set := range slices.Insert(s.listSets(), 0, s.buildLeaderWork()) {
 		addContainer(set.encodeElements())
@@ -71,12 +63,35 @@ func (s *State) EncodeDump() (dump []byte, stateHash uint64) {
 	return append(header, body...), stateHash
 }
 
-func (t *table) encodeElements() (elements [][]byte) {
-	for _, key := range t.listKeys() {
-		lengths := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(key))), uint64(len(t.values[key])))
-		elements = append(elements, slices.Concat(lengths, []byte(key), t.values[key]))
+func encodeTableElements(source dumpedTable) (elements [][]byte) {
+	addElement := func(key, value []byte) {
+		lengths := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(key))), uint64(len(value)))
+		elements = append(elements, slices.Concat(lengths, key, value))
 	}
+	source.(interface{ visitElements(func(key, value []byte)) }).visitElements(addElement)
 	return elements
+}
+
+func (t *table) visitElements(visit func(key, value []byte)) {
+	for key, value := range t.values {
+		visit([]byte(key), value)
+	}
+}
+
+func (t *numberedTable[T, P]) visitElements(visit func(key, value []byte)) {
+	for number, value := range t.encoded {
+		visit(binary.AppendUvarint(nil, number), value)
+	}
+}
+
+func (m *multimap) visitElements(visit func(key, value []byte)) {
+	for key, h := range m.heads {
+		value := binary.AppendUvarint(binary.AppendUvarint(nil, h.item.Rank), h.item.Value)
+		if h.hasTail {
+			value = append(value, 1)
+		}
+		visit(binary.LittleEndian.AppendUint64(nil, key), value)
+	}
 }
 
 func (s *orderedSet) encodeElements() (elements [][]byte) {
