@@ -57,8 +57,7 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 }
 
 func decodeEntry(entry *enginepb.Entry, index uint64, data []byte) error {
-	entry.ResetVT()
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+	if err := engine.DecodeEntry(entry, data); err != nil {
 		return fmt.Errorf("%w: log entry %d does not decode: %w", platform.ErrCorrupt, index, err)
 	}
 	if err := formatversion.CheckSupported(entry.FormatVersion); err != nil {

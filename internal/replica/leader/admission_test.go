@@ -58,9 +58,15 @@ type admissionFixture struct {
 	results []request.WriteResult
 }
 
+// emptyData is a data store without values.
+type emptyData struct{ engine.Data }
+
+func (emptyData) GetHash() uint64 { return 0 }
+
 // submitProofs submits one request with copyCount copies of a message, and starts its look-up and its validation.
 func submitProofs(copyCount int) *admissionFixture {
 	state := engine.New(0, 1)
+	state.AttachData(emptyData{})
 	digest, manifest := []byte("digest"), &programpb.Manifest{Channels: []string{"proofs"}}
 	state.Apply(&enginepb.Entry{
 		FormatVersion:     formatversion.Min,

@@ -24,6 +24,7 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 		Topic: &enginepb.TopicMessage{Generation: 1, Content: &enginepb.MessageContent{Address: address}},
 	}}})
 	state := engine.New(owner, 2)
+	state.AttachData(emptyData{})
 	digest, manifest := []byte("digest"), &programpb.Manifest{Topics: []string{"subscribed", "unsubscribed"}}
 	state.Apply(&enginepb.Entry{
 		DeploymentChanges: []*enginepb.DeploymentChange{{Digest: digest, Manifest: manifest}, {Digest: digest}},

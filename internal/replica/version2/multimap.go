@@ -62,7 +62,8 @@ func (m *multimap) deleteItem(item setItem) {
 		item = next.item
 	}
 	m.tails.deleteItem(item)
-	if _, next.hasTail = m.tails.seekKey(item.Key, 0); next != h {
+	_, next.hasTail = m.tails.seekKey(item.Key, 0)
+	if next != h {
 		m.putHead(next)
 	}
 }

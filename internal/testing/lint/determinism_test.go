@@ -28,7 +28,6 @@ var unorderedLoops = map[string]string{
 	"executables.RecheckFiles":   "it sets the same fields in every value",
 	"leader.hasStart":            "it tests whether any value matches",
 	"read.readPage":              "it copies into a map",
-	"numbermap.growSlots":        "the order decides only where a key is stored",
 	"replica.GetCounts":          "it copies into a map",
 	"transfer.isDownloadingTo":   "it tests whether any value matches",
 	"validation.checkAttributes": "the order selects one of several errors, before anything is logged",
