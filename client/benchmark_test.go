@@ -1,123 +1,21 @@
 package client_test
 
 import (
-	"bufio"
-	"context"
 	"fmt"
-	"io"
-	"log"
-	"net"
-	"os"
-	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/format/request"
-	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/node/server/servertest"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/rpc/routing"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-const (
-	// groupCountVariable makes the test binary run benchmark servers, so that their CPU time is separate.
-	groupCountVariable = "REPRISE_BENCHMARK_GROUP_COUNT"
-	// commitInterval is the period of the backend's log entries. A write commits with the entry after next.
-	commitInterval = 2 * time.Millisecond
-	ballastBytes   = 64 << 20
-)
-
-// ballast gives each process a live heap of 64 MiB. With an empty one, the garbage collector runs far
-// more often than in a node.
-var ballast []byte
-
-func TestMain(m *testing.M) {
-	if groupCount, err := strconv.Atoi(os.Getenv(groupCountVariable)); err == nil {
-		runBenchmarkServers(groupCount)
-		return
-	}
-	m.Run()
-}
-
-// benchmarkBackend stores nothing, and reports one outcome for each message.
-type benchmarkBackend struct {
-	routing.Node
-	outcomes  chan []*reprisev1.Transaction
-	callCount *atomic.Int64
-}
-
-func (b benchmarkBackend) SubmitWrites(_ context.Context, writes []request.Write) ([]request.WriteResult, error) {
-	b.callCount.Add(1)
-	time.Sleep(time.Until(time.Now().Truncate(commitInterval).Add(2 * commitInterval)))
-	outcomes := make([]*reprisev1.Transaction, 0, len(writes)/2)
-	result := &reprisev1.Payload{Cbor: []byte("\xa1\x66payout\x1a\x00\x02\x00\x00")}
-	for index := range writes {
-		if write := &writes[index]; write.Kind == request.Send {
-			outcomes = append(outcomes, &reprisev1.Transaction{
-				Id: write.Key[0], Status: reprisev1.TransactionStatus_TRANSACTION_STATUS_COMMITTED,
-				Result: result, Timestamp: 1 << 60,
-			})
-		}
-	}
-	if len(outcomes) > 0 {
-		b.outcomes <- outcomes
-	}
-	return make([]request.WriteResult, len(writes)), nil
-}
-
-func (b benchmarkBackend) StreamOutcomes(_ context.Context, _ *reprisev1.StreamOutcomesRequest, send func(*reprisev1.OutcomeBatch) error) error {
-	for batch := new(reprisev1.OutcomeBatch); ; batch = (&reprisev1.OutcomeBatch{Transactions: <-b.outcomes}) {
-		if err := send(batch); err != nil {
-			return err
-		}
-	}
-}
-
-func (benchmarkBackend) GetNodeStatus(context.Context) (*reprisev1.NodeStatus, error) {
-	return &reprisev1.NodeStatus{Serving: true}, nil
-}
-
-// runBenchmarkServers serves one node per group. It prints an address, and when its input ends, the
-// number of Submit calls and its CPU time.
-func runBenchmarkServers(groupCount int) {
-	ballast = make([]byte, ballastBytes)
-	var cluster topology.Topology
-	var listeners []net.Listener
-	for range groupCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			log.Fatal(err)
-		}
-		listeners = append(listeners, listener)
-		cluster.Groups = append(cluster.Groups, topology.Group{Nodes: []topology.Node{{Client: listener.Addr().String()}}})
-	}
-	var callCount atomic.Int64
-	for group, listener := range listeners {
-		backend := benchmarkBackend{outcomes: make(chan []*reprisev1.Transaction, 1024), callCount: &callCount}
-		go server.New(server.Config{Self: platform.NodeID{Group: group}, Topology: &cluster, Backend: backend}).ServeAndDrain(context.Background(), listener)
-	}
-	startCPU := getCPUTime()
-	fmt.Println(listeners[0].Addr())
-	_, _ = io.Copy(io.Discard, os.Stdin)
-	fmt.Println(callCount.Load(), int64(getCPUTime()-startCPU))
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
+func TestMain(m *testing.M) { servertest.RunTestsOrBenchmarkServers(m) }
 
 type contract struct {
 	ID         string `json:"id"`
@@ -132,33 +30,21 @@ type contract struct {
 // BenchmarkContract offers contracts (a start, a message and an outcome) at a fixed rate per second.
 // Rate 0 is unlimited. The latencies are those of the start's acknowledgment.
 func BenchmarkContract(b *testing.B) {
-	ballast = make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
+	defer runtime.KeepAlive(make([]byte, servertest.BallastBytes))
 	for _, test := range []struct{ groupCount, rate int }{{1, 100}, {1, 30_000}, {4, 100_000}, {48, 30_000}, {4, 0}} {
 		b.Run(fmt.Sprintf("groups=%d/rate=%d", test.groupCount, test.rate), func(b *testing.B) {
-			servers := exec.Command(os.Args[0])
-			servers.Env, servers.Stderr = append(os.Environ(), fmt.Sprint(groupCountVariable, "=", test.groupCount)), os.Stderr
-			input, _ := servers.StdinPipe()
-			pipe, _ := servers.StdoutPipe()
-			testkit.RequireNoError(b, servers.Start())
-			defer servers.Wait()
-			defer input.Close()
-			output := bufio.NewReader(pipe)
-			address, _ := output.ReadString('\n')
-			connection, err := client.New(b.Context(), []string{strings.TrimSpace(address)})
+			address, stopServers := servertest.StartBenchmarkServers(b, test.groupCount)
+			connection, err := client.New(b.Context(), []string{address})
 			testkit.RequireNoError(b, err)
 			defer connection.Close()
 
 			b.ReportAllocs()
 			b.ResetTimer()
-			startCPU := getCPUTime()
+			startCPU := servertest.GetCPUTime()
 			latencies := offerContracts(b, connection, test.rate)
 			b.StopTimer()
-			clientCPU := getCPUTime() - startCPU
-			input.Close()
-			var callCount, serverCPU int64
-			_, err = fmt.Fscan(output, &callCount, &serverCPU)
-			testkit.RequireNoError(b, err)
+			clientCPU := servertest.GetCPUTime() - startCPU
+			callCount, serverCPU := stopServers()
 			slices.Sort(latencies)
 			b.ReportMetric(float64(clientCPU)/1e3/float64(b.N), "client-us/op")
 			b.ReportMetric(float64(serverCPU)/1e3/float64(b.N), "server-us/op")
