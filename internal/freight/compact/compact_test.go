@@ -66,3 +66,22 @@ func TestSortByKeyAgreesWithComparisonSort(t *testing.T) {
 		}
 	}
 }
+
+func TestFindAllAgreesWithFind(t *testing.T) {
+	var table StringTable
+	var texts []string
+	// Among 400,000 strings, about 18 pairs have the same 32-bit hash.
+	for number := range 400_000 {
+		texts = append(texts, strconv.Itoa(number))
+	}
+	for _, insertedCount := range []int{0, 300_000} {
+		for _, text := range texts[:insertedCount] {
+			table.Insert(text)
+		}
+		for position, actual := range table.FindAll(texts) {
+			if expected, _ := table.Find(texts[position]); actual != expected {
+				t.Fatalf("%q has index %d; expected %d", texts[position], actual, expected)
+			}
+		}
+	}
+}

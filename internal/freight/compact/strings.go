@@ -2,6 +2,8 @@ package compact
 
 import (
 	"hash/maphash"
+	"runtime"
+	"slices"
 	"unsafe"
 )
 
@@ -70,6 +72,51 @@ func (t *StringTable) Find(text string) (index int, found bool) {
 	}
 	slot, _ := t.findSlot(text)
 	return int(slot.indexPlusOne) - 1, slot.indexPlusOne != 0
+}
+
+// FindAll returns the index of each of texts, or -1. In a large table it is several times faster than Find: each loop
+// takes one step for all texts, so the CPU overlaps their cache misses.
+func (t *StringTable) FindAll(texts []string) []int {
+	indexes := slices.Repeat([]int{-1}, len(texts))
+	if len(t.slots) == 0 {
+		return indexes
+	}
+	type search struct {
+		hash     uint32
+		slot     tableSlot
+		location stringLocation
+	}
+	searches, mask := make([]search, len(texts)), uint32(len(t.slots)-1)
+	for position, text := range texts {
+		searches[position].hash = uint32(maphash.String(hashSeed, text))
+	}
+	for position := range searches {
+		searches[position].slot = t.slots[searches[position].hash&mask]
+	}
+	for position := range searches {
+		s := &searches[position]
+		for next := s.hash + 1; s.slot.indexPlusOne != 0 && s.slot.hash != s.hash; next++ {
+			s.slot = t.slots[next&mask]
+		}
+		// Without a slot of that hash, the comparison with the first string fails.
+		indexes[position] = max(int(s.slot.indexPlusOne)-1, 0)
+	}
+	for position, index := range indexes {
+		searches[position].location = *t.list.locations.Get(index)
+	}
+	var sum byte
+	for position := range searches {
+		location := searches[position].location
+		page := t.list.pages[location.page]
+		sum += page[location.offset] + page[location.offset+location.length]
+	}
+	runtime.KeepAlive(sum) // The loop only loads the strings into the cache.
+	for position, text := range texts {
+		if t.Get(indexes[position]) != text {
+			indexes[position], _ = t.Find(text)
+		}
+	}
+	return indexes
 }
 
 // Insert returns the index of text and whether this call added it.

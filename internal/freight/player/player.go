@@ -140,18 +140,31 @@ func (p *Player) GetUnansweredWriteCount() int { return p.unansweredWriteCount }
 
 func (p *Player) recordOutcomes(transactions []client.Transaction) {
 	now := p.clock.GetTime()
-	latencies, abortedCount := make([]trace.Time, 0, len(transactions)), 0
-	for position := range transactions {
+	commits, abortedCount := make([]int, 0, len(transactions)), 0
+	for position, contractIndex := range p.findContracts(transactions) {
 		transaction := &transactions[position]
-		contractIndex, found := p.Index.ContractIDs.Find(transaction.ID)
-		if !found || !p.records.recordAnswer(contractIndex, transaction, now, now) {
+		if contractIndex == unknownContract || !p.records.recordAnswer(contractIndex, transaction, now, now) {
 			continue
 		}
 		if transaction.Status == client.StatusCommitted {
-			latencies = append(latencies, now-p.Index.Contracts.Get(contractIndex).GetReadyAt())
+			commits = append(commits, contractIndex)
 		} else {
 			abortedCount++
 		}
 	}
+	// This loop takes no lock, so its cache misses overlap.
+	latencies := make([]trace.Time, len(commits))
+	for position, contractIndex := range commits {
+		latencies[position] = now - p.Index.Contracts.Get(contractIndex).GetReadyAt()
+	}
 	p.progress.addOutcomes(latencies, abortedCount)
+}
+
+// findContracts returns the index of each transaction's contract, or unknownContract.
+func (p *Player) findContracts(transactions []client.Transaction) []int {
+	ids := make([]string, len(transactions))
+	for position := range transactions {
+		ids[position] = transactions[position].ID
+	}
+	return p.Index.ContractIDs.FindAll(ids)
 }
