@@ -115,6 +115,9 @@ func (e *Environment) PlayTrace(ctx context.Context, config RunConfig) (*Run, er
 		return nil, cmp.Or(context.Cause(playContext), err)
 	}
 
+	if e.cluster != nil {
+		defer limitThreads()()
+	}
 	var events, monitor sync.WaitGroup
 	monitorContext, stopMonitor := context.WithCancel(playContext)
 	defer stopMonitor()

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/prometheus/procfs"
 
@@ -15,11 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-const (
-	sampleInterval = 500 * trace.Millisecond
-	// garbageAllowanceBytes is about how much the player allocates between two collections.
-	garbageAllowanceBytes = 256 << 20
-)
+const sampleInterval = 500 * trace.Millisecond
 
 // monitorRun samples resource usage and logs progress until ctx ends.
 func (r *Run) monitorRun(ctx context.Context, clock trace.Clock) {
@@ -70,17 +63,4 @@ func readStealTime() trace.Time {
 		return 0
 	}
 	return trace.Time(math.Round(statistics.CPUTotal.Steal * float64(trace.Second)))
-}
-
-// setGarbageAllowance replaces the collector's default of doubling the heap, unless GOGC is set. The
-// heap is almost free of pointers, so a collection is cheap at any size, and doubling would waste
-// gigabytes on a long trace and collect too often on a short one.
-func setGarbageAllowance() {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	debug.SetGCPercent(int(min(max(100*garbageAllowanceBytes/statistics.HeapAlloc, 1), 400)))
 }
