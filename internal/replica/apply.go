@@ -142,7 +142,8 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		r.replayer.ReplayFetches(index, stateview.ListFetchKeys(result.Fetches))
 	}
 	if len(result.Replays) > 0 && (!r.IsLeading() || !attestation.HasExecuted(entry)) {
-		r.replayer.ReplayTransactions(index, stateHash, len(result.Replays), stateview.NewReader(state).ViewReplays(result))
+		replays := stateview.NewReader(state).ViewReplays(result)
+		r.replayer.ReplayTransactions(index, stateHash, len(result.Replays), replays)
 	}
 	r.replayTasks.Flush()
 	if serving := r.leadership.leader; serving != nil {

@@ -153,7 +153,8 @@ func (c *Clock) GetTime() int64 {
 	position := len(readings) - platform.Majority
 	// A clock that is behind the log is known to be wrong. Leaving it out matters after an outage, when the floor
 	// lacks the downtime.
-	if slowCount, _ := slices.BinarySearch(readings, c.getFloor(now)-slowMargin.Microseconds()); slowCount < platform.Majority {
+	slowCount, _ := slices.BinarySearch(readings, c.getFloor(now)-slowMargin.Microseconds())
+	if slowCount < platform.Majority {
 		position = max(position, slowCount)
 	}
 	estimate := readings[position]

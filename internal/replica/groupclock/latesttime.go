@@ -28,7 +28,8 @@ func (c *Clock) GetLatestTime(entryTime int64) int64 {
 // getUpperBound returns the latest that the true time can be if no sample was delayed by more than assumedDelay.
 func (c *Clock) getUpperBound(now time.Duration, entryTime int64, assumedDelay time.Duration) int64 {
 	var buffer [platform.GroupSize]int64
-	readings, confirmedTime := c.readClocks(now, c.loop.WallTime().UnixMicro(), assumedDelay, buffer[:0]), c.getConfirmedTime(now)
+	readings := c.readClocks(now, c.loop.WallTime().UnixMicro(), assumedDelay, buffer[:0])
+	confirmedTime := c.getConfirmedTime(now)
 	if len(readings) < platform.Majority {
 		return confirmedTime
 	}
@@ -47,7 +48,8 @@ func (c *Clock) getUpperBound(now time.Duration, entryTime int64, assumedDelay t
 func (c *Clock) updateConfirmedTime(now time.Duration, peerTime int64, maxDelay time.Duration) {
 	var earliestBuffer, latestBuffer [platform.GroupSize]int64
 	ownTime := c.loop.WallTime().UnixMicro()
-	earliest, latest := c.readClocks(now, ownTime, 0, earliestBuffer[:0]), c.readClocks(now, ownTime, maxSampleDelay, latestBuffer[:0])
+	earliest := c.readClocks(now, ownTime, 0, earliestBuffer[:0])
+	latest := c.readClocks(now, ownTime, maxSampleDelay, latestBuffer[:0])
 	if count := len(earliest); count >= platform.Majority &&
 		latest[platform.Majority-1]-earliest[count-platform.Majority] <= tolerance.Microseconds() {
 		c.confirmed = sample{earliest[platform.Majority-1], now}

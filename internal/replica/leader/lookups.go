@@ -108,7 +108,7 @@ func findIDUsage(copier *stateview.Copier, id string) idUsage {
 	}
 	t, _ := copier.GetReader().FindTransaction(number)
 	if t.ID != id {
-		panic(fmt.Sprintf("leader: the open ID %q has the number %d, whose transaction has the ID %q", id, number, t.ID))
+		panic(fmt.Sprintf("leader: the open ID %q has the number %d, which belongs to the ID %q", id, number, t.ID))
 	}
 	start := deduplication.Original{Program: strings.Clone(t.Program), Input: slices.Clone(t.Input)}
 	return idUsage{original: &originalWrite{start: start}}

@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/read"
 )
 
-// This file has the operations that the replica requests from single components.
+// This file has the operations that the replica requests on the state stage. Most are passed to the scheduler.
 
 // callScheduler runs start on the scheduling stage, and passes its answer to done on the state stage. After Close, done
 // gets the zero value at once.

@@ -269,7 +269,8 @@ func (q *Queue) GetFailure(timeout time.Duration) error {
 	}
 	for _, d := range q.queues {
 		duration := q.config.Loop.Now() - d.failingSince
-		if d.failure != nil && duration > timeout && (duration > downloadTimeout || !errors.Is(d.failure, errNotStored)) {
+		isDownloading := errors.Is(d.failure, errNotStored) && duration <= downloadTimeout
+		if d.failure != nil && duration > timeout && !isDownloading {
 			return d.failure
 		}
 	}
