@@ -46,6 +46,9 @@ func (m *stateMachine) isNewGroup() bool { return m.state != nil && m.state.GetT
 
 // getFormatVersion returns 0 before the first entry.
 func (m *stateMachine) getFormatVersion() uint32 {
+	if m.version2 != nil {
+		return version2.FormatVersion
+	}
 	if m.state == nil || m.isNewGroup() {
 		return 0
 	}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -42,34 +41,28 @@ func TestSuspendedTransactionsOfThePreviousReleaseSurviveAnUpgrade(t *testing.T)
 	c := startPreviousRelease(t)
 	c.deployBuild(oldBuild)
 	c.runClient(oldBuild, "store", "old-store")
-	for _, id := range []string{"pinned", "migrated", "slot-0", "slot-1", "slot-2", "slot-3", "slot-4"} {
+	for _, id := range []string{"pinned", "migrated", "old-start"} {
 		c.runClient(oldBuild, "settle", id)
 	}
 
-	// Below format version 3, every client gets the rules of protocol 1 from the nodes of both releases.
+	// The nodes of the previous release give every client the rules of protocol 1.
+	c.requireReceipt(newBuild, "old-start", oldOrder, oldOrder, oldOrder, oldOrder)
+	c.runClient(newBuild, "settle", "new-start")
+	c.requireReceipt(oldBuild, "new-start", oldOrder, oldOrder, oldOrder, oldOrder)
+
 	c.requireNoError(errors.Join(os.Remove(c.getPath(nodeLinkName)), os.Symlink("reprise", c.getPath(nodeLinkName))))
-	for slot := range platform.GroupSize {
-		for group := range groupCount {
-			c.requireNoError(c.nodes.Restart(platform.NodeID{Group: group, Slot: slot}))
-		}
-		c.requireNoError(c.nodes.WaitUntilReady(c.ctx))
-		c.requireReceipt(newBuild, fmt.Sprint("slot-", slot), oldOrder, oldOrder, oldOrder, oldOrder)
-		c.runClient(newBuild, "settle", fmt.Sprint("mixed-", slot))
-		c.requireReceipt(oldBuild, fmt.Sprint("mixed-", slot), oldOrder, oldOrder, oldOrder, oldOrder)
+	for _, id := range c.nodes.GetTopology().ListNodeIDs() {
+		c.requireNoError(c.nodes.Restart(id))
 	}
+	c.requireNoError(c.nodes.WaitUntilReady(c.ctx))
 	const lostSurcharge = `field "surcharge" was read, and would be ignored`
 	c.requireMigration(oldRenamedBuild, 0, 2, lostSurcharge)
-	_, err := c.client.Stage(c.ctx, c.readFile(newBuild))
-	if err == nil || !strings.Contains(err.Error(), "requires format version 3") {
-		t.Fatalf("staging the new SDK at format version 2 ends with %v, expected a refusal", err)
-	}
-	c.pollUntilNoError(func() error { return c.client.RaiseFormatVersion(c.ctx, 3) })
 
 	// The log now has the exact values, and the old worker still gets its own encoding.
 	c.runClient(oldBuild, "settle", "pinned")
 	c.runClient(newBuild, "settle", "exact-input")
 	input := json.RawMessage(`{"rate":19.90,"extra":2.0}`)
-	_, err = c.client.Start(c.ctx, client.StartRequest{ID: "json-input", Program: "settle", Input: input})
+	_, err := c.client.Start(c.ctx, client.StartRequest{ID: "json-input", Program: "settle", Input: input})
 	c.requireNoError(err)
 	c.deployBuild(newBuild)
 	c.runClient(newBuild, "settle", "old-map-value")

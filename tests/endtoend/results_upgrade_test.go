@@ -1,26 +1,19 @@
 package endtoend
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
 	"github.com/gendry-freight/reprise/internal/localcluster"
-	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestCursorsOutcomesAndEmptyKeyOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	config := localcluster.Config{Binary: filepath.Join(t.TempDir(), "reprise"), Directory: t.TempDir(), Secure: true}
-	testkit.RequireNoError(t, os.Symlink(buildPreviousRelease(t), config.Binary))
-	base, _ := startConfiguredCluster(t, config)
-	h, currentRelease := upgradeHarness{base, config.Binary}, filepath.Join(binaryDirectory, "reprise")
+	h, _ := startUpgradableCluster(t, localcluster.Config{Secure: true}, buildPreviousRelease(t))
 	deployProgram := func(path string) {
 		executable, err := os.ReadFile(path)
 		h.requireNoError(err)
@@ -35,21 +28,15 @@ func TestCursorsOutcomesAndEmptyKeyOfThePreviousRelease(t *testing.T) {
 	h.requireOutcome("panicked", "panic")
 	_, storedCursor := h.streamUntil(h.client, client.WatchOptions{}, "panicked")
 
-	// A leader of the previous release cannot confirm a name, which must not fail a read.
-	upgradedNode := platform.NodeID{}
-	h.restartWith(currentRelease, upgradedNode)
-	readerToken, _ := h.createToken("reader", "--scope=read")
-	h.requireAnswer(upgradedNode, readerToken, readPath, readOwnKey, http.StatusOK, `"amount":0`)
-
-	h.restartWith(currentRelease, h.cluster.GetTopology().ListNodeIDs()[1:]...)
 	version2Cursor := h.depositAndStream(storedCursor, "a")
-	h.requireNoError(h.client.RaiseFormatVersion(h.ctx, formatversion.CheckedCursors))
+	h.restartWith(filepath.Join(binaryDirectory, "reprise"), h.cluster.GetTopology().ListNodeIDs()...)
 	version3Cursor := h.depositAndStream(version2Cursor, "b")
 	h.requireStreamedDeposits(storedCursor, "a", "b")
 	if outcomecursor.IsChecked(version2Cursor) || !outcomecursor.IsChecked(version3Cursor) {
 		t.Errorf("the cursors are %d and %d, expected a plain and a checked one", version2Cursor, version3Cursor)
 	}
 
+	readerToken, _ := h.createToken("reader", "--scope=read")
 	outcome, err := h.connectWithToken(readerToken).Wait(h.ctx, "panicked")
 	if err != nil || outcome.ErrorCode != "panic" || strings.Contains(outcome.ErrorMessage, "confidential") {
 		t.Errorf("a reader gets %+v with error %v, expected a panic without its value", outcome, err)

@@ -13,20 +13,21 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// buildPreviousRelease returns the reprise executable of the previous release, whose highest format version is 2.
-func buildPreviousRelease(t *testing.T) string {
-	return buildPreviousPackage(t, "cmd/reprise",
-		"-ldflags=-s -X github.com/gendry-freight/reprise/internal/buildinfo.releaseVersion=previous")
-}
-
-func buildPreviousPackage(t *testing.T, packagePath string, flags ...string) string {
-	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	testkit.RequireNoError(t, previousrelease.Build(t.Context(), path, packagePath, flags...))
+// buildNextRelease returns a reprise executable that supports one further format version.
+func buildNextRelease(t *testing.T) string {
+	const module = "github.com/gendry-freight/reprise"
+	path := filepath.Join(t.TempDir(), "reprise")
+	flags := fmt.Sprintf("-ldflags=-s -X %s/internal/format/formatversion.limit=%d", module, formatversion.Latest+1)
+	output, err := exec.CommandContext(t.Context(), "go", "build", flags, "-o", path, module+"/cmd/reprise").
+		CombinedOutput()
+	if err != nil {
+		t.Fatalf("building the next release: %v\n%s", err, output)
+	}
 	return path
 }
 
@@ -36,13 +37,41 @@ type upgradeHarness struct {
 	linkPath string
 }
 
-func (h upgradeHarness) restartWith(executable string, ids ...platform.NodeID) {
+func startUpgradableCluster(
+	t *testing.T, config localcluster.Config, executable string,
+) (upgradeHarness, *programCluster) {
+	config.Binary, config.Directory = filepath.Join(t.TempDir(), "reprise"), t.TempDir()
+	testkit.RequireNoError(t, os.Symlink(executable, config.Binary))
+	base, programs := startConfiguredCluster(t, config)
+	return upgradeHarness{base, config.Binary}, programs
+}
+
+// startWith kills each node unless it is down, and starts it with executable.
+func (h upgradeHarness) startWith(executable string, ids ...platform.NodeID) {
 	h.Helper()
 	h.requireNoError(errors.Join(os.Remove(h.linkPath), os.Symlink(executable, h.linkPath)))
 	for _, id := range ids {
 		h.requireNoError(h.cluster.Restart(id))
 	}
+}
+
+// restartWith is startWith, and waits until the cluster is ready.
+func (h upgradeHarness) restartWith(executable string, ids ...platform.NodeID) {
+	h.Helper()
+	h.startWith(executable, ids...)
 	h.requireNoError(h.cluster.WaitUntilReady(h.ctx))
+}
+
+// waitForNewSnapshots returns once each node has a snapshot of a later entry than it has applied now.
+func (h upgradeHarness) waitForNewSnapshots(ids ...platform.NodeID) {
+	h.Helper()
+	appliedIndexes := map[platform.NodeID]uint64{}
+	for _, id := range ids {
+		appliedIndexes[id] = h.getStatus(id).AppliedIndex
+	}
+	for id, index := range appliedIndexes {
+		h.waitUntil("the node has written a snapshot", func() bool { return h.getStatus(id).SnapshotIndex > index })
+	}
 }
 
 func (h upgradeHarness) getStatus(id platform.NodeID) *reprisev1.NodeStatus {
@@ -58,7 +87,7 @@ func (h upgradeHarness) raiseGroupVersion(group int) error {
 	leader, err := h.cluster.FindLeader(h.ctx, group)
 	h.requireNoError(err)
 	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), "http://"+h.cluster.GetTopology().GetNode(leader).Client)
-	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest})
+	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest + 1})
 	return err
 }
 
@@ -68,24 +97,22 @@ func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, ex
 	output, err := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(), fmt.Sprint("--group=", id.Group), fmt.Sprint("--slot=", id.Slot),
 		"--data-dir", h.cluster.GetPaths(id).DataDirectory, "--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
 	lastLine := string(output[bytes.LastIndexByte(bytes.TrimSpace(output), '\n')+1:])
-	namesVersion := strings.Contains(lastLine, fmt.Sprint("has format version ", formatversion.Latest))
-	if err == nil || h.ctx.Err() != nil || !namesVersion || !strings.Contains(lastLine, expectedText) {
+	if err == nil || h.ctx.Err() != nil || !strings.Contains(lastLine, expectedText) {
 		h.Fatalf("the previous release ends with %v, expected a refusal that names %q:\n%s", err, expectedText, output)
 	}
 	h.Log(lastLine)
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	const version, latest = 2, formatversion.Latest
+	const version, latest = formatversion.Latest, formatversion.Latest + 1
 	toLatest := fmt.Sprint("--to=", latest)
-	previous, current := buildPreviousRelease(t), filepath.Join(binaryDirectory, "reprise")
+	previous, current := filepath.Join(binaryDirectory, "reprise"), buildNextRelease(t)
+	refusal := fmt.Sprintf("memory dump: %v: it has format version %d", formatversion.ErrUnsupportedFormat, latest)
 	config := startCountedFeed(t).newConfig(2)
-	config.Binary, config.Directory, config.Settings.SnapshotLogBytes = filepath.Join(t.TempDir(), "reprise"), t.TempDir(), 256<<10
-	testkit.RequireNoError(t, os.Symlink(previous, config.Binary))
-	base, c := startConfiguredCluster(t, config)
-	h := upgradeHarness{base, config.Binary}
+	config.Settings.SnapshotLogBytes = 128 << 10
+	h, c := startUpgradableCluster(t, config, previous)
 	initialJoinCount := h.countLogText(joinMessage)
-	program, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
+	program, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, program)
 	h.requireNoError(err)
@@ -103,8 +130,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	// The previous release reads the log and a snapshot that the current one has written. Group 0 could raise its
 	// version now, but must wait for the other group's node.
-	firstIndex := h.getStatus(last).AppliedIndex
-	h.waitUntil("the node has written a snapshot", func() bool { return h.getStatus(last).SnapshotIndex > firstIndex })
+	h.waitForNewSnapshots(last)
 	h.restartWith(previous, last)
 	load.waitForCommits(100)
 	h.requireCommand(false, fmt.Sprint("node 1/4 supports at most ", version), "cluster", "upgrade", toLatest)
@@ -131,10 +157,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	// Now the previous release refuses the data, and leaves it to the current one.
 	load.waitForCommits(100)
-	firstIndex = h.getStatus(last).AppliedIndex
-	h.waitUntil("the node has written a snapshot", func() bool { return h.getStatus(last).SnapshotIndex > firstIndex })
+	h.waitForNewSnapshots(last)
 	h.requireNoError(h.cluster.Kill(last))
-	h.requireRefusal(previous, last, "memory dump")
+	h.requireRefusal(previous, last, refusal)
 	h.restartWith(current, last)
 	load.waitForCommits(100)
 	c.settleContracts(load.stopLoad())
@@ -142,7 +167,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 	// With an empty disk it refuses the leader's snapshot.
 	h.requireNoError(h.cluster.Erase(last))
-	h.requireRefusal(previous, last, "memory dump")
+	h.requireRefusal(previous, last, refusal)
 }
 
 func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
@@ -153,7 +178,7 @@ func TestPreviousReleaseRefusesTheLogOfANewCluster(t *testing.T) {
 	h.depositFunds("account", 7)
 	id := platform.NodeID{Slot: 2}
 	h.requireNoError(h.cluster.Kill(id))
-	h.requireRefusal(previous, id, "log entry")
+	h.requireRefusal(previous, id, formatversion.ErrUnsupportedFormat.Error())
 	h.requireNoError(h.cluster.Restart(id))
 	h.requireNoError(h.cluster.WaitUntilCaughtUp(h.ctx, id, true))
 	h.requireNoRebuild(initialJoinCount)

@@ -16,12 +16,8 @@ import (
 	"github.com/gendry-freight/reprise/tests/promisecheck/record"
 )
 
-const (
-	// endpointTimeout is the default timeout of an endpoint.
-	endpointTimeout = 10 * time.Second
-	// previousFormatVersion is the highest format version of the previous release.
-	previousFormatVersion = 2
-)
+// endpointTimeout is the default timeout of an endpoint.
+const endpointTimeout = 10 * time.Second
 
 // recordCommand records run. The checker evaluates its result, and the scenario continues.
 func (j *injector) recordCommand(kind record.CommandKind, subject string, expected record.Expectation, run func() error) {
@@ -68,15 +64,14 @@ func (j *injector) stopGracefully(node *cluster.Node) {
 	j.recordCommand(record.Stop, node.Node.String(), record.Success, node.Stop)
 }
 
-// restartGracefully restarts one node of every group at the same time, as monitoring.md prescribes, with binary.
-func (j *injector) restartGracefully(binary string, getSlot func(group int) int) {
+// restartGracefully restarts one node of every group at the same time, as monitoring.md prescribes.
+func (j *injector) restartGracefully(getSlot func(group int) int) {
 	var restarts sync.WaitGroup
 	startErrors := make([]error, len(j.cluster.Groups))
 	for group, nodes := range j.cluster.Groups {
 		restarts.Go(func() {
 			node := nodes[getSlot(group)]
 			j.stopGracefully(node)
-			node.Binary = binary
 			startErrors[group] = node.Start()
 			j.waitForEndpoint(node, "/readyz")
 		})
@@ -85,34 +80,39 @@ func (j *injector) restartGracefully(binary string, getSlot func(group int) int)
 	j.err = errors.Join(j.err, errors.Join(startErrors...))
 }
 
-func (j *injector) restartSlots(binary string, slots ...int) {
-	for _, slot := range slots {
-		j.restartGracefully(binary, func(int) int { return slot })
-	}
-}
-
 // restartLeaders sends SIGTERM to the leaders of all groups, five times in a row.
 func restartLeaders(j *injector) {
 	j.recordMaintenance(func() {
 		for range 5 {
-			j.restartGracefully(j.cluster.Operator.Binary, j.workload.GetLeaderSlot)
+			j.restartGracefully(j.workload.GetLeaderSlot)
 			time.Sleep(500 * time.Millisecond)
 		}
 	})
 }
 
-// upgradeCluster moves a cluster of the previous release to the present one, with one step back, raises the format
-// version and migrates to a program of the present SDK. Afterwards the previous release must refuse to run on a node's
-// data, and leave that data usable.
+// upgradeCluster moves a cluster of the previous release to the present one, after a node that was started too early
+// has gone back, and migrates to a program of the present SDK. Afterwards the previous release must refuse to run on a
+// node's data, and leave that data usable.
 func upgradeCluster(j *injector) {
 	present, previous := j.cluster.Operator.Binary, j.cluster.Groups[0][0].Binary
-	raiseVersion := []string{"cluster", "upgrade", "--to", fmt.Sprint(previousFormatVersion + 1)}
+	setBinary := func(binary string) action {
+		return func(node *cluster.Node) error {
+			node.Binary = binary
+			return nil
+		}
+	}
+	earlySlots := j.getSlots()[1:2]
+	startEarly := func() { j.applyToSlots(earlySlots, kill, setBinary(present), start) }
+	j.recordFault(record.Silence, earlySlots, startEarly, sleepFor(faultDuration))
+	j.crashNodes(earlySlots, time.Second, setBinary(previous))
+	j.waitForEndpoint(j.cluster.Groups[j.group][earlySlots[0]], "/readyz")
+
+	crashClusterWhile(j, sleepFor(time.Second))
+	j.recordCommand(record.RaiseVersion, "start the present release", record.Success, func() error {
+		j.applyToNodes(j.cluster.GetNodes(), setBinary(present), start)
+		return j.waitForRecovery(context.Background())
+	})
 	j.recordMaintenance(func() {
-		j.restartSlots(present, 0, 1, 2, 3)
-		j.runCommand(record.Upgrade, record.Failure, raiseVersion...)
-		j.restartSlots(previous, 0)
-		j.restartSlots(present, 4, 0)
-		j.runCommand(record.RaiseVersion, record.Success, raiseVersion...)
 		time.Sleep(time.Second)
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)

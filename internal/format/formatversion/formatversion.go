@@ -16,7 +16,8 @@ import (
 
 // The format versions. docs/upgrade.md describes each.
 const (
-	// Min is the lowest version that this source tree supports, and the version of the first release.
+	// Min is the lowest version that this source tree reads, and the version of the first release. No group serves
+	// under it: package version2 replays its log, and the state is then converted.
 	Min = 2
 	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
 	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
@@ -39,7 +40,8 @@ const (
 	Latest = 3
 )
 
-// limit, if the linker sets it, builds an executable that behaves like an earlier release.
+// limit, if the linker sets it, is the highest version that the executable supports. Tests of the rolling upgrade
+// set it to Latest+1, which behaves like Latest.
 var limit string
 
 var maxVersion = parseLimit()
@@ -49,8 +51,8 @@ func parseLimit() uint32 {
 		return Latest
 	}
 	version, err := strconv.ParseUint(limit, 10, 32)
-	if err != nil || version < Min || version > Latest {
-		panic(fmt.Sprintf("formatversion: the linker has set limit to %q, expected %d to %d", limit, Min, Latest))
+	if err != nil || version <= Min {
+		panic(fmt.Sprintf("formatversion: the linker has set limit to %q, expected a version above %d", limit, Min))
 	}
 	return uint32(version)
 }
