@@ -91,6 +91,17 @@ func (h upgradeHarness) raiseGroupVersion(group int) error {
 	return err
 }
 
+// createBackupWith returns the directory of a backup that executable has created.
+func (h upgradeHarness) createBackupWith(executable string) string {
+	h.Helper()
+	directory, address := h.TempDir(), "--address="+h.cluster.GetClientAddresses()[0]
+	output, err := exec.CommandContext(h.ctx, executable, "backup", "create", directory, address).CombinedOutput()
+	if err != nil {
+		h.Fatalf("the backup has failed with %v:\n%s", err, output)
+	}
+	return directory
+}
+
 // requireRefusal runs executable on the data of a stopped node, and requires that it exits by itself.
 func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, expectedText string) {
 	h.Helper()
@@ -153,7 +164,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active", latest), "cluster", "upgrade", toLatest)
 	h.requireCommand(true, fmt.Sprint(`"available_format_version": `, latest), "cluster", "upgrade", toLatest, "--json")
 	h.requireCommand(false, "cannot be lowered", "cluster", "upgrade", fmt.Sprint("--to=", version))
-	h.requireCommand(true, "Created backup", "backup", "create", t.TempDir())
+	h.createBackupWith(current)
 
 	// Now the previous release refuses the data, and leaves it to the current one.
 	load.waitForCommits(100)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -180,20 +179,16 @@ func TestReleasesOfVersions2And3RefuseEachOther(t *testing.T) {
 
 func TestBackupOfVersion2UnderLoadIsRestored(t *testing.T) {
 	t.Parallel()
-	c, directory := startVersion2Cluster(t, 0), t.TempDir()
+	c := startVersion2Cluster(t, 0)
 	acknowledged := c.load.getAcknowledged()
-	address := "--address=" + c.cluster.GetClientAddresses()[0]
-	output, err := exec.CommandContext(c.ctx, c.previous, "backup", "create", directory, address).CombinedOutput()
-	if err != nil {
-		t.Fatalf("the backup has failed with %v:\n%s", err, output)
-	}
+	directory := c.createBackupWith(c.previous)
 	contracts := c.load.stopLoad()
 	c.killNodes(c.nodes...)
 
 	requireCommand(t, true, "", "backup", "verify", directory)
 	restored, programs := startRestoredCluster(t, directory, c.feed.newConfig(2))
 	restored.requireCommits(acknowledged.starts, acknowledged)
-	restored.requireCommand(true, "", "restore", "resume")
+	restored.requireCommand(true, "", "restore", "resume", "--source-stopped")
 	programs.startAll(contracts...)
 	programs.settleContracts(contracts)
 }
