@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -11,6 +12,10 @@ import (
 
 // formatVersionTag is the tag of Entry.format_version in every version.
 const formatVersionTag = 1*wire.TagStride + wire.VarintTag
+
+// errConversionPending says why a replica with a version2Replay serves nothing.
+var errConversionPending = errors.New(
+	"the data has format version 2, and is converted once a majority of every group runs this release")
 
 // version2Replay is the state of a replica that has not yet reached the end of its group's log of format version 2.
 type version2Replay struct {

@@ -211,9 +211,6 @@ func TestTopologyWithOtherGroupsIsRefusedUnderFormatVersion2(t *testing.T) {
 		return group.StateHashIndex > 0
 	})
 	stopNodes()
-	appended, stopNodes = h.startAppendedGroup(current, longer)
-	h.requireExclusion(appended)
-	stopNodes()
 
 	// These directories have no snapshot, no record of the map and no running peer. Only their logs contradict the file.
 	for _, id := range ids {
@@ -226,6 +223,9 @@ func TestTopologyWithOtherGroupsIsRefusedUnderFormatVersion2(t *testing.T) {
 	h.requireRefusedStart(longer, platform.NodeID{Group: 1})
 	h.requireRefusedStart(h.newShorterTopology(), platform.NodeID{})
 	h.restartWith(current, ids...)
+	appended, stopNodes = h.startAppendedGroup(current, longer)
+	h.requireExclusion(appended)
+	stopNodes()
 	h.requireSingleDeposits()
 	for _, id := range ids {
 		h.waitUntil(fmt.Sprintf("node %v has stored its shard map", id), func() bool {
