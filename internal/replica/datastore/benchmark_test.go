@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
@@ -25,7 +27,8 @@ func newBenchmarkFixture(b *testing.B, cacheBytes int) *fixture {
 	f.config.CacheBytes = cacheBytes
 	f.store = f.loadStore("")
 	for number := range benchmarkAccountCount {
-		f.store.Replace(getAddress(number), nil, binary.AppendUvarint(nil, 1<<30+f.world.Random().Uint64N(1<<30)))
+		value := binary.AppendUvarint(nil, 1<<30+f.world.Random().Uint64N(1<<30))
+		f.store.Replace(memory.HashKey(getAddress(number)), nil, value)
 		if number%1024 == 0 {
 			f.world.RunFor(time.Millisecond)
 		}
@@ -92,9 +95,13 @@ func (f *fixture) applyEntry(addresses [][]byte) time.Duration {
 	start = time.Now()
 	var buffer [binary.MaxVarintLen64]byte
 	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
-		f.store.Prefetch(batch)
+		hashed := make([]memory.HashedKey, 0, prefetchBatchSize)
 		for _, address := range batch {
-			previous := f.store.View(address)
+			hashed = append(hashed, memory.HashKey(address))
+		}
+		f.store.Prefetch(hashed)
+		for _, address := range hashed {
+			previous := f.store.ViewHashed(address)
 			amount, _ := binary.Uvarint(previous)
 			f.store.Replace(address, previous, binary.AppendUvarint(buffer[:0], amount+1))
 		}

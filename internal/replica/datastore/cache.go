@@ -54,7 +54,7 @@ type cache struct {
 }
 
 // findItem sets found to the item of address, and reports whether there is one.
-func (c *cache) findItem(address []byte, found *item) bool {
+func (c *cache) findItem(address memory.HashedKey, found *item) bool {
 	if !c.items.Find(address, found) {
 		return false
 	}
@@ -63,7 +63,7 @@ func (c *cache) findItem(address []byte, found *item) bool {
 }
 
 // addItem inserts an address that has no item, and sets added to the result.
-func (c *cache) addItem(address, value []byte, added *item) {
+func (c *cache) addItem(address memory.HashedKey, value []byte, added *item) {
 	c.evictItems()
 	c.items.Insert(address, value, added)
 	c.updateResidency(added)
@@ -88,6 +88,29 @@ func (c *cache) setValue(cached *item, value []byte, mayOverwrite bool, obsolete
 		*cached.Metadata = itemState{pinCount: previous.pinCount, isReferenced: true}
 	}
 	c.updateResidency(cached)
+}
+
+// pinItem prevents the eviction of an address until unpinItem, and reports whether its value is unknown.
+func (c *cache) pinItem(address memory.HashedKey) (isLoading bool) {
+	var pinned item
+	if !c.findItem(address, &pinned) {
+		c.addItem(address, nil, &pinned)
+		pinned.Metadata.isLoading = !c.isComplete
+	}
+	pinned.Metadata.pinCount++
+	return pinned.Metadata.isLoading
+}
+
+func (c *cache) unpinItem(address memory.HashedKey) {
+	var pinned item
+	if !c.items.Find(address, &pinned) {
+		panic(errMissingItem)
+	}
+	pinned.Metadata.pinCount--
+	if pinned.Metadata.isLoading && pinned.Metadata.pinCount == 0 {
+		c.items.Delete(&pinned)
+	}
+	c.evictItems()
 }
 
 // finishLoading sets the value of an item that is loading.
@@ -127,7 +150,7 @@ func (c *cache) evictItems() {
 			state.isReferenced = false
 		default:
 			var evicted item
-			if !c.items.Find(c.items.GetKey(handle), &evicted) || evicted.Handle != handle {
+			if !c.items.Find(memory.HashKey(c.items.GetKey(handle)), &evicted) || evicted.Handle != handle {
 				panic(errMissingItem)
 			}
 			c.isComplete = c.isComplete && len(evicted.Value) == 0

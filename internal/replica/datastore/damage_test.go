@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
@@ -14,7 +15,7 @@ func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
 		"Get":        func(s *Store) { s.Get(address) },
 		"Put":        func(s *Store) { s.Put(address, []byte{7}) },
 		"Pin":        func(s *Store) { s.Pin([][]byte{address}, func() {}) },
-		"Replace":    func(s *Store) { s.Replace(address, []byte{100}, []byte{7}) },
+		"Replace":    func(s *Store) { s.Replace(memory.HashKey(address), []byte{100}, []byte{7}) },
 		"Checkpoint": func(s *Store) { s.Checkpoint("/node/checkpoint", func(error) {}) },
 	} {
 		f := newFixture(t, 1, false)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // Load returns a store with the contents of a checkpoint, or an empty one if checkpointDirectory is "".
@@ -85,7 +86,7 @@ func (s *Store) scanDatabase() error {
 		address := key[keyPrefixBytes:]
 		s.hash += hashItem(xxh3.Hash(address), value)
 		if !s.cache.isFull() || s.cache.isResident(address, value) {
-			s.cache.addItem(address, value, &added)
+			s.cache.addItem(memory.HashKey(address), value, &added)
 		} else {
 			s.cache.isComplete = false
 		}

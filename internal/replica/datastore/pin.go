@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // minLoadJobSize is the number of reads that justifies the wake-up of another thread.
@@ -21,7 +22,7 @@ var ErrTooLarge = errors.New("the values exceed the size limit")
 // meanwhile clears. That item is pinned and cannot be replaced by another, so a job never installs an outdated value.
 type Pin struct {
 	store     *Store
-	addresses [][]byte
+	addresses []memory.HashedKey
 	// jobCount is the number of jobs that have not completed.
 	jobCount int
 	err      error
@@ -70,21 +71,19 @@ func (s *Store) RunWhenCached(addresses [][]byte, maxBytes int, done func(error)
 }
 
 func (s *Store) pinItems(addresses [][]byte) (pin *Pin, missing [][]byte) {
-	var pinned item
-	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
+	pin = &Pin{store: s, addresses: make([]memory.HashedKey, len(addresses))}
+	for index, address := range addresses {
+		pin.addresses[index] = memory.HashKey(address)
+	}
+	for batch := range slices.Chunk(pin.addresses, prefetchBatchSize) {
 		s.cache.items.Prefetch(batch)
 		for _, address := range batch {
-			if !s.cache.findItem(address, &pinned) {
-				s.cache.addItem(address, nil, &pinned)
-				pinned.Metadata.isLoading = !s.cache.isComplete
-			}
-			pinned.Metadata.pinCount++
-			if pinned.Metadata.isLoading {
-				missing = append(missing, address)
+			if isLoading := s.cache.pinItem(address); isLoading {
+				missing = append(missing, address.Bytes)
 			}
 		}
 	}
-	return &Pin{store: s, addresses: addresses}, missing
+	return pin, missing
 }
 
 func (p *Pin) startJob(queue platform.Queue, addresses [][]byte, maxBytes int) {
@@ -109,7 +108,7 @@ func (p *Pin) finishJob(items []Item, err error) {
 	}
 	var loading item
 	for _, loaded := range items {
-		if s.cache.findItem(loaded.Address, &loading) && loading.Metadata.isLoading {
+		if s.cache.findItem(memory.HashKey(loaded.Address), &loading) && loading.Metadata.isLoading {
 			s.cache.finishLoading(&loading, loaded.Value)
 		}
 	}
@@ -123,17 +122,11 @@ func (p *Pin) IsLoaded() bool { return p.jobCount == 0 }
 
 // Release allows the eviction of the values, and cancels the call of onLoaded.
 func (p *Pin) Release() {
-	c := &p.store.cache
-	var pinned item
-	for _, address := range p.addresses {
-		if !c.items.Find(address, &pinned) {
-			panic(errMissingItem)
+	for batch := range slices.Chunk(p.addresses, prefetchBatchSize) {
+		p.store.cache.items.Prefetch(batch)
+		for _, address := range batch {
+			p.store.cache.unpinItem(address)
 		}
-		pinned.Metadata.pinCount--
-		if pinned.Metadata.isLoading && pinned.Metadata.pinCount == 0 {
-			c.items.Delete(&pinned)
-		}
-		c.evictItems()
 	}
 	p.addresses = nil
 }

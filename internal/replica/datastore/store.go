@@ -19,6 +19,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // DefaultCacheBytes holds about 700,000 counters.
@@ -71,7 +72,10 @@ type Store struct {
 func (s *Store) Get(address []byte) []byte { return bytes.Clone(s.View(address)) }
 
 // View is Get without the copy. The result must not be modified, and is valid until the next call of a method.
-func (s *Store) View(address []byte) []byte {
+func (s *Store) View(address []byte) []byte { return s.ViewHashed(memory.HashKey(address)) }
+
+// ViewHashed is View for a caller that has hashed the address.
+func (s *Store) ViewHashed(address memory.HashedKey) []byte {
 	var cached item
 	exists := s.cache.findItem(address, &cached)
 	switch {
@@ -80,10 +84,10 @@ func (s *Store) View(address []byte) []byte {
 	case exists && !cached.Metadata.isLoading, s.cache.isComplete, s.err != nil:
 		return nil
 	}
-	value, err := s.database.Get(appendKey(nil, address))
+	value, err := s.database.Get(appendKey(nil, address.Bytes))
 	switch {
 	case err != nil:
-		s.err = newReadError(address, err)
+		s.err = newReadError(address.Bytes, err)
 	case exists:
 		s.cache.finishLoading(&cached, value)
 	default:
@@ -95,22 +99,22 @@ func (s *Store) View(address []byte) []byte {
 // Put stores a copy of value at address. An empty value deletes.
 func (s *Store) Put(address, value []byte) {
 	if previous := s.View(address); !bytes.Equal(previous, value) {
-		s.Replace(address, previous, value)
+		s.Replace(memory.HashKey(address), previous, value)
 	}
 }
 
 // Replace is Put for a caller that knows the previous value. It never reads the database.
-func (s *Store) Replace(address, previous, value []byte) {
+func (s *Store) Replace(address memory.HashedKey, previous, value []byte) {
 	if s.err != nil {
 		return
 	}
-	addressHash := xxh3.Hash(address)
+	addressHash := xxh3.Hash(address.Bytes)
 	s.hash += hashItem(addressHash, value) - hashItem(addressHash, previous)
 	var cached item
 	if s.cache.findItem(address, &cached) {
 		if !cached.Metadata.isLoading && !bytes.Equal(cached.Value, previous) {
 			panic(fmt.Errorf("%w: the cached value at address %q differs from the writer's copy",
-				platform.ErrDamagedMemory, address))
+				platform.ErrDamagedMemory, address.Bytes))
 		}
 		s.setValue(&cached, value)
 	} else {
@@ -120,7 +124,7 @@ func (s *Store) Replace(address, previous, value []byte) {
 }
 
 // Prefetch loads the cached values of addresses into the processor's cache. It affects no result.
-func (s *Store) Prefetch(addresses [][]byte) {
+func (s *Store) Prefetch(addresses []memory.HashedKey) {
 	for batch := range slices.Chunk(addresses, prefetchBatchSize) {
 		s.cache.items.Prefetch(batch)
 	}

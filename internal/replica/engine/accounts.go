@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // maxFreeAccounts bounds the memory that a burst leaves behind.
@@ -26,15 +26,16 @@ const maxFreeAccounts = 8192
 //
 // The retained and prepared accounts are replicated state: they are in the state hash and in snapshots.
 type accountTable struct {
-	data      cachedData
-	byAddress map[string]*account
-	// accounts lists the values of byAddress. Its order must not affect a result.
+	data cachedData
+	// byHash maps the hash of an address to a list of accounts, linked by nextWithHash.
+	byHash memory.PointerMap[account]
+	// accounts lists all accounts. Its order must not affect a result.
 	accounts []*account
 	// touched lists the accounts that getAccount has returned in this entry.
 	touched, freeList []*account
 	// hash is the sum of the checksums of the accounts, as of the last endEntry.
 	hash              uint64
-	prefetchAddresses [][]byte
+	prefetchAddresses []memory.HashedKey
 	// The buffers hold the encodings of one counter.
 	previousBuffer, currentBuffer [2 * binary.MaxVarintLen64]byte
 }
@@ -46,10 +47,12 @@ type account struct {
 	retainCount    int64
 	isTouched      bool
 	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
-	checksum uint64
+	checksum     uint64
+	addressHash  uint64
+	nextWithHash *account
 	// address points into addressStorage if that is large enough.
 	address        []byte
-	addressStorage [56]byte
+	addressStorage [40]byte
 	// stored is what the data store has.
 	stored    accountValue
 	prepared  preparedQueue
@@ -106,8 +109,9 @@ func (a *account) isModified() bool {
 	return a.amount != a.stored.amount || a.reserved != a.stored.reserved || !bytes.Equal(a.value, a.stored.value)
 }
 
-// getKey returns the account's key in accountTable.byAddress, which shares memory with the address.
-func (a *account) getKey() string { return unsafe.String(unsafe.SliceData(a.address), len(a.address)) }
+func (a *account) getKey() memory.HashedKey {
+	return memory.HashedKey{Bytes: a.address, Hash: a.addressHash}
+}
 
 // computeChecksum returns an odd number.
 func (a *account) computeChecksum() uint64 {
@@ -139,49 +143,76 @@ func (t *accountTable) attachData(data Data) {
 		cached = plainData{data}
 	}
 	t.data = cached
-	if t.byAddress == nil {
-		t.byAddress = map[string]*account{}
-	}
 }
 
 // getAccount returns the account at address for reading and writing. It is valid until endEntry.
 func (t *accountTable) getAccount(address []byte) *account {
-	a := t.findAccount(address)
+	key := memory.HashKey(address)
+	a := t.findAccount(key)
 	if a == nil {
-		a = t.addAccount(address)
-		a.stored = decodeAccountValue(address, t.data.View(address))
+		a = t.addAccount(key)
+		a.stored = t.readValue(key)
 		a.accountValue = a.stored
 	}
 	if !a.isTouched {
-		a.isTouched = true
+		// The checksum is replicated and cannot cover addressHash, which is therefore renewed.
+		a.isTouched, a.addressHash = true, key.Hash
 		t.touched = append(t.touched, a)
 	}
 	return a
 }
 
 // findAccount returns an account of this table for reading, or nil.
-func (t *accountTable) findAccount(address []byte) *account {
-	a := t.byAddress[string(address)]
-	if a != nil && !a.isTouched {
-		a.verifyChecksum()
+func (t *accountTable) findAccount(address memory.HashedKey) *account {
+	for a := t.byHash.Get(address.Hash); a != nil; a = a.nextWithHash {
+		if !a.isTouched {
+			a.verifyChecksum()
+		}
+		if bytes.Equal(a.address, address.Bytes) {
+			return a
+		}
 	}
-	return a
+	return nil
 }
 
-func (t *accountTable) addAccount(address []byte) (a *account) {
+func (t *accountTable) readValue(address memory.HashedKey) accountValue {
+	return decodeAccountValue(address.Bytes, t.data.ViewHashed(address))
+}
+
+func (t *accountTable) addAccount(address memory.HashedKey) (a *account) {
 	if count := len(t.freeList); count > 0 {
 		a, t.freeList = t.freeList[count-1], t.freeList[:count-1]
 	} else {
 		a = &account{}
 		a.address = a.addressStorage[:0]
 	}
-	a.address, a.listIndex = append(a.address[:0], address...), len(t.accounts)
-	t.byAddress[a.getKey()], t.accounts = a, append(t.accounts, a)
+	a.address, a.addressHash = append(a.address[:0], address.Bytes...), address.Hash
+	a.listIndex, t.accounts = len(t.accounts), append(t.accounts, a)
+	if first := t.byHash.Get(a.addressHash); first != nil {
+		a.nextWithHash, first.nextWithHash = first.nextWithHash, a
+	} else {
+		t.byHash.Insert(a.addressHash, a)
+	}
 	return a
 }
 
+func (t *accountTable) unlinkAccount(a *account) {
+	if previous := t.byHash.Get(a.addressHash); previous != a {
+		for previous.nextWithHash != a {
+			previous = previous.nextWithHash
+		}
+		previous.nextWithHash = a.nextWithHash
+	} else {
+		t.byHash.Delete(a.addressHash)
+		if a.nextWithHash != nil {
+			t.byHash.Insert(a.addressHash, a.nextWithHash)
+		}
+	}
+	a.nextWithHash = nil
+}
+
 func (t *accountTable) removeAccount(a *account) {
-	delete(t.byAddress, a.getKey())
+	t.unlinkAccount(a)
 	lastIndex := len(t.accounts) - 1
 	last := t.accounts[lastIndex]
 	t.accounts[a.listIndex], last.listIndex = last, a.listIndex
@@ -196,14 +227,14 @@ func (t *accountTable) removeAccount(a *account) {
 func (t *accountTable) endEntry() {
 	for _, a := range t.touched {
 		if a.checksum != 0 && a.isModified() {
-			t.addPrefetch(a.address)
+			t.prefetchAddresses = append(t.prefetchAddresses, a.getKey())
 		}
 	}
-	t.prefetch()
+	t.prefetchStored(t.prefetchAddresses)
 	for _, a := range t.touched {
 		t.assertValid(a)
 		if a.isModified() {
-			t.data.Replace(a.address, a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
+			t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
 			a.stored = a.accountValue
 		}
 		a.isTouched = false
@@ -232,14 +263,30 @@ func (t *accountTable) assertValid(a *account) {
 
 // addPrefetch announces a call of getAccount soon after the next prefetch.
 func (t *accountTable) addPrefetch(address []byte) {
-	t.prefetchAddresses = append(t.prefetchAddresses, address)
+	key := memory.HashKey(address)
+	t.byHash.Prefetch(key.Hash)
+	t.prefetchAddresses = append(t.prefetchAddresses, key)
 }
 
-// prefetch loads the stored values of the announced addresses into the processor's cache.
+// prefetch loads the announced accounts, or else their stored values, into the processor's cache.
 func (t *accountTable) prefetch() {
-	if len(t.prefetchAddresses) > 0 {
-		t.data.Prefetch(t.prefetchAddresses)
-		clear(t.prefetchAddresses)
-		t.prefetchAddresses = t.prefetchAddresses[:0]
+	absent := t.prefetchAddresses[:0]
+	for _, key := range t.prefetchAddresses {
+		if a := t.byHash.Get(key.Hash); a != nil {
+			memory.Prefetch(a)
+		} else {
+			absent = append(absent, key)
+		}
 	}
+	for _, unused := range t.freeList[max(0, len(t.freeList)-len(absent)):] {
+		memory.Prefetch(unused)
+	}
+	t.prefetchStored(absent)
+}
+
+// prefetchStored prefetches a part of prefetchAddresses from the data store, and empties that list.
+func (t *accountTable) prefetchStored(addresses []memory.HashedKey) {
+	t.data.Prefetch(addresses)
+	clear(t.prefetchAddresses)
+	t.prefetchAddresses = t.prefetchAddresses[:0]
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // maxIdlePreparedCapacity bounds the memory that an empty preparedQueue keeps.
@@ -104,7 +105,7 @@ func (a *account) verifyPrepared(item *preparedItem) {
 
 // findPrepared is account.findPrepared for any address. It does not use the data store.
 func (t *accountTable) findPrepared(address []byte, timestamp int64) (transaction uint64, exists bool) {
-	if a := t.findAccount(address); a != nil {
+	if a := t.findAccount(memory.HashKey(address)); a != nil {
 		return a.findPrepared(timestamp)
 	}
 	return 0, false

@@ -17,14 +17,14 @@ func (t *accountTable) getLiveByteCount() int { return len(t.accounts) * int(uns
 
 // getValue returns the committed value of a counter or map entry, without the reserved amount, or nil.
 func (t *accountTable) getValue(address []byte) []byte {
-	committed := decodeAccountValue(address, t.data.View(address))
+	committed := t.readValue(memory.HashKey(address))
 	committed.reserved = 0
 	return committed.encodeValue(nil)
 }
 
 func (t *accountTable) getTentativeAmounts(address []byte) TentativeAmounts {
-	amounts := TentativeAmounts{Address: address, Reserved: decodeAccountValue(address, t.data.View(address)).reserved}
-	if a := t.findAccount(address); a != nil {
+	amounts := TentativeAmounts{Address: address, Reserved: t.readValue(memory.HashKey(address)).reserved}
+	if a := t.findAccount(memory.HashKey(address)); a != nil {
 		amounts.PreparedCredit = a.preparedCredit
 	}
 	return amounts
@@ -73,9 +73,9 @@ func (t *accountTable) compareTentative(expected *accountTable) error {
 	}
 	var violations []error
 	for _, derived := range expected.accounts {
-		actual := t.findAccount(derived.address)
+		actual := t.findAccount(derived.getKey())
 		if actual == nil {
-			actual = &account{accountValue: decodeAccountValue(derived.address, t.data.View(derived.address))}
+			actual = &account{accountValue: t.readValue(derived.getKey())}
 		}
 		if actual.reserved != derived.reserved || actual.preparedCredit != derived.preparedCredit ||
 			actual.retainCount != derived.retainCount || actual.prepared.hash != derived.prepared.hash {

@@ -86,8 +86,8 @@ func (t *accountTable) decodeAccounts(encoded []byte) (isWellFormed bool) {
 	reader := wire.NewReader(encoded)
 	for reader.Next() {
 		switch {
-		case reader.Tag == accountAddressTag && t.byAddress[string(reader.Bytes)] == nil:
-			a, lastTimestamp = t.addAccount(reader.Bytes), 0
+		case reader.Tag == accountAddressTag:
+			a, lastTimestamp = t.addAccount(memory.HashKey(reader.Bytes)), 0
 		case a == nil:
 			return false
 		case reader.Tag == accountValueTag:

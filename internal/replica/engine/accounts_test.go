@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -45,6 +46,23 @@ func TestAccountIsResidentWhileItHasAReservation(t *testing.T) {
 		if DecodeCounter(stored) != 100 || HasReservations(testCounterAddress, stored) != (reserved > 0) ||
 			table.getTentativeAmounts(testCounterAddress).Reserved != reserved || len(table.accounts) != 0 {
 			t.Errorf("reserved=%d is stored as %v, with %d accounts in use", reserved, stored, len(table.accounts))
+		}
+	}
+}
+
+func TestAccountsWithEqualHashesAreDistinct(t *testing.T) {
+	const accountCount = 4
+	getKey := func(number int) memory.HashedKey { return memory.HashedKey{Bytes: []byte{byte(number)}, Hash: 7} }
+	for seed := range uint64(20) {
+		table := &accountTable{}
+		for number := range accountCount {
+			table.addAccount(getKey(number)).isTouched = true
+		}
+		for _, number := range rand.New(rand.NewPCG(seed, 0)).Perm(accountCount) {
+			table.removeAccount(table.findAccount(getKey(number)))
+			if table.findAccount(getKey(number)) != nil {
+				t.Fatalf("seed %d: account %d exists after its removal", seed, number)
+			}
 		}
 	}
 }
@@ -145,7 +163,10 @@ func BenchmarkAccounts(b *testing.B) {
 			}
 			useAccounts := func(addresses [][]byte, use func(*account)) {
 				for batch := range slices.Chunk(addresses, 32) {
-					store.Prefetch(batch)
+					for _, address := range batch {
+						table.addPrefetch(address)
+					}
+					table.prefetch()
 					for _, address := range batch {
 						use(table.getAccount(address))
 					}
@@ -158,11 +179,10 @@ func BenchmarkAccounts(b *testing.B) {
 				drawn := addresses[3*count%(len(addresses)-3*transfersPerEntry):][:3*transfersPerEntry]
 				useAccounts(drawn[:transfersPerEntry], func(a *account) { a.reserved++ })
 				useAccounts(drawn[transfersPerEntry:], (*account).retain)
-				for _, address := range finished {
-					a := table.getAccount(address)
+				useAccounts(finished, func(a *account) {
 					a.amount++
 					a.release()
-				}
+				})
 				finished = drawn[transfersPerEntry:]
 				table.endEntry()
 			}

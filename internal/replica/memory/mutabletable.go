@@ -17,10 +17,24 @@ const indexBytesPerRecord = 12
 // MutableTable is a variant of Table for a cache. Its values change in place, each record has metadata of type M, and
 // it has no hash and no dump. M must not contain pointers, and the checksum does not cover it. The zero value is empty.
 type MutableTable[M any] struct {
-	// table provides the slots, the index and the prefetcher. A slot has the metadata, then a record of a Table.
+	// table provides the slots and the index. A slot has the metadata, then a record of a Table.
 	table Table
 	// sweepPosition is where Sweep continues.
-	sweepPosition handle
+	sweepPosition   handle
+	prefetchHandles []handle
+}
+
+// HashedKey is a key with its hash, for several look-ups. The hash differs between processes.
+type HashedKey struct {
+	Bytes []byte
+	Hash  uint64
+}
+
+// HashKey returns key with its hash.
+func HashKey(key []byte) HashedKey { return HashedKey{key, maphash.Bytes(indexSeed, key)} }
+
+func (t *MutableTable[M]) locateSegment(hash uint64) (s *segment, keyHash uint32) {
+	return &t.table.segments[hash%segmentCount], uint32(hash>>32) | 1
 }
 
 // Handle identifies a slot of a MutableTable until that is freed.
@@ -68,7 +82,7 @@ func getSlotBytes[M any](key, value []byte) int {
 
 // TrySetValue replaces the value in place, and reports whether it fits into the slot.
 func (r *MutableRecord[M]) TrySetValue(value []byte) bool {
-	if getSlotBytes[M](r.Key, value) > len(r.slot) {
+	if len(value) > len(r.Value) && getSlotBytes[M](r.Key, value) > len(r.slot) {
 		return false
 	}
 	r.writeSlot(r.Key, value)
@@ -76,15 +90,15 @@ func (r *MutableRecord[M]) TrySetValue(value []byte) bool {
 }
 
 // Find sets record to the record of key, and reports whether there is one.
-func (t *MutableTable[M]) Find(key []byte, record *MutableRecord[M]) bool {
-	s, keyHash := t.table.locateSegment(key)
+func (t *MutableTable[M]) Find(key HashedKey, record *MutableRecord[M]) bool {
+	s, keyHash := t.locateSegment(key.Hash)
 	if len(s.entries) == 0 {
 		return false
 	}
 	for position := s.getHome(keyHash); s.entries[position] != 0; position = s.getNext(position) {
 		if entry := s.entries[position]; uint32(entry>>32) == keyHash {
 			record.parseSlot(handle(entry), t.table.records.getRecord(handle(entry)))
-			if bytes.Equal(record.Key, key) {
+			if bytes.Equal(record.Key, key.Bytes) {
 				record.segment, record.position = s, position
 				return true
 			}
@@ -94,8 +108,8 @@ func (t *MutableTable[M]) Find(key []byte, record *MutableRecord[M]) bool {
 }
 
 // Insert adds key, which must be absent, with zero metadata, and sets record to the result.
-func (t *MutableTable[M]) Insert(key, value []byte, record *MutableRecord[M]) {
-	s, keyHash := t.table.locateSegment(key)
+func (t *MutableTable[M]) Insert(key HashedKey, value []byte, record *MutableRecord[M]) {
+	s, keyHash := t.locateSegment(key.Hash)
 	s.count++
 	t.table.count++
 	if s.count*5 > len(s.entries)*4 {
@@ -106,7 +120,7 @@ func (t *MutableTable[M]) Insert(key, value []byte, record *MutableRecord[M]) {
 		record.position = s.getNext(record.position)
 	}
 	s.entries[record.position] = uint64(keyHash) << 32
-	t.allocateSlot(record, key, value)
+	t.allocateSlot(record, key.Bytes, value)
 }
 
 // Move gives the record a new slot with value and zero metadata. The previous slot stays as it is until Free.
@@ -171,11 +185,28 @@ func (t *MutableTable[M]) GetKey(h Handle) []byte {
 }
 
 // Prefetch loads the records of keys into the processor's cache.
-func (t *MutableTable[M]) Prefetch(keys [][]byte) {
-	for _, key := range keys {
-		t.table.AddPrefetch(key)
+func (t *MutableTable[M]) Prefetch(keys []HashedKey) {
+	for i := range keys {
+		if s, keyHash := t.locateSegment(keys[i].Hash); len(s.entries) > 0 {
+			run := s.entries[s.getHome(keyHash):]
+			PrefetchSlice(run[:min(len(run), 4)])
+		}
 	}
-	t.table.Prefetch()
+	handles := t.prefetchHandles[:0]
+	for i := range keys {
+		s, keyHash := t.locateSegment(keys[i].Hash)
+		for position := s.getHome(keyHash); s.count > 0 && s.entries[position] != 0; position = s.getNext(position) {
+			if entry := s.entries[position]; uint32(entry>>32) == keyHash {
+				handles = append(handles, handle(entry))
+				break
+			}
+		}
+	}
+	// This loop has no unpredictable branch, so the processor overlaps its reads of the chunks.
+	for _, h := range handles {
+		PrefetchSlice(t.table.records.getRecord(h))
+	}
+	t.prefetchHandles = handles
 }
 
 // ScanPart is like Table.ScanPart. It returns the number of records in the part.
@@ -197,7 +228,7 @@ func (t *MutableTable[M]) ScanPart(part int, visit func(*MutableRecord[M])) int 
 
 // GetPart returns the part in which ScanPart visits key.
 func GetPart(key []byte) int {
-	fullHash := maphash.Bytes(indexSeed, key)
+	fullHash := HashKey(key).Hash
 	return int(fullHash%segmentCount*partsPerSegment + (fullHash>>32)*partsPerSegment>>32)
 }
 
