@@ -88,12 +88,13 @@ func (s *Store) ViewHashed(address memory.HashedKey) []byte {
 	switch {
 	case err != nil:
 		s.err = newReadError(address.Bytes, err)
+		return nil
 	case exists:
 		s.cache.finishLoading(&cached, value)
 	default:
 		s.cache.addItem(address, value, &cached)
 	}
-	return value
+	return s.ViewHashed(address)
 }
 
 // Put stores a copy of value at address. An empty value deletes.

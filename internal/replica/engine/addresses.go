@@ -19,10 +19,13 @@ var (
 	progressAddresses = []addressPath{{1, operationAddresses}, {4, []addressPath{{4, effectAddresses}}}}
 	// enginepb.ChunkContent has messages, each with an operation or effects.
 	chunkContentAddresses = []addressPath{{2, []addressPath{{3, operationAddresses}, {5, effectAddresses}}}}
-	// enginepb.Entry has chunks with a content, and steps with a progress.
+	// enginepb.Step has a programpb.Step as its progress.
+	stepAddresses = []addressPath{{4, progressAddresses}}
+	// enginepb.Entry has starts with their first steps, chunks with a content, and steps.
 	entryAddresses = []addressPath{
+		{7, []addressPath{{6, stepAddresses}}},
 		{11, []addressPath{{3, chunkContentAddresses}}},
-		{13, []addressPath{{4, progressAddresses}}},
+		{13, stepAddresses},
 	}
 )
 
@@ -41,7 +44,8 @@ func (s *State) appendAddressesAt(addresses [][]byte, encoded []byte, paths []ad
 		}
 		return addresses
 	}
-	for reader := wire.NewReader(encoded); reader.Next(); {
+	reader := wire.NewReader(encoded)
+	for reader.Next() {
 		for _, path := range paths {
 			if reader.Tag == path.fieldNumber*wire.TagStride+wire.BytesTag {
 				addresses = s.appendAddressesAt(addresses, reader.Bytes, path.children)

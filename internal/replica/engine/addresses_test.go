@@ -34,6 +34,9 @@ func TestAppendAddressesMatchesTheSchema(t *testing.T) {
 			Operations: []*programpb.Operation{{Address: newAddress(kind)}, {Endpoint: "feed"}},
 			Completion: wire.Encode(&programpb.Completion{Effects: []*programpb.Effect{{Address: newAddress(kind)}}}),
 		}
+		firstProgress := &programpb.Step{Operations: []*programpb.Operation{{Address: newAddress(kind)}}}
+		firstStep := &enginepb.Step{Progress: wire.Encode(firstProgress)}
+		entry.Starts = append(entry.Starts, &enginepb.Start{Step: firstStep})
 		entry.Chunks = append(entry.Chunks, &enginepb.Chunk{Content: wire.Encode(content)})
 		entry.Steps = append(entry.Steps, &enginepb.Step{Progress: wire.Encode(progress)})
 	}

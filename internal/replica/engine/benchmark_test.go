@@ -33,15 +33,15 @@ func (d *tableData) Get(address []byte) []byte {
 	return value
 }
 
-func (d *tableData) View(address []byte) []byte { return d.Get(address) }
+func (d *tableData) ViewHashed(address memory.HashedKey) []byte { return d.Get(address.Bytes) }
 
-func (d *tableData) Replace(address, _, value []byte) { d.Put(address, value) }
+func (d *tableData) Replace(address memory.HashedKey, _, value []byte) { d.Put(address.Bytes, value) }
 
 func (d *tableData) Err() error { return nil }
 
-func (d *tableData) Prefetch(addresses [][]byte) {
+func (d *tableData) Prefetch(addresses []memory.HashedKey) {
 	for _, address := range addresses {
-		d.AddPrefetch(address)
+		d.AddPrefetch(address.Bytes)
 	}
 	d.Table.Prefetch()
 }

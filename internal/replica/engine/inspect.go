@@ -69,7 +69,7 @@ func (s *State) CopyScannedTransactions(
 }
 
 // FindAnyPrepared is FindPrepared for all addresses.
-func (s *State) FindAnyPrepared(_ *memory.Item, timestamp int64) (home int, exists bool) {
+func (s *State) FindAnyPrepared(timestamp int64) (home int, exists bool) {
 	transaction, exists := s.accounts.findAnyPrepared(timestamp)
 	home, _ = splitReference(transaction)
 	return home, exists

@@ -2,6 +2,7 @@ package read
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -38,7 +39,8 @@ func TestSharedLogEqualsACopyOfTheChangesPerSample(t *testing.T) {
 		for step := range 20_000 {
 			var changes []engine.Change
 			for range random.IntN(4) {
-				change := engine.Change{Address: address, Timestamp: clock + 1, Value: fmt.Append(nil, random.IntN(3))[:step%2]}
+				change := engine.Change{Address: address, Timestamp: clock + 1}
+				change.Value = fmt.Append(nil, random.IntN(3))[:step%2]
 				if kind == keyspace.Counter {
 					change.Timestamp, change.Delta = clock+5-random.Int64N(30), random.Int64N(9)-4
 				}
@@ -64,6 +66,17 @@ func TestSharedLogEqualsACopyOfTheChangesPerSample(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDamagedSampleIsNotReturned(t *testing.T) {
+	opened := newChangeLogs().openSample(accounts[0], []byte{100})
+	opened.value[0]++
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, platform.ErrDamagedMemory) {
+			t.Errorf("getValueAt ends with %v, expected ErrDamagedMemory", err)
+		}
+	}()
+	opened.getValueAt(1)
 }
 
 // BenchmarkEntryWithOpenReads measures an entry with 100 changes of an account whose reads all wait for a prepare.

@@ -3,6 +3,7 @@ package read
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -43,18 +44,11 @@ type counterExport struct {
 	// scan is nil until the sample is taken.
 	scan *datastore.Scan
 	// changed is indexed by shard, and is nil below firstShard.
-	changed      [keyspace.ShardCount]map[string]sampledAmount
+	changed      [keyspace.ShardCount]map[string]int64
 	changedCount int
 	firstShard   int
 	// changes lists the changes since the sample while the session lasts.
-	changes    []engine.Change
-	entryCount uint64
-}
-
-type sampledAmount struct {
-	amount int64
-	// entryNumber is the value of entryCount at the first change.
-	entryNumber uint64
+	changes []engine.Change
 }
 
 // ExportPage holds the counters of some shards. Changed takes precedence over Stored, and may hold zeros.
@@ -186,9 +180,7 @@ func (e *counterExport) handleReply(reply *peerpb.ReadReply) {
 		e.timestamp = e.session.timestamp
 		for _, change := range e.changes {
 			if change.Timestamp <= e.timestamp {
-				amounts := e.changed[keyspace.GetShard(change.Address)]
-				amount := amounts[string(change.Address)].amount + change.Delta
-				amounts[string(change.Address)] = sampledAmount{amount: amount}
+				e.changed[keyspace.GetShard(change.Address)][string(change.Address)] += change.Delta
 			}
 		}
 		e.session, e.changes = nil, nil
@@ -205,33 +197,24 @@ func (e *counterExport) recordChanges(changes []engine.Change) {
 	if e.scan == nil || e.failure != "" {
 		return
 	}
-	e.entryCount++
 	for _, change := range changes {
 		shard := keyspace.GetShard(change.Address)
 		if shard < e.firstShard || !bytes.HasPrefix(change.Address, e.prefix) {
 			continue
 		}
 		if e.changed[shard] == nil {
-			e.changed[shard] = map[string]sampledAmount{}
+			e.changed[shard] = map[string]int64{}
 		}
-		sampled, exists := e.changed[shard][string(change.Address)]
-		if !exists {
-			sampled = sampledAmount{engine.DecodeCounter(e.server.config.State.GetValue(change.Address)), e.entryCount}
+		if _, exists := e.changed[shard][string(change.Address)]; !exists {
+			e.changed[shard][string(change.Address)] = change.PreviousAmount
 			e.changedCount++
-		}
-		// The stored value includes all changes of the entry, so each of them is subtracted.
-		if sampled.entryNumber == e.entryCount {
-			sampled.amount -= change.Delta
-			e.changed[shard][string(change.Address)] = sampled
 		}
 		if e.session != nil {
 			change.Address = slices.Clone(change.Address)
 			e.changes = append(e.changes, change)
 		}
 	}
-	if err := e.server.config.Data.Err(); err != nil {
-		e.failExport(err.Error())
-	} else if e.changedCount+len(e.changes) > maxExportChanges {
+	if e.changedCount+len(e.changes) > maxExportChanges {
 		e.failExport(fmt.Sprintf("more than the limit of %d counters have changed before they were exported",
 			maxExportChanges))
 	}
@@ -254,9 +237,7 @@ func (e *counterExport) readPage(done func(*ExportPage, *request.Error)) {
 			page := &ExportPage{Stored: items, Changed: map[string]int64{}, NextShard: nextShard}
 			for shard := firstShard; shard < nextShard; shard += s.config.GroupCount {
 				page.ShardCount++
-				for address, sampled := range e.changed[shard] {
-					page.Changed[address] = sampled.amount
-				}
+				maps.Copy(page.Changed, e.changed[shard])
 			}
 			answerExport(s, page, nil, done)
 		}

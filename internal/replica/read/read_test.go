@@ -14,7 +14,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 )
 
@@ -46,7 +45,7 @@ func (g *fakeGroup) FindPrepared(_ []byte, timestamp int64) (int, bool) {
 	return 7, g.prepareTimestamp != 0 && g.prepareTimestamp <= timestamp
 }
 
-func (g *fakeGroup) FindAnyPrepared(_ *memory.Item, timestamp int64) (int, bool) {
+func (g *fakeGroup) FindAnyPrepared(timestamp int64) (int, bool) {
 	return g.FindPrepared(nil, timestamp)
 }
 
@@ -57,6 +56,7 @@ func (g *fakeGroup) prepareTransaction() {
 
 func (g *fakeGroup) commitChange(delta, timestamp int64) {
 	change := engine.Change{Address: accounts[g.server.config.Self.Group], Delta: delta, Timestamp: timestamp}
+	change.PreviousAmount = engine.DecodeCounter(g.data.Get(change.Address))
 	g.data.Put(change.Address, change.ApplyTo(g.data.Get(change.Address)))
 	g.clock, g.prepareTimestamp = max(g.clock, timestamp), 0
 	g.server.HandleApplied([]engine.Change{change})
@@ -177,6 +177,15 @@ func TestReadAddsOnlyTheChangesAtOrBelowItsTimestamp(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.groups[0].commitChange(-5, 20)
 	f.expectSnapshot(20, 95, 100)
+}
+
+func TestReadOfOneGroupTakesOneRoundTrip(t *testing.T) {
+	f := newFixture(t)
+	f.startRead(accounts[1:], 3*messageDelay)
+	if f.snapshot == nil {
+		t.Errorf("the read has no snapshot after %v", 3*messageDelay)
+	}
+	f.expectSnapshot(20, 100)
 }
 
 func TestReadRaisesEachClockToItsTimestamp(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
@@ -33,7 +32,7 @@ type State interface {
 	// GetValue returns a copy.
 	GetValue(address []byte) []byte
 	FindPrepared(address []byte, timestamp int64) (home int, exists bool)
-	FindAnyPrepared(next *memory.Item, timestamp int64) (home int, exists bool)
+	FindAnyPrepared(timestamp int64) (home int, exists bool)
 }
 
 // ServerConfig holds the dependencies of a Server.

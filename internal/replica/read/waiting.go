@@ -3,8 +3,6 @@ package read
 import (
 	"slices"
 	"sort"
-
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // noGroup is the blocking group of a session that waits for no prepared transaction.
@@ -53,7 +51,7 @@ func (w *waitingSessions) findBlocker(kind waitKind, address []byte, timestamp i
 	case waitForAddress:
 		return w.state.FindPrepared(address, timestamp)
 	default:
-		return w.state.FindAnyPrepared(&memory.Item{}, timestamp)
+		return w.state.FindAnyPrepared(timestamp)
 	}
 }
 

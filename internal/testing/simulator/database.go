@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/kv"
 	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
@@ -10,11 +12,11 @@ import (
 // checkLoopReads is violated by a read of a database on a loop, where it would stall a real replica.
 const checkLoopReads checker.Check = "loop-read"
 
-// getDataCacheBytes gives the replicas of a group caches for no value, a few values and all values. Their state hashes
-// show any result that depends on the cache.
+// getDataCacheBytes gives the replicas of a group caches for no value, a few values and all values, unless the settings
+// have a size. Their state hashes show any result that depends on the cache.
 func (n *Node) getDataCacheBytes() int {
-	sizes := [...]int{1, 512, 0}
-	return sizes[(n.cluster.options.Seed+uint64(n.ID.Slot))%uint64(len(sizes))]
+	options, sizes := &n.cluster.options, [...]int{1, 512, 0}
+	return cmp.Or(options.Settings.DataCacheBytes, sizes[(options.Seed+uint64(n.ID.Slot))%uint64(len(sizes))])
 }
 
 // checkedEngine opens databases that fail the run if a loop reads them.

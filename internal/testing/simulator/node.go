@@ -10,7 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/kv/memorykv"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/history"
@@ -76,7 +75,8 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		Executor:           newExecutor(n, platform.StageState, fileSystem),
 		SchedulingExecutor: newExecutor(n, platform.StageScheduling, fileSystem),
 		Logger:             slog.New(logHandler{n}), Observer: observer{n}, Endpoints: declareEndpoints(),
-		FileSystem: fileSystem, Directory: dataDirectory, Engine: memorykv.NewEngine(fileSystem), SegmentBytes: c.options.SegmentBytes,
+		FileSystem: fileSystem, Directory: dataDirectory, Engine: n.newDatabaseEngine(fileSystem),
+		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
 		AddressHashBits: c.options.AddressHashBits,

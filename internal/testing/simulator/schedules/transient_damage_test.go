@@ -17,6 +17,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulation"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 // The damage in these schedules changes no later state hash.
@@ -90,9 +91,11 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 }
 
 func TestValueThatIsDamagedDuringAReadIsNotReturned(t *testing.T) {
+	// The damaged value must stay in the cache.
+	options := simulator.Options{GroupCount: 2, Settings: topology.Settings{DataCacheBytes: 1 << 20}}
 	// The read waits for group 1 before group 0 has completed it, or afterwards.
 	for _, delaysOpening := range []bool{true, false} {
-		runSchedule(t, fmt.Sprint("delayed opening ", delaysOpening), simulator.Options{GroupCount: 2}, func(s *scenario) {
+		runSchedule(t, fmt.Sprint("delayed opening ", delaysOpening), options, func(s *scenario) {
 			accounts, leader := []string{s.createAccount(0, 100), s.createAccount(1, 5)}, s.WaitForLeader(0)
 			s.World.SetMessageFilter(func(message simulation.Message) bool {
 				replies := decodeFrame(message).ReadReplies
