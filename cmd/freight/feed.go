@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/gendry-freight/reprise/internal/freight/feed"
 	"github.com/gendry-freight/reprise/internal/freight/runner"
@@ -27,12 +29,14 @@ func addFeedBehaviorFlags(flags *pflag.FlagSet, prefix string) *feed.Behavior {
 }
 
 func newFeedCommand() *cobra.Command {
-	var address, encodedSeed string
+	var address, httpsAddress, encodedSeed string
 	var latency time.Duration
 	command := &cobra.Command{Use: "feed", Short: "Serve signed fuel prices and log every request", Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&address, "listen", "127.0.0.1:7500", "`host:port` to listen on; anyone who reaches it can control the feed")
+	flags.StringVar(&httpsAddress, "listen-https", "",
+		"further `ip:port` to listen on, with TLS and a self-signed certificate")
 	flags.StringVar(&encodedSeed, "key", "", "Ed25519 private key as 32 bytes in `base64` (default: a random key)")
 	flags.DurationVar(&latency, "latency", trace.DefaultFeedLatency.ToDuration(), "time from a request to its reply")
 	behavior := addFeedBehaviorFlags(flags, "")
@@ -55,8 +59,25 @@ func newFeedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		servers, ctx := errgroup.WithContext(command.Context())
+		if httpsAddress != "" {
+			serve, err := listenForHTTPS(server, httpsAddress)
+			if err != nil {
+				return fmt.Errorf("--listen-https: %w", err)
+			}
+			servers.Go(func() error { return serve(ctx) })
+		}
 		fmt.Fprintf(command.OutOrStdout(), runner.FeedAnnouncementFormat, listener.Addr(), server.GetPublicKey())
-		return server.Serve(command.Context(), listener)
+		servers.Go(func() error { return server.Serve(ctx, listener) })
+		return servers.Wait()
 	}
 	return command
+}
+
+func listenForHTTPS(server *feed.Server, address string) (serve func(context.Context) error, err error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return server.EnableHTTPS(listener)
 }

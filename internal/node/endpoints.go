@@ -24,11 +24,14 @@ type configuration struct {
 	replaced chan struct{}
 }
 
-// newConfiguration checks that the secrets of endpoints can be read.
+// newConfiguration checks that the secrets and certificates of endpoints can be read.
 func newConfiguration(endpoints map[string]topology.Endpoint, settings topology.Settings) (*configuration, error) {
 	hash := sha256.New()
 	for name, endpoint := range endpoints {
 		if _, err := endpoint.ResolveHeaders(name); err != nil {
+			return nil, err
+		}
+		if _, err := endpoint.ReadAuthorities(name); err != nil {
 			return nil, err
 		}
 	}

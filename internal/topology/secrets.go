@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"crypto/x509"
 	"maps"
 	"os"
 	"slices"
@@ -38,4 +39,20 @@ func (e Endpoint) ResolveHeaders(name string) (map[string]string, error) {
 		}
 	}
 	return headers, nil
+}
+
+// ReadAuthorities returns the content of the CAFile of the endpoint name, or nil if it has none.
+func (e Endpoint) ReadAuthorities(name string) ([]byte, error) {
+	if e.CAFile == "" {
+		return nil, nil
+	}
+	field := "endpoints." + name + ".ca_file"
+	content, err := textfile.Read(e.CAFile)
+	if err != nil {
+		return nil, newFieldError(field, "%v", err)
+	}
+	if !x509.NewCertPool().AppendCertsFromPEM(content) {
+		return nil, newFieldError(field, "%s contains no certificate in PEM", e.CAFile)
+	}
+	return content, nil
 }

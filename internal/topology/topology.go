@@ -43,6 +43,9 @@ type Endpoint struct {
 	// HeaderFiles and HeaderVariables give a header the content of a file or of an environment variable on each node.
 	HeaderFiles     map[string]string `toml:"header_files,omitempty"`
 	HeaderVariables map[string]string `toml:"header_variables,omitempty"`
+	// CAFile is a file on each node with the PEM certificates that replace the system's roots for this endpoint.
+	// Its JSON tag has the same reason as that of KeyRetention.
+	CAFile string `toml:"ca_file,omitempty" json:",omitempty"`
 	// MaxConcurrency limits the requests in flight per group.
 	MaxConcurrency int `toml:"max_concurrency,omitempty"`
 	// PipelineDepth, if above 1, lets that many requests share one connection and one write. It saves

@@ -57,7 +57,7 @@ func (e Endpoint) validateFields(field string) error {
 			return newFieldError(fmt.Sprintf("%s.public_keys[%d]", field, index), "%v", err)
 		}
 	}
-	if err := e.validateHeaders(field); err != nil {
+	if err := cmp.Or(e.validateHeaders(field), e.validateCAFile(field+".ca_file")); err != nil {
 		return err
 	}
 	if e.MaxConcurrency < 0 || e.MaxConcurrency > MaxEndpointConcurrency {
@@ -70,6 +70,17 @@ func (e Endpoint) validateFields(field string) error {
 		return newFieldError(field+".pipeline_depth", "is %d, which requires idempotent = true, because a closed connection loses all its requests", e.PipelineDepth)
 	}
 	return cmp.Or(e.Timeout.validateRange(field+".timeout"), e.validateKeyRetention(field+".key_retention"))
+}
+
+func (e Endpoint) validateCAFile(field string) error {
+	switch {
+	case e.CAFile == "":
+	case !filepath.IsAbs(e.CAFile):
+		return newFieldError(field, "is not an absolute path")
+	case !strings.HasPrefix(strings.ToLower(e.URL), "https:"):
+		return newFieldError(field, "requires a url with the scheme https")
+	}
+	return nil
 }
 
 func (e Endpoint) validateKeyRetention(field string) error {

@@ -30,7 +30,8 @@ type Client struct {
 // NewClient returns a client for the feed at address, which is host:port or the feed's URL.
 func NewClient(address string) *Client {
 	address = strings.TrimSuffix(strings.TrimSuffix(strings.TrimPrefix(address, "http://"), QuotePath), "/")
-	return &Client{baseURL: "http://" + address, http: http.Client{Transport: &http.Transport{ResponseHeaderTimeout: controlTimeout}}}
+	transport := &http.Transport{ResponseHeaderTimeout: controlTimeout, MaxIdleConnsPerHost: getLogReaderCount()}
+	return &Client{baseURL: "http://" + address, http: http.Client{Transport: transport}}
 }
 
 // Close closes idle connections.
@@ -48,11 +49,6 @@ func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
 // ChangeBehavior applies a feed event.
 func (c *Client) ChangeBehavior(ctx context.Context, change trace.FeedChange) error {
 	return c.postRequest(ctx, behaviorPath, change, io.Discard)
-}
-
-// CopyLog writes the selected requests as lines of observation.FeedFile.
-func (c *Client) CopyLog(ctx context.Context, writer io.Writer, query LogQuery) error {
-	return c.postRequest(ctx, logPath, query, writer)
 }
 
 // WaitForShards blocks until every shard of a trace waits under the same name. It returns the same

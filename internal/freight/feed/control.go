@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bufio"
 	"fmt"
 	"sync"
 	"syscall"
@@ -17,7 +16,8 @@ import (
 const (
 	statusPath   = "/v1/status"
 	behaviorPath = "/v1/behavior"
-	logPath      = "/v1/log"
+	logRangePath = "/v1/log/range"
+	logBlockPath = "/v1/log/block"
 	barrierPath  = "/v1/barrier"
 )
 
@@ -28,16 +28,8 @@ type Status struct {
 	PublicKey string     `json:"public_key"`
 	Behavior  Behavior   `json:"behavior"`
 	CPUTime   trace.Time `json:"cpu_ms"`
-}
-
-// LogQuery selects requests from the log. Its times are on the feed's clock.
-type LogQuery struct {
-	Since trace.Time `json:"since_ms"`
-	// Origin is subtracted from the time of each request.
-	Origin trace.Time `json:"origin_ms"`
-	// Shard and Prefix select by contract ID.
-	Shard  trace.Shard `json:"shard"`
-	Prefix string      `json:"prefix"`
+	// HTTPS is nil unless the feed also serves quotes over TLS.
+	HTTPS *HTTPSService `json:"https,omitzero"`
 }
 
 // GetProcessCPUTime returns the user and system time of this process.
@@ -50,23 +42,30 @@ func GetProcessCPUTime() trace.Time {
 func (s *Server) handleControl(request *fasthttp.RequestCtx) error {
 	switch string(request.Path()) {
 	case statusPath:
-		status := Status{PublicKey: s.GetPublicKey(), Behavior: *s.behavior.Load(), CPUTime: GetProcessCPUTime(), Now: s.getTime()}
-		return json.MarshalWrite(request, status)
+		return json.MarshalWrite(request, Status{
+			PublicKey: s.GetPublicKey(), Behavior: *s.behavior.Load(), HTTPS: s.https.Load(),
+			CPUTime: GetProcessCPUTime(), Now: s.getTime(),
+		})
 	case behaviorPath:
 		var change trace.FeedChange
 		if err := json.Unmarshal(request.PostBody(), &change); err != nil {
 			return err
 		}
 		return s.changeBehavior(change)
-	case logPath:
-		var query LogQuery
-		if err := json.Unmarshal(request.PostBody(), &query); err != nil {
+	case logRangePath:
+		var since trace.Time
+		if err := json.Unmarshal(request.PostBody(), &since); err != nil {
 			return err
 		}
-		request.SetBodyStreamWriter(func(writer *bufio.Writer) {
-			_ = s.ledger.writeLog(writer, query) // It fails only if the caller has disconnected.
-		})
-		return nil
+		return json.MarshalWrite(request, s.log.findBlocks(since))
+	case logBlockPath:
+		var index int
+		if err := json.Unmarshal(request.PostBody(), &index); err != nil {
+			return err
+		}
+		block, err := s.log.getBlock(index)
+		request.Response.SetBodyRaw(block)
+		return err
 	case barrierPath:
 		var poll barrierPoll
 		if err := json.Unmarshal(request.PostBody(), &poll); err != nil {

@@ -2,11 +2,13 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -72,6 +74,7 @@ func (f *testFeed) fetchQuote(key, contract string) testReply {
 	return testReply{response.StatusCode(), quote.Price, isValid}
 }
 
+// readLog returns the lines in the order of their times, and without them.
 func (f *testFeed) readLog(query LogQuery) (lines []observation.FeedLine) {
 	var text bytes.Buffer
 	if err := f.CopyLog(f.t.Context(), &text, query); err != nil {
@@ -79,6 +82,7 @@ func (f *testFeed) readLog(query LogQuery) (lines []observation.FeedLine) {
 	}
 	for line := range bytes.Lines(text.Bytes()) {
 		var fields struct {
+			At       float64 `json:"at_ms"`
 			Contract string
 			Key      string `json:"idempotency_key"`
 			Price    int64
@@ -87,7 +91,14 @@ func (f *testFeed) readLog(query LogQuery) (lines []observation.FeedLine) {
 		if err := json.Unmarshal(line, &fields); err != nil {
 			f.t.Fatal(err)
 		}
-		lines = append(lines, observation.FeedLine{Contract: fields.Contract, IdempotencyKey: fields.Key, Price: fields.Price, HasInvalidSignature: fields.Invalid})
+		lines = append(lines, observation.FeedLine{
+			At: trace.Time(fields.At * float64(trace.Millisecond)), Contract: fields.Contract, IdempotencyKey: fields.Key,
+			Price: fields.Price, HasInvalidSignature: fields.Invalid,
+		})
+	}
+	slices.SortFunc(lines, func(a, b observation.FeedLine) int { return cmp.Compare(a.At, b.At) })
+	for index := range lines {
+		lines[index].At = 0
 	}
 	return lines
 }

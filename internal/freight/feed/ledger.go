@@ -1,17 +1,10 @@
 package feed
 
 import (
-	"io"
 	"math/rand/v2"
-	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
-
-	"github.com/gendry-freight/reprise/internal/freight/compact"
-	"github.com/gendry-freight/reprise/internal/freight/jsonl"
-	"github.com/gendry-freight/reprise/internal/freight/observation"
-	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
 // The range of prices.
@@ -19,8 +12,6 @@ const (
 	MinPrice = 100
 	MaxPrice = 200
 )
-
-const ledgerPartCount = 64
 
 type signatureKind uint8
 
@@ -52,64 +43,33 @@ func drawQuote(behavior *Behavior) quote {
 	return result
 }
 
-// ledger holds the answer to each idempotency key and the log of all requests. A request costs about
-// 55 bytes plus its key and contract ID. An answer is stored and logged at arrival, in one critical
-// section, so concurrent repeats agree and a disconnected caller loses nothing.
+// ledger holds the answer to each idempotency key, under 56 bits of its hash: 10 to 20 bytes per key. Two keys that
+// collide get the same price, as do one in a hundred others. It is safe for concurrent use.
 type ledger struct {
-	parts [ledgerPartCount]ledgerPart
+	parts [256]struct {
+		mutex  sync.Mutex
+		quotes map[[6]byte]quote
+	}
 }
 
-type ledgerPart struct {
-	mutex sync.Mutex
-	// keys and quotes have the same indexes.
-	keys   compact.StringTable
-	quotes compact.Vector[quote]
-	// requests and contracts have the same indexes.
-	requests  compact.Vector[loggedRequest]
-	contracts compact.StringList
-}
-
-type loggedRequest struct {
-	at    trace.Time
-	key   uint32
-	quote quote
-}
-
-// recordRequest logs a request and returns its answer. It copies key and contract.
-func (l *ledger) recordRequest(at trace.Time, key, contract string, behavior *Behavior) quote {
-	part := &l.parts[xxh3.HashString(key)%ledgerPartCount]
+// ensureQuote returns the stored answer to key, or draws one. It does not store a failure.
+func (l *ledger) ensureQuote(key []byte, behavior *Behavior) quote {
+	if behavior.DisableDeduplication {
+		return drawQuote(behavior)
+	}
+	hash := xxh3.Hash128(key).Bytes()
+	part, fingerprint := &l.parts[hash[0]], [6]byte(hash[1:])
 	part.mutex.Lock()
 	defer part.mutex.Unlock()
-	keyIndex, isNew := part.keys.Insert(key)
-	if isNew {
-		part.quotes.Append(quote{})
+	if stored, isStored := part.quotes[fingerprint]; isStored {
+		return stored
 	}
-	stored := part.quotes.Get(keyIndex)
-	if stored.price == 0 || behavior.DisableDeduplication {
-		*stored = drawQuote(behavior)
-	}
-	part.requests.Append(loggedRequest{at, uint32(keyIndex), *stored})
-	part.contracts.Append(contract)
-	return *stored
-}
-
-// writeLog writes the selected requests as observation.FeedLine. It does not block new requests.
-func (l *ledger) writeLog(writer io.Writer, query LogQuery) error {
-	return jsonl.WriteConcurrently(writer, ledgerPartCount, func(partIndex int, encoder *jsonl.Encoder) {
-		part := &l.parts[partIndex]
-		part.mutex.Lock()
-		keys, requests, contracts := part.keys.GetSnapshot(), part.requests, part.contracts
-		part.mutex.Unlock()
-		var line observation.FeedLine
-		for index := range requests.Len() {
-			request, contract := requests.Get(index), contracts.Get(index)
-			if request.at >= query.Since && strings.HasPrefix(contract, query.Prefix) && query.Shard.OwnsKey(contract) {
-				line = observation.FeedLine{
-					At: request.at - query.Origin, Contract: contract, IdempotencyKey: keys.Get(int(request.key)),
-					Price: int64(request.quote.price), HasInvalidSignature: request.quote.signature != validSignature,
-				}
-				encoder.Encode(&line)
-			}
+	answer := drawQuote(behavior)
+	if answer.price != 0 {
+		if part.quotes == nil {
+			part.quotes = map[[6]byte]quote{}
 		}
-	})
+		part.quotes[fingerprint] = answer
+	}
+	return answer
 }

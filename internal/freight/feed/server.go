@@ -3,18 +3,16 @@
 package feed
 
 import (
-	"context"
+	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"net"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/valyala/fasthttp"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -28,11 +26,6 @@ const (
 	// SeedBytes is the size of the seed of a signing key.
 	SeedBytes   = ed25519.SeedSize
 	maxKeyBytes = 1024
-	// maxConnections allows 100,000 requests per second at a latency of several seconds.
-	maxConnections = 1 << 20
-	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
-	PipelineDepth         = 64
-	connectionBufferBytes = 20 << 10
 )
 
 // Behavior decides how the feed answers.
@@ -63,11 +56,13 @@ func (b *Behavior) Validate() error {
 
 // Server is one feed.
 type Server struct {
-	privateKey, forgeryKey ed25519.PrivateKey
+	privateKey, forgeryKey *signingKey
 	// startTime is time 0 of the feed's clock.
 	startTime time.Time
 	ledger    ledger
+	log       requestLog
 	barriers  barriers
+	https     atomic.Pointer[HTTPSService]
 	// behaviorMutex serializes changes of behavior.
 	behaviorMutex sync.Mutex
 	behavior      atomic.Pointer[Behavior]
@@ -78,58 +73,40 @@ func NewServer(seed []byte, behavior Behavior) (*Server, error) {
 	if len(seed) != SeedBytes {
 		return nil, fmt.Errorf("the key seed has %d bytes; expected %d", len(seed), SeedBytes)
 	}
-	_, forgeryKey, err := ed25519.GenerateKey(nil)
-	err = errors.Join(err, behavior.Validate())
-	if err != nil {
+	if err := behavior.Validate(); err != nil {
 		return nil, err
 	}
-	server := &Server{privateKey: ed25519.NewKeyFromSeed(seed), forgeryKey: forgeryKey, startTime: time.Now()}
+	forgerySeed := make([]byte, SeedBytes)
+	rand.Read(forgerySeed)
+	server := &Server{privateKey: newSigningKey(seed), forgeryKey: newSigningKey(forgerySeed), startTime: time.Now()}
 	server.behavior.Store(&behavior)
 	return server, nil
 }
 
 // GetPublicKey returns the verification key in standard base64.
 func (s *Server) GetPublicKey() string {
-	return base64.StdEncoding.EncodeToString(s.privateKey.Public().(ed25519.PublicKey))
+	return base64.StdEncoding.EncodeToString(s.privateKey.publicKey)
 }
-
-// Serve accepts connections until ctx ends, and then closes listener.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	server := fasthttp.Server{
-		Handler: s.handleRequest, Concurrency: maxConnections, MaxRequestBodySize: limits.MaxPayloadBytes,
-		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
-		NoDefaultServerHeader: true, NoDefaultDate: true, Logger: discardLogger{},
-	}
-	if err := server.Serve(delayingListener{listener}); ctx.Err() == nil {
-		return err
-	}
-	return nil
-}
-
-// discardLogger drops fasthttp's reports of broken connections, which every killed node causes.
-type discardLogger struct{}
-
-func (discardLogger) Printf(string, ...any) {}
 
 func (s *Server) getTime() trace.Time { return trace.NewTime(time.Since(s.startTime)) }
 
 func (s *Server) handleRequest(request *fasthttp.RequestCtx) {
 	var err error
+	caller := request.Conn().(*connection)
 	if string(request.Path()) == QuotePath {
-		err = s.handleQuote(request)
+		err = s.handleQuote(caller, request)
 	} else {
-		err = s.handleControl(request)
+		caller.task.RunBlocking(func() { err = s.handleControl(request) })
 	}
 	if err != nil {
 		request.Error(err.Error(), fasthttp.StatusBadRequest)
 	}
 }
 
-func (s *Server) handleQuote(request *fasthttp.RequestCtx) error {
+func (s *Server) handleQuote(caller *connection, request *fasthttp.RequestCtx) error {
 	arrivalAt, behavior := s.getTime(), s.behavior.Load()
-	key, body := string(request.Request.Header.Peek(signing.IdempotencyKeyHeader)), request.PostBody()
-	if key == "" || len(key) > maxKeyBytes {
+	key, body := request.Request.Header.Peek(signing.IdempotencyKeyHeader), request.PostBody()
+	if len(key) == 0 || len(key) > maxKeyBytes {
 		return fmt.Errorf("header %s has %d bytes; expected 1 to %d", signing.IdempotencyKeyHeader, len(key), maxKeyBytes)
 	}
 	var fields struct {
@@ -141,27 +118,34 @@ func (s *Server) handleQuote(request *fasthttp.RequestCtx) error {
 	if fields.Contract == "" || len(fields.Contract) > limits.MaxIDBytes {
 		return fmt.Errorf(`field "contract" has %d bytes; expected 1 to %d`, len(fields.Contract), limits.MaxIDBytes)
 	}
-	if answer := s.ledger.recordRequest(arrivalAt, key, fields.Contract, behavior); answer.price == 0 {
+	// The answer is stored and logged at arrival, so concurrent repeats agree and a disconnected caller loses nothing.
+	answer := s.ledger.ensureQuote(key, behavior)
+	s.log.appendRequest(arrivalAt, key, fields.Contract, answer)
+	if answer.price == 0 {
 		request.Error("injected error", fasthttp.StatusServiceUnavailable)
 	} else {
-		s.setReply(&request.Response, key, body, answer)
+		s.setReply(caller, &request.Response, string(key), body, answer)
 	}
-	request.Conn().(*delayingConnection).delayWritesUntil(s.startTime.Add((arrivalAt + behavior.Latency).ToDuration()))
+	caller.delayWritesUntil(s.startTime.Add((arrivalAt + behavior.Latency).ToDuration()))
 	return nil
 }
 
-func (s *Server) setReply(response *fasthttp.Response, key string, requestBody []byte, answer quote) {
-	buffer := make([]byte, 0, 256)
-	reply := append(strconv.AppendInt(append(buffer, `{"price":`...), int64(answer.price), 10), '}')
-	privateKey := s.privateKey
+func (s *Server) setReply(
+	caller *connection, response *fasthttp.Response, key string, requestBody []byte, answer quote,
+) {
+	var buffer [128]byte
+	response.SetBody(append(strconv.AppendInt(append(buffer[:0], `{"price":`...), int64(answer.price), 10), '}'))
+	job := &caller.job
+	job.task, job.key = caller.task, s.privateKey
 	switch answer.signature {
 	case forgedSignature:
-		privateKey = s.forgeryKey
+		job.key = s.forgeryKey
 	case replayedSignature:
 		key += "-earlier"
 	}
-	signature := ed25519.Sign(privateKey, signing.AppendSignedMessage(reply[len(reply):], key, requestBody, reply))
+	job.message = signing.AppendSignedMessage(job.message[:0], key, requestBody, response.Body())
+	caller.signatures.AddItem(job)
+	caller.task.Suspend()
 	response.Header.SetContentType("application/json")
-	response.Header.SetBytesV(signing.SignatureHeader, base64.StdEncoding.AppendEncode(reply[len(reply):], signature))
-	response.SetBody(reply)
+	response.Header.SetBytesV(signing.SignatureHeader, base64.StdEncoding.AppendEncode(buffer[:0], job.signature[:]))
 }

@@ -190,7 +190,11 @@ func (e *Environment) startComponents(ctx context.Context) error {
 func (e *Environment) connectFeed(ctx context.Context, executable string) (endpoint topology.Endpoint, err error) {
 	address := e.FeedAddress
 	if address == "" {
-		e.feedProcess, err = startFeedProcess(executable, e.FeedArguments)
+		arguments := e.FeedArguments
+		if e.Secure {
+			arguments = append([]string{"--listen-https", "127.0.0.1:0"}, arguments...)
+		}
+		e.feedProcess, err = startFeedProcess(executable, arguments)
 		if err != nil {
 			return endpoint, err
 		}
@@ -210,6 +214,10 @@ func (e *Environment) connectFeed(ctx context.Context, executable string) (endpo
 	}
 	if endpoint.Idempotent {
 		endpoint.PipelineDepth = e.FetchPipelineDepth
+	}
+	if e.Secure && status.HTTPS != nil {
+		endpoint.URL, endpoint.CAFile = status.HTTPS.QuoteURL, filepath.Join(e.directory, "feed.crt")
+		err = os.WriteFile(endpoint.CAFile, []byte(status.HTTPS.Certificate), 0o644)
 	}
 	return endpoint, err
 }

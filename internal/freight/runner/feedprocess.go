@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 
 	"github.com/gendry-freight/reprise/internal/platform/childprocess"
@@ -36,8 +35,6 @@ func startFeedProcess(executable string, arguments []string) (*feedProcess, erro
 	command := exec.CommandContext(ctx, executable, append([]string{"feed", "--listen", "127.0.0.1:0"}, arguments...)...)
 	var errorOutput bytes.Buffer
 	command.Stdout, command.Stderr = writer, &errorOutput
-	// Threads that the feed does not need would spin on the CPUs of the nodes. A later entry wins.
-	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/4))}, os.Environ()...)
 	go func() {
 		defer close(process.exited)
 		defer writer.Close()

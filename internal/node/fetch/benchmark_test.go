@@ -19,7 +19,7 @@ import (
 
 const (
 	feedVariable  = "REPRISE_BENCHMARK_FEED"
-	burstInterval = 4 * time.Millisecond
+	burstInterval = time.Millisecond
 )
 
 var quoteRequest = []byte(`{"contract":"c-1234567","lane":"CNSHA-NLRTM"}`)
@@ -38,6 +38,15 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
+	httpsListener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		panic(err)
+	}
+	serveHTTPS, err := server.EnableHTTPS(httpsListener)
+	if err != nil {
+		panic(err)
+	}
+	go func() { panic(serveHTTPS(context.Background())) }()
 	fmt.Println("http://" + listener.Addr().String() + feed.QuotePath)
 	panic(server.Serve(context.Background(), listener))
 }
@@ -45,21 +54,36 @@ func TestMain(m *testing.M) {
 // BenchmarkFetch issues b.N signed requests at a fixed rate from an event loop, in bursts like a leader.
 // Run it with -benchtime=100000x. Latency counts from the scheduled time and includes the feed's.
 func BenchmarkFetch(b *testing.B) {
-	_, url := testkit.StartHelperProcess(b, feedVariable+"=1", "GOMAXPROCS=8")
-	for _, rate := range []int{30_000, 100_000} {
-		for _, depth := range []int{1, feed.PipelineDepth} {
-			b.Run(fmt.Sprintf("rate=%d/depth=%d", rate, depth), func(b *testing.B) {
+	_, url := testkit.StartHelperProcess(b, feedVariable+"=1")
+	control := feed.NewClient(url)
+	getStatus := func() feed.Status {
+		status, err := control.GetStatus(b.Context())
+		testkit.RequireNoError(b, err)
+		return status
+	}
+	https := getStatus().HTTPS
+	for _, rate := range []int{10_000, 30_000, 60_000, 100_000} {
+		run := func(name string, settings topology.Endpoint) {
+			b.Run(fmt.Sprintf("rate=%d/%s", rate, name), func(b *testing.B) {
 				loop := eventloop.New()
-				settings := topology.Endpoint{URL: url, PublicKeys: publicKeys, Idempotent: true, PipelineDepth: depth}
-				runLoad(b, loop, newClient(b, Config{Post: loop.Post}, settings), int(float64(rate)*burstInterval.Seconds()))
+				settings.PublicKeys, settings.Idempotent = publicKeys, true
+				client := newClient(b, Config{Post: loop.Post}, settings)
+				startCPUTime := getStatus().CPUTime
+				requestCount := runLoad(b, loop, client, int(float64(rate)*burstInterval.Seconds()))
+				feedCPUTime := (getStatus().CPUTime - startCPUTime).ToDuration()
+				b.ReportMetric(float64(feedCPUTime.Microseconds())/float64(requestCount), "feed-µs/item")
 			})
 		}
+		run("http", topology.Endpoint{URL: url})
+		run("https", topology.Endpoint{URL: https.QuoteURL, CAFile: writeCAFile(b, []byte(https.Certificate))})
+		run("pipelined", topology.Endpoint{URL: url, PipelineDepth: feed.PipelineDepth})
 	}
 }
 
-func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burstSize int) {
+// runLoad returns the number of requests, including those that are not measured.
+func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burstSize int) int {
 	// The first 500 ms after the feed's first reply open the connections and are not measured.
-	warmUpCount := 125 * burstSize
+	warmUpCount := 500 * burstSize
 	var (
 		sentCount, inFlightCount int
 		startTime, startCPUTime  time.Duration
@@ -105,4 +129,5 @@ func runLoad(b *testing.B, loop *eventloop.Loop, fetcher platform.Fetcher, burst
 	testkit.RequireNoError(b, loop.Run(context.Background(), nil))
 	testkit.ReportCPUTime(b, startCPUTime, b.N)
 	testkit.ReportPercentiles(b, latencies)
+	return sentCount
 }

@@ -4,7 +4,6 @@ package fetch
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -13,9 +12,14 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
+
+// socketLoopCount suffices for 100,000 requests per second. More loops have smaller rounds, and so more wake-ups.
+const socketLoopCount = 4
 
 // Config describes a Client.
 type Config struct {
@@ -24,8 +28,6 @@ type Config struct {
 	Post func(func())
 	// Logger may be nil.
 	Logger *slog.Logger
-	// TLS, unless nil, replaces the default settings for https, such as the system's root certificates.
-	TLS *tls.Config
 }
 
 // Client sends requests to the configured endpoints. It is safe for concurrent use.
@@ -37,7 +39,9 @@ type Client struct {
 	localSettings map[string]resolvedSettings
 	replicated    *enginepb.Configuration
 
-	// ctx ends at Close, which closes every connection.
+	// loops run the workers of all endpoints.
+	loops *socketloop.Pool[*resultBatcher]
+	// ctx ends at Close, which aborts the setup of connections.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -45,16 +49,19 @@ type Client struct {
 
 var _ platform.Fetcher = (*Client)(nil)
 
-// inFlightRequest is one request in flight through a worker and, if its reply is signed, a verification queue.
+// inFlightRequest is one request in flight through a worker and a resultBatcher.
 type inFlightRequest struct {
 	request platform.FetchRequest
 	result  platform.FetchResult
 	done    func(platform.FetchResult)
+	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
+	pendingVerifier *signing.Verifier
 }
 
-// isSuccessful reports whether the call has a 2xx reply, the only kind that is signed.
-func (c *inFlightRequest) isSuccessful() bool {
-	return c.result.Status == platform.FetchReplied && httpstatus.IsSuccess(c.result.HTTPStatus)
+// needsVerification holds only for a 2xx reply, the only kind that is signed.
+func (c *inFlightRequest) needsVerification() bool {
+	return c.pendingVerifier != nil && c.result.Status == platform.FetchReplied &&
+		httpstatus.IsSuccess(c.result.HTTPStatus)
 }
 
 // postResults completes calls with one callback.
@@ -72,6 +79,13 @@ func New(config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	client := &Client{config: config}
+	var err error
+	client.loops, err = socketloop.NewPool(socketLoopCount, func(loop *socketloop.Loop) *resultBatcher {
+		return newResultBatcher(loop, client.postResults)
+	})
+	if err != nil {
+		return nil, err
+	}
 	client.endpoints.Store(&map[string]*endpoint{})
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	activate, err := client.PrepareEndpoints(config.Endpoints)
@@ -119,7 +133,9 @@ func (c *Client) VerifyReply(
 	request platform.FetchRequest, reply platform.FetchResult, done func(platform.FetchResult),
 ) {
 	reply.Status, reply.Detail = platform.FetchReplied, ""
-	c.getEndpoints()[request.Endpoint].deliverResults([]*inFlightRequest{{request: request, result: reply, done: done}})
+	call := &inFlightRequest{request: request, result: reply, done: done}
+	call.pendingVerifier = c.getEndpoints()[request.Endpoint].verifier
+	c.loops.StartTask(func(_ *socketloop.Task, results *resultBatcher) { results.AddItem(call) })
 }
 
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
@@ -128,6 +144,7 @@ func (c *Client) Close() {
 		endpoint.stopWorkers()
 	}
 	c.cancel()
+	c.loops.Close()
 	c.goroutines.Wait()
 }
 

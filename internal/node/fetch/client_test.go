@@ -9,12 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/localcluster/loopback"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -29,7 +28,8 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	settings := topology.Endpoint{URL: server.URL + "/a b?c=d", Headers: map[string]string{"authorization": "Bearer x"}}
-	client := newClient(t, Config{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}, settings)
+	settings.CAFile = writeCAFile(t, encodeCertificate(server))
+	client := newClient(t, Config{}, settings)
 	first := expectStatus(t, startFetch(client, "é 1"), platform.FetchReplied)
 	if expected := `POST /a%20b?c=d é 1 Bearer x application/json {"lane":"a"}` + "\n"; first.HTTPStatus != 200 || !strings.HasPrefix(string(first.Body), expected) {
 		t.Fatalf("reply = %d %q, expected %q", first.HTTPStatus, first.Body, expected)
@@ -38,6 +38,7 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 		t.Fatalf("the connection was not reused: %q, then %q", first.Body, second.Body)
 	}
 
+	settings.CAFile = ""
 	untrusted := expectStatus(t, startFetch(newClient(t, Config{}, settings), "key"), platform.FetchNotSent)
 	if !strings.Contains(untrusted.Detail, "certificate") {
 		t.Fatalf("detail = %q", untrusted.Detail)
@@ -82,38 +83,35 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			url, requests := startScriptedServer(t)
-			endpoint := newClient(t, Config{}, topology.Endpoint{URL: url}).getEndpoints()[endpointName]
-			connection := &connection{target: endpoint.target}
-			defer connection.closeSocket()
-			for range 2 {
-				results := make(chan platform.FetchResult, 1)
-				go func() {
-					result, isSent := endpoint.sendRequests(connection, []*inFlightRequest{{request: platform.FetchRequest{IdempotencyKey: "key"}}})
+			client := newClient(t, Config{}, topology.Endpoint{URL: url})
+			endpoint := client.getEndpoints()[endpointName]
+			results := make(chan platform.FetchResult, 2)
+			client.loops.StartTask(func(task *socketloop.Task, _ *resultBatcher) {
+				connection := &connection{target: endpoint.target, task: task}
+				defer connection.closeSocket()
+				for range cap(results) {
+					calls := []*inFlightRequest{{request: platform.FetchRequest{IdempotencyKey: "key"}}}
+					result, isSent := endpoint.sendRequests(connection, calls)
 					if isSent {
 						result = connection.readReply()
 					}
 					results <- result
-				}()
+					// This blocks the loop, so that the server's packet arrives without an event.
+					for connection.socket != nil && !connection.socket.HasInput() && t.Context().Err() == nil {
+						time.Sleep(time.Millisecond)
+					}
+				}
+			})
+			for range cap(results) {
 				request := testkit.Receive(t, requests)
 				request.sendReply(emptyReply)
 				if result := expectStatus(t, results, platform.FetchReplied); result.HTTPStatus != 200 {
 					t.Fatalf("HTTPStatus = %d", result.HTTPStatus)
 				}
 				invalidateConnection(request)
-				waitUntilReadable(t, connection)
 			}
 		})
 	}
-}
-
-func waitUntilReadable(t *testing.T, connection *connection) {
-	testkit.WaitUntil(t, "the server's packet has arrived", func() bool {
-		readyCount := 0
-		testkit.RequireNoError(t, connection.raw.Control(func(descriptor uintptr) {
-			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-		}))
-		return readyCount > 0
-	})
 }
 
 func TestRepliesAreClassified(t *testing.T) {
@@ -249,7 +247,7 @@ func TestInvalidSignaturesFailOnlyTheirOwnRequests(t *testing.T) {
 
 	kinds := []string{"valid", "other key", "valid", "other request", "other reply", "malformed", "missing", "error"}
 	pending := map[string]<-chan platform.FetchResult{}
-	for index := range 8 * fullBatchSize {
+	for index := range 48 * len(kinds) {
 		key := fmt.Sprint(kinds[index%len(kinds)], ":", index)
 		pending[key] = startFetch(client, key)
 	}

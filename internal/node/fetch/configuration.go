@@ -17,6 +17,8 @@ type resolvedSettings struct {
 	topology.Endpoint
 	// headers includes those from files and variables.
 	headers map[string]string
+	// authorities is the content of CAFile, or nil for the system's root certificates.
+	authorities []byte
 	// problem is platform.Endpoint.Problem.
 	problem string
 }
@@ -35,7 +37,11 @@ func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activa
 		if err != nil {
 			return nil, err
 		}
-		local[name] = resolvedSettings{Endpoint: endpoint, headers: headers}
+		authorities, err := endpoint.ReadAuthorities(name)
+		if err != nil {
+			return nil, err
+		}
+		local[name] = resolvedSettings{Endpoint: endpoint, headers: headers, authorities: authorities}
 	}
 	return func() {
 		c.localSettings = local
@@ -100,7 +106,7 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 	location, err := url.Parse(declared.Url)
 	localLocation, localErr := url.Parse(local.URL)
 	if err == nil && localErr == nil && topology.HasSameOrigin(declared.Url, local.URL) {
-		settings.Headers = local.Headers
+		settings.Headers, settings.authorities = local.Headers, local.authorities
 		for name, value := range local.headers {
 			isDeclared := takeName(http.CanonicalHeaderKey(name))
 			if isDeclared {

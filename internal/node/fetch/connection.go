@@ -23,6 +23,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 )
 
 // maxReplyHeaderBytes limits the status line and the headers of a reply.
@@ -33,13 +34,12 @@ const maxReplyHeaderBytes = 16 << 10
 // request was sent (journal/fetch-client.md).
 type connection struct {
 	target *requestTemplate
+	// task is the only one that uses the connection.
+	task *socketloop.Task
 	// socket is nil while the connection is closed. stream is socket, or the TLS session on it.
-	socket *net.TCPConn
+	socket *socketloop.Socket
 	stream net.Conn
-	raw    syscall.RawConn
 	reader *bufio.Reader
-	// cancelAutomaticClose keeps the end of the client's context from closing socket.
-	cancelAutomaticClose func() bool
 
 	requestBuffer []byte
 	response      fasthttp.Response
@@ -47,34 +47,34 @@ type connection struct {
 
 // ensureOpen makes the connection ready for one exchange that ends by deadline. It sends no request.
 func (c *connection) ensureOpen(ctx context.Context, deadline time.Time) error {
-	if c.socket != nil && c.isReusable() && c.socket.SetDeadline(deadline) == nil {
-		return nil
-	}
-	c.closeSocket()
-	err := c.openSocket(ctx, deadline)
-	if err != nil {
+	if c.socket == nil || !c.isReusable() {
 		c.closeSocket()
+		var err error
+		c.task.RunBlocking(func() { err = c.openSocket(ctx, deadline) })
+		if err == nil {
+			err = c.socket.AttachTo(c.task)
+		}
+		if err != nil {
+			c.closeSocket()
+			return err
+		}
 	}
-	return err
+	return c.socket.SetDeadline(deadline)
 }
 
+// openSocket resolves the host, connects and runs the TLS handshake, all of which would delay the loop's other tasks.
 func (c *connection) openSocket(ctx context.Context, deadline time.Time) error {
-	socket, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", c.target.address)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	dialed, err := new(net.Dialer).DialContext(ctx, "tcp", c.target.address)
 	if err != nil {
 		return err
 	}
-	c.socket, c.stream = socket.(*net.TCPConn), socket
-	c.cancelAutomaticClose = context.AfterFunc(ctx, func() { socket.Close() })
-	c.raw, err = c.socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	if err := socket.SetDeadline(deadline); err != nil {
-		return err
-	}
+	c.socket = socketloop.NewSocket(dialed.(*net.TCPConn))
+	c.stream = c.socket
 	if c.target.tlsConfig != nil {
-		session := tls.Client(socket, c.target.tlsConfig)
-		if err := session.Handshake(); err != nil {
+		session := tls.Client(c.socket, c.target.tlsConfig)
+		if err := session.HandshakeContext(ctx); err != nil {
 			return fmt.Errorf("%w: %w", errTLSHandshake, err)
 		}
 		c.stream = session
@@ -85,16 +85,8 @@ func (c *connection) openSocket(ctx context.Context, deadline time.Time) error {
 
 // isReusable reports whether nothing has arrived since the last reply. The end of the stream, a reset,
 // a TLS alert and an unsolicited reply such as 408 all mean that a request would be lost.
-func (c *connection) isReusable() (isReusable bool) {
-	if c.reader.Buffered() > 0 || c.target.tlsConfig != nil && c.hasBufferedRecord() {
-		return false
-	}
-	_ = c.raw.Control(func(descriptor uintptr) {
-		var buffer [1]byte
-		_, err := syscall.Read(int(descriptor), buffer[:])
-		isReusable = err == syscall.EAGAIN
-	})
-	return isReusable
+func (c *connection) isReusable() bool {
+	return c.reader.Buffered() == 0 && (c.target.tlsConfig == nil || !c.hasBufferedRecord()) && !c.socket.HasInput()
 }
 
 // hasBufferedRecord reports whether the TLS session holds data or an alert that it has read ahead. It leaves the read
@@ -109,7 +101,6 @@ func (c *connection) hasBufferedRecord() bool {
 
 func (c *connection) closeSocket() {
 	if c.socket != nil {
-		c.cancelAutomaticClose()
 		c.socket.Close()
 		c.socket = nil
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
@@ -58,8 +59,8 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 			go serve(socket)
 		}
 	}()
-	client := newClient(t, Config{TLS: certificateSource.Client().Transport.(*http.Transport).TLSClientConfig},
-		topology.Endpoint{URL: "https://" + listener.Addr().String()})
+	caFile := writeCAFile(t, encodeCertificate(certificateSource))
+	client := newClient(t, Config{}, topology.Endpoint{URL: "https://" + listener.Addr().String(), CAFile: caFile})
 	for index := range 3 {
 		if result := expectStatus(t, startFetch(client, "key"), platform.FetchReplied); string(result.Body) != "{}" {
 			t.Fatalf("reply %d has the body %q, expected {}", index, result.Body)
@@ -70,7 +71,7 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 // readReplies parses replyCount pipelined replies from stream.
 func readReplies(stream io.Reader, endpointSecrets secrets, replyCount int) (results []platform.FetchResult) {
 	c := &connection{
-		target: &requestTemplate{secrets: endpointSecrets}, socket: new(net.TCPConn), cancelAutomaticClose: func() bool { return true },
+		target: &requestTemplate{secrets: endpointSecrets}, socket: socketloop.NewSocket(new(net.TCPConn)),
 		reader: bufio.NewReaderSize(stream, maxReplyHeaderBytes),
 	}
 	for range replyCount {
@@ -97,7 +98,7 @@ func TestSecretsAreMaskedInTheFormInWhichTheyAreSent(t *testing.T) {
 	const secret = "0123456789abcdef"
 	for _, value := range []string{secret + " ", "\t" + secret, "Bearer " + secret + " ", "Bearer\t" + secret} {
 		settings := topology.Endpoint{URL: "http://127.0.0.1:1/", Headers: map[string]string{"X-Api-Key": value}}
-		endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers}, nil)
+		endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers})
 		testkit.RequireNoError(t, err)
 		for _, status := range []int{200, 401} {
 			if result := endpoint.secrets.filterReply(platform.FetchResult{HTTPStatus: status, Body: []byte(`"` + secret + `"`)}); bytes.Contains(result.Body, []byte(secret)) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -24,8 +25,15 @@ const (
 	warningInterval  = 10 * time.Second
 )
 
-// endpoint is a pool of workers. A worker is a goroutine that owns at most one connection and has at
-// most one pipeline in flight: up to pipelineDepth requests that it sends in one write.
+// worker is a task that owns at most one connection and has at most one pipeline in flight: up to pipelineDepth
+// requests that it sends in one write.
+type worker struct {
+	task *socketloop.Task
+	// pipeline is set by whoever resumes the idle task. If it is empty, the worker stops.
+	pipeline []*inFlightRequest
+}
+
+// endpoint is a pool of workers.
 type endpoint struct {
 	platform.Endpoint
 	client        *Client
@@ -33,12 +41,12 @@ type endpoint struct {
 	settings      resolvedSettings
 	target        *requestTemplate
 	pipelineDepth int
-	// verification is nil if the endpoint has no keys.
-	verification *verificationQueue
+	// verifier is nil if the endpoint has no keys.
+	verifier *signing.Verifier
 
 	mutex sync.Mutex
-	// idleWorkers is a stack of the workers' input channels. Reusing the top lets the surplus expire.
-	idleWorkers []chan []*inFlightRequest
+	// idleWorkers is a stack of suspended workers. Reusing the top lets the surplus expire.
+	idleWorkers []*worker
 	// unusedWorkerCount is the least length of idleWorkers since the last idle check.
 	unusedWorkerCount int
 	// openPipeline holds the calls that no worker has yet. They count as in flight.
@@ -66,10 +74,9 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 		pipelineDepth: settings.PipelineDepth,
 	}
 	var err error
-	e.target, err = newRequestTemplate(settings, client.config.TLS)
+	e.target, err = newRequestTemplate(settings)
 	if err == nil && len(settings.PublicKeys) > 0 {
-		e.verification = &verificationQueue{client: client}
-		e.verification.verifier, err = signing.NewVerifier(settings.PublicKeys)
+		e.verifier, err = signing.NewVerifier(settings.PublicKeys)
 	}
 	if err != nil {
 		e.Problem = fmt.Sprintf("the declaration of endpoint %q is invalid: %v", name, err)
@@ -97,6 +104,7 @@ func (e *endpoint) dispatchCall(dispatched *inFlightRequest) error {
 		return fmt.Errorf("max_concurrency of %d requests is reached", e.MaxConcurrency)
 	}
 	e.inFlightCount++
+	dispatched.pendingVerifier = e.verifier
 	requestBytes := len(e.target.requestPrefix) + len(dispatched.request.IdempotencyKey) + len(dispatched.request.Body)
 	if e.openPipelineBytes+requestBytes > maxPipelineBytes {
 		e.sendPipelineLocked()
@@ -124,24 +132,28 @@ func (e *endpoint) sendPipelineLocked() {
 	if len(e.openPipeline) == 0 {
 		return
 	}
-	var pipelines chan []*inFlightRequest
 	if topIndex := len(e.idleWorkers) - 1; topIndex >= 0 {
-		pipelines, e.idleWorkers = e.idleWorkers[topIndex], e.idleWorkers[:topIndex]
-		e.unusedWorkerCount = min(e.unusedWorkerCount, topIndex)
+		idle := e.idleWorkers[topIndex]
+		e.idleWorkers, e.unusedWorkerCount = e.idleWorkers[:topIndex], min(e.unusedWorkerCount, topIndex)
+		idle.pipeline, e.openPipeline = e.openPipeline, idle.pipeline
+		idle.task.Resume()
 	} else {
-		pipelines = make(chan []*inFlightRequest, 1)
-		e.client.goroutines.Go(func() { e.runWorker(pipelines) })
+		started := &worker{pipeline: e.openPipeline}
+		e.openPipeline = nil
+		e.client.loops.StartTask(func(task *socketloop.Task, results *resultBatcher) {
+			started.task = task
+			e.runWorker(started, results)
+		})
 	}
-	pipelines <- e.openPipeline
-	e.openPipeline, e.openPipelineBytes = nil, 0
+	e.openPipelineBytes = 0
 }
 
-func (e *endpoint) runWorker(pipelines chan []*inFlightRequest) {
-	connection := &connection{target: e.target}
+func (e *endpoint) runWorker(w *worker, results *resultBatcher) {
+	connection := &connection{target: e.target, task: w.task}
 	defer connection.closeSocket()
-	for calls := range pipelines {
+	for ; len(w.pipeline) > 0; w.task.Suspend() {
+		calls := w.pipeline
 		failure, isSent := e.sendRequests(connection, calls)
-		deliveredCount := 0
 		for index, call := range calls {
 			switch {
 			case call.result.Status == platform.FetchRevoked:
@@ -150,33 +162,23 @@ func (e *endpoint) runWorker(pipelines chan []*inFlightRequest) {
 			default:
 				call.result = failure
 			}
-			// Replies that have arrived are not withheld while the worker waits for further ones.
-			isLast := index == len(calls)-1
-			if isLast || connection.socket != nil && connection.reader.Buffered() == 0 {
-				// The requests are released before their results are known, so the caller's next ones find room.
-				e.releaseRequests(index+1-deliveredCount, pipelines, isLast)
-				e.deliverResults(calls[deliveredCount : index+1])
-				deliveredCount = index + 1
-			}
+			// The request is released before its result is known, so the caller's next one finds room.
+			e.releaseRequest(w, index == len(calls)-1)
+			results.AddItem(call)
 		}
 	}
 }
 
 // sendRequests returns the result of all calls if they were not sent completely.
-func (e *endpoint) sendRequests(connection *connection, calls []*inFlightRequest) (failure platform.FetchResult, ok bool) {
+func (e *endpoint) sendRequests(
+	connection *connection, calls []*inFlightRequest,
+) (failure platform.FetchResult, ok bool) {
 	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.Timeout)); err != nil {
 		e.logConnectFailure(err)
-		return platform.FetchResult{Status: platform.FetchNotSent, Detail: "connecting failed: " + describeError(err)}, false
+		failure.Status, failure.Detail = platform.FetchNotSent, "connecting failed: "+describeError(err)
+		return failure, false
 	}
 	return connection.writeRequests(calls)
-}
-
-func (e *endpoint) deliverResults(calls []*inFlightRequest) {
-	if e.verification != nil && slices.ContainsFunc(calls, (*inFlightRequest).isSuccessful) {
-		e.verification.addCalls(calls)
-	} else {
-		e.client.postResults(calls...)
-	}
 }
 
 // logConnectFailure logs at most once per warningInterval. Unlike a result's detail, err names the host.
@@ -192,13 +194,14 @@ func (e *endpoint) logConnectFailure(err error) {
 	}
 }
 
-// releaseRequests ends requestCount requests of the worker that receives from pipelines.
-func (e *endpoint) releaseRequests(requestCount int, pipelines chan []*inFlightRequest, isWorkerIdle bool) {
+// releaseRequest ends one request of w. After the last of its pipeline, w must suspend.
+func (e *endpoint) releaseRequest(w *worker, isLast bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.inFlightCount -= requestCount
-	if isWorkerIdle {
-		e.idleWorkers = append(e.idleWorkers, pipelines)
+	e.inFlightCount--
+	if isLast {
+		clear(w.pipeline)
+		w.pipeline, e.idleWorkers = w.pipeline[:0], append(e.idleWorkers, w)
 	}
 	if e.isClosed {
 		e.stopIdleWorkersLocked(len(e.idleWorkers))
@@ -228,8 +231,8 @@ func (e *endpoint) stopUnusedWorkers() (isClosed bool) {
 
 // stopIdleWorkersLocked stops the workerCount workers that have been idle longest.
 func (e *endpoint) stopIdleWorkersLocked(workerCount int) {
-	for _, pipelines := range e.idleWorkers[:workerCount] {
-		close(pipelines)
+	for _, idle := range e.idleWorkers[:workerCount] {
+		idle.task.Resume()
 	}
 	e.idleWorkers = slices.Delete(e.idleWorkers, 0, workerCount)
 	e.unusedWorkerCount = len(e.idleWorkers)

@@ -4,9 +4,13 @@ import (
 	"bufio"
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/pem"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
@@ -94,4 +98,15 @@ func startScriptedServer(t *testing.T) (string, <-chan receivedRequest) {
 		}
 	}()
 	return "http://" + listener.Addr().String() + "/quote?token=secret", requests
+}
+
+// writeCAFile returns the path of a file with a certificate in PEM.
+func writeCAFile(t testing.TB, certificate []byte) string {
+	path := filepath.Join(t.TempDir(), "ca.crt")
+	testkit.RequireNoError(t, os.WriteFile(path, certificate, 0o600))
+	return path
+}
+
+func encodeCertificate(server *httptest.Server) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
@@ -24,7 +25,7 @@ type requestTemplate struct {
 	secrets       secrets
 }
 
-func newRequestTemplate(settings resolvedSettings, baseTLSConfig *tls.Config) (*requestTemplate, error) {
+func newRequestTemplate(settings resolvedSettings) (*requestTemplate, error) {
 	location, err := url.Parse(settings.URL)
 	if err != nil {
 		return nil, err
@@ -32,9 +33,11 @@ func newRequestTemplate(settings resolvedSettings, baseTLSConfig *tls.Config) (*
 	t := &requestTemplate{address: getAddress(location)}
 	t.secrets = newSecrets(settings.Endpoint, settings.headers, location)
 	if location.Scheme == "https" {
-		t.tlsConfig = cmp.Or(baseTLSConfig.Clone(), &tls.Config{})
-		t.tlsConfig.ServerName = location.Hostname()
-		t.tlsConfig.NextProtos = []string{"http/1.1"}
+		t.tlsConfig = &tls.Config{ServerName: location.Hostname(), NextProtos: []string{"http/1.1"}}
+		if settings.authorities != nil {
+			t.tlsConfig.RootCAs = x509.NewCertPool()
+			t.tlsConfig.RootCAs.AppendCertsFromPEM(settings.authorities)
+		}
 		t.tlsConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 

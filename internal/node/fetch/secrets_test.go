@@ -14,7 +14,7 @@ func TestEncodedSecretsAndPathSegmentsAreFiltered(t *testing.T) {
 	settings := topology.Endpoint{
 		URL: "http://127.0.0.1:1/services/" + pathSecret, Headers: map[string]string{"X-Api-Key": "abcd+efgh/ijkl&mn=="},
 	}
-	endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers}, nil)
+	endpoint, err := newRequestTemplate(resolvedSettings{Endpoint: settings, headers: settings.Headers})
 	testkit.RequireNoError(t, err)
 	for text, expected := range map[string]struct{ isMasked, isDiscarded bool }{
 		`abcd+efgh\/ijkl&mn==`:               {true, true},

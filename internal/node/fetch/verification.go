@@ -2,85 +2,58 @@ package fetch
 
 import (
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 )
 
-const (
-	// fullBatchSize is the size from which a larger batch would save little per signature. With the
-	// pipeline depth it bounds the delay of a batch, and the work that one invalid signature causes.
-	fullBatchSize = 48
-	// batchInterval is the least time between two partial batches while replies keep arriving.
-	batchInterval       = time.Millisecond
-	typicalMessageBytes = 128
-)
+// resultBatcher collects the finished calls of one socket loop.
+type resultBatcher = socketloop.Batcher[*inFlightRequest]
 
-// verificationQueue verifies the signatures of one endpoint's replies in batches, and posts each batch
-// as one callback. A reply that finds the queue idle is verified at once. Replies that follow within
-// batchInterval wait for its end or for a full batch.
-//
-// Invariant: if pending is not empty, isCollecting is set.
-type verificationQueue struct {
-	client   *Client
-	verifier *signing.Verifier
-
-	mutex        sync.Mutex
-	pending      []*inFlightRequest
-	isCollecting bool
+// newResultBatcher returns a batcher that verifies the signatures of each batch, and posts it as one callback.
+func newResultBatcher(loop *socketloop.Loop, postResults func(...*inFlightRequest)) *resultBatcher {
+	var verifier replyVerifier
+	return socketloop.NewBatcher(loop, func(calls []*inFlightRequest) {
+		verifier.verifyReplies(calls)
+		postResults(slices.Clone(calls)...)
+	})
 }
 
-// addCalls verifies a full batch on the calling worker. Verification therefore uses as many cores as it
-// needs, and the queue stays below fullBatchSize.
-func (q *verificationQueue) addCalls(added []*inFlightRequest) {
-	var fullBatch []*inFlightRequest
-	q.mutex.Lock()
-	q.pending = append(q.pending, added...)
-	if len(q.pending) >= fullBatchSize {
-		fullBatch, q.pending = q.pending, nil
-	} else if !q.isCollecting {
-		q.isCollecting = true
-		q.client.goroutines.Go(q.collectBatches)
-	}
-	q.mutex.Unlock()
-	if fullBatch != nil {
-		q.verifyBatch(fullBatch)
-	}
+// replyVerifier holds the buffers that verifyReplies reuses.
+type replyVerifier struct {
+	signedCalls []*inFlightRequest
+	items       []signing.SignedMessage
+	messages    []byte
 }
 
-func (q *verificationQueue) collectBatches() {
-	for {
-		startTime := time.Now()
-		q.mutex.Lock()
-		batch := q.pending
-		q.pending, q.isCollecting = nil, len(batch) > 0
-		q.mutex.Unlock()
-		if len(batch) == 0 {
-			return
+// verifyReplies verifies the signed replies among calls, in one batch per endpoint.
+func (v *replyVerifier) verifyReplies(calls []*inFlightRequest) {
+	for index, call := range calls {
+		if call.needsVerification() {
+			v.verifyWith(call.pendingVerifier, calls[index:])
 		}
-		q.verifyBatch(batch)
-		time.Sleep(batchInterval - time.Since(startTime))
 	}
 }
 
-func (q *verificationQueue) verifyBatch(batch []*inFlightRequest) {
-	signed := slices.DeleteFunc(slices.Clone(batch), func(call *inFlightRequest) bool { return !call.isSuccessful() })
-	items := make([]signing.SignedMessage, len(signed))
-	buffer := make([]byte, 0, typicalMessageBytes*len(signed))
-	for index, call := range signed {
-		start := len(buffer)
-		buffer = signing.AppendSignedMessage(buffer, call.request.IdempotencyKey, call.request.Body, call.result.Body)
-		items[index] = signing.SignedMessage{Message: buffer[start:], Signature: call.result.Signature}
+// verifyWith handles those of calls that need verifier.
+func (v *replyVerifier) verifyWith(verifier *signing.Verifier, calls []*inFlightRequest) {
+	v.signedCalls, v.items, v.messages = v.signedCalls[:0], v.items[:0], v.messages[:0]
+	for _, call := range calls {
+		if call.pendingVerifier == verifier && call.needsVerification() {
+			start, request := len(v.messages), &call.request
+			v.messages = signing.AppendSignedMessage(v.messages, request.IdempotencyKey, request.Body, call.result.Body)
+			v.items = append(v.items, signing.SignedMessage{Message: v.messages[start:], Signature: call.result.Signature})
+			v.signedCalls, call.pendingVerifier = append(v.signedCalls, call), nil
+		}
 	}
-	for index, isValid := range q.verifier.VerifyBatch(items) {
-		if result := &signed[index].result; !isValid {
-			result.Status, result.Detail = platform.FetchInvalidSignature, "the reply's signature matches no configured key"
+	for index, isValid := range verifier.VerifyBatch(v.items) {
+		if result := &v.signedCalls[index].result; !isValid {
+			result.Status = platform.FetchInvalidSignature
+			result.Detail = "the reply's signature matches no configured key"
 			if result.Signature == nil {
 				result.Detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
 			}
 		}
 	}
-	q.client.postResults(batch...)
 }

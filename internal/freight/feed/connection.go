@@ -1,0 +1,94 @@
+package feed
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
+)
+
+const (
+	// maxConnections allows 100,000 requests per second at a latency of several seconds.
+	maxConnections = 1 << 20
+	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
+	PipelineDepth         = 64
+	connectionBufferBytes = 20 << 10
+	// socketLoopCount suffices for about 150,000 requests per second.
+	socketLoopCount = 6
+)
+
+// Serve accepts TCP connections until ctx ends, and then closes them and listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	return s.serveConnections(ctx, listener, nil)
+}
+
+// serveConnections serves plain HTTP if tlsConfig is nil.
+func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	loops, err := socketloop.NewPool(socketLoopCount, newSigningBatcher)
+	if err != nil {
+		return err
+	}
+	defer loops.Close()
+	var setups sync.WaitGroup
+	defer setups.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	server := &fasthttp.Server{
+		Handler: s.handleRequest, Concurrency: maxConnections, MaxRequestBodySize: limits.MaxPayloadBytes,
+		ReadBufferSize: connectionBufferBytes, WriteBufferSize: connectionBufferBytes,
+		NoDefaultServerHeader: true, NoDefaultDate: true,
+	}
+	for {
+		accepted, err := listener.Accept()
+		if err != nil && ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		setups.Go(func() {
+			socket := socketloop.NewSocket(accepted.(*net.TCPConn))
+			var stream net.Conn = socket
+			if tlsConfig != nil {
+				session := tls.Server(socket, tlsConfig)
+				stream = session
+				_ = session.HandshakeContext(ctx) // The first read repeats the error.
+			}
+			loops.StartTask(func(task *socketloop.Task, signatures *signingBatcher) {
+				if socket.AttachTo(task) == nil {
+					// Every killed node causes errors. ServeConn closes the connection.
+					_ = server.ServeConn(&connection{Conn: stream, task: task, signatures: signatures})
+				}
+			})
+		})
+	}
+}
+
+// connection applies the feed's latency to the write of a reply instead of its handler. The server handles all
+// pipelined requests that it has read before it writes, so their latencies overlap, and each reply still leaves no
+// earlier than the latency after its own request. It is confined to its task.
+type connection struct {
+	net.Conn
+	task       *socketloop.Task
+	signatures *signingBatcher
+	writeTime  time.Time
+	// job is reused for each reply.
+	job signingJob
+}
+
+func (c *connection) delayWritesUntil(writeTime time.Time) {
+	if writeTime.After(c.writeTime) {
+		c.writeTime = writeTime
+	}
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	c.task.SleepUntil(c.writeTime)
+	return c.Conn.Write(data)
+}

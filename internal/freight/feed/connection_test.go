@@ -1,0 +1,42 @@
+package feed
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	feed := startTestFeed(t, Behavior{Latency: trace.NewTime(latency)})
+	socket, err := net.Dial("tcp", feed.quotes.Addr)
+	testkit.RequireNoError(t, err)
+	defer socket.Close()
+	reader := bufio.NewReader(socket)
+	for round := range 2 {
+		var requests strings.Builder
+		for index := range PipelineDepth {
+			fmt.Fprintf(&requests, "POST /quote HTTP/1.1\r\nHost: feed\r\nIdempotency-Key: %d-%d\r\n", round, index)
+			requests.WriteString("Content-Length: 16\r\n\r\n" + `{"contract":"c"}`)
+		}
+		startTime := time.Now()
+		_, err := socket.Write([]byte(requests.String()))
+		testkit.RequireNoError(t, err)
+		for index := range PipelineDepth {
+			var response fasthttp.Response
+			testkit.RequireNoError(t, response.Read(reader))
+			elapsed, status := time.Since(startTime), response.StatusCode()
+			if elapsed < latency || elapsed >= 2*latency || status != fasthttp.StatusOK {
+				t.Fatalf("reply %d has status %d after %v; expected 200 after %v", index, status, elapsed, latency)
+			}
+		}
+	}
+}
