@@ -13,13 +13,11 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 const (
 	defaultRestoreTimeout = time.Minute
 	maxPrintedOverdueIDs  = 10
-	minResumedVersion     = max(formatversion.Ordering, formatversion.CheckedCursors)
 )
 
 // The values of restoredGroup.State.
@@ -56,8 +54,6 @@ type restoredGroup struct {
 	OverdueMessageCount     uint64    `json:"overdue_message_count"`
 	FormatVersion           uint32    `json:"format_version"`
 }
-
-func (g restoredGroup) needsUpgrade() bool { return g.FormatVersion < minResumedVersion }
 
 // checkRestored returns an error unless every group was restored.
 func checkRestored(statuses []*reprisev1.RestoreStatus) error {
@@ -230,11 +226,6 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if status.OverdueTimeoutCount > 0 && !f.holdsTimers && !f.abortsOverdue {
 		err = errors.Join(err, fmt.Errorf("- %d transactions are past a timeout; pass --hold-timers and let the "+
 			"clients repeat their writes, or --abort-overdue if they have", status.OverdueTimeoutCount))
-	}
-	if slices.ContainsFunc(status.Groups, restoredGroup.needsUpgrade) {
-		err = errors.Join(err, fmt.Errorf("- an earlier release has restored this cluster, and its format version "+
-			"accepts stale stream cursors and lets an overdue timeout precede a repeated message; "+
-			"run 'reprise cluster upgrade --to %d', or restore with this release", minResumedVersion))
 	}
 	if len(status.NonIdempotentEndpoints) > 0 && f.nonIdempotentRequests == "" {
 		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none of them again, or =%s",

@@ -46,7 +46,7 @@ func newLostStateDetector(
 
 // newProbeReply tells a node of group who leads this group, and what this group has received from it.
 func (d *lostStateDetector) newProbeReply(group int, isStateTrusted bool) *peerpb.Frame {
-	if d.machine.state == nil || !isStateTrusted {
+	if d.machine.state == nil || d.machine.version2 != nil || !isStateTrusted {
 		return &peerpb.Frame{}
 	}
 	return &peerpb.Frame{ReceivedSequence: new(d.machine.state.GetStream(group).LastReceived)}

@@ -133,6 +133,9 @@ func (g *shardMapGuard) findFault(role consensus.Role) error {
 	if g.refusal != nil {
 		return g.refusal
 	}
+	if g.machine.version2 != nil {
+		return errConversionPending
+	}
 	if groups := g.listAwaitedGroups(); len(groups) > 0 && role == consensus.RoleLeader {
 		return fmt.Errorf(
 			"group %d is new, and serves once a majority of each of the groups %v runs with the same topology",

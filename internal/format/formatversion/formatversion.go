@@ -19,6 +19,8 @@ const (
 	// Min is the lowest version that this source tree reads, and the version of the first release. No group serves
 	// under it: package version2 replays its log, and the state is then converted.
 	Min = 2
+	// MinActive is the lowest version that package engine implements.
+	MinActive = 3
 	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
 	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
 	Ordering = 3

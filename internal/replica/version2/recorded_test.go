@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -153,5 +154,21 @@ func TestDamagedDumpIsRefused(t *testing.T) {
 				t.Fatalf("damage at offset %d gives %v, expected %v", offset, err, platform.ErrCorrupt)
 			}
 		}
+	}
+}
+
+// A dump of a state without entries and a dump of format version 1 have the same version in their headers.
+func TestDumpOfVersion1IsAcceptedOnlyForInitialState(t *testing.T) {
+	dumpAndLoad := func(logTime int64) error {
+		source := New(0, 1, newMapData())
+		source.root.Time = logTime
+		dump, _ := source.encodeDump()
+		_, err := New(0, 1, newMapData()).Load(dump)
+		return err
+	}
+	testkit.RequireNoError(t, dumpAndLoad(0))
+	err := dumpAndLoad(initialTime)
+	if !errors.Is(err, platform.ErrUnsupportedFormat) || !strings.Contains(err.Error(), "has format version 1") {
+		t.Errorf("Load returned %v, expected ErrUnsupportedFormat for format version 1", err)
 	}
 }

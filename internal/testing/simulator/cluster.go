@@ -39,6 +39,8 @@ type Options struct {
 	SegmentBytes int64
 	// AddressHashBits is that of replica.Config.
 	AddressHashBits int
+	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.
+	HasProtocol1Programs bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
 	LogOutput io.Writer
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/checker"
@@ -55,7 +54,7 @@ func (w *workload) raceMessagesWithTimeout() {
 		delay := drawElement(w.random, w.drawDelay(), timeout+w.drawDuration(0, 30*time.Millisecond))
 		w.Schedule(delay, func() { w.sendValue(source, w.newID("message"), "", 1) })
 	}
-	if w.drawChance(0.3) {
+	if w.drawRejection(0.3) {
 		send := script.Instruction{Kind: script.KindSend, Sources: sources[:1], Amount: 1, IsUntyped: true}
 		w.Schedule(timeout/2, func() { w.startInstructions(w.newID("sender"), send) })
 	}
@@ -94,9 +93,6 @@ func (w *workload) broadcastMessages() {
 // startLockCycle lets each transaction lock its own key and then that of the next. The lock timeout exceeds the
 // liveness timeout, so only deadlock detection ends the cycle, and one transaction must get both locks.
 func (w *workload) startLockCycle() {
-	if !w.Checker.HasFormatVersion(formatversion.Ordering) {
-		return
-	}
 	const lockTimeout = 4 * livenessTimeout
 	keys, victimCount := make([]string, 2+w.random.IntN(2)), 0
 	for index := range keys {
@@ -128,7 +124,7 @@ func (w *workload) contendForTransactionID() {
 			Kind: script.KindStart, Key: id, Duration: newChildDeadline(time.Hour),
 			Child: &script.Script{Instructions: []script.Instruction{credit}},
 		}
-		if w.drawChance(0.15) && w.Checker.HasFormatVersion(formatversion.StartReservations) {
+		if w.drawChance(0.15) {
 			start.Destination = "unknown"
 		}
 		w.Schedule(drawElement(w.random, 0, w.drawDelay()), func() {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
@@ -56,9 +55,6 @@ var Damages = []Damage{
 }
 
 func (f *faultInjector) damageState(node *Node) {
-	if !f.Checker.HasFormatVersion(formatversion.Confirmations) {
-		return
-	}
 	// Some kinds are the same on every replica, and the promises assume that two replicas are damaged differently.
 	isAltered := func(other *Node) bool { return other.loss.alteration != notAltered }
 	if !f.mayLoseData(node) || slices.ContainsFunc(f.groups[node.ID.Group], isAltered) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/consensus"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -24,9 +23,6 @@ type stateAlteration uint8
 const (
 	notAltered stateAlteration = iota
 	alteredState
-	// alteredUnconfirmedBalances is for a format version whose leader answers without a confirmation, so that it
-	// could return an altered balance. Only followers get it, and they crash if they are elected.
-	alteredUnconfirmedBalances
 )
 
 // dataLoss tracks a node from a fault that loses or changes its data until it has recovered.
@@ -108,15 +104,9 @@ func (n *Node) AlterState(emptiedAccounts ...string) {
 			return
 		}
 		n.recordLoss("state altered", "emptied_accounts", emptiedAccounts)
-		n.loss.alteration = max(n.loss.alteration, alteredState)
+		n.loss.alteration = alteredState
 		change := engine.Change{Address: newAccountAddress("unused"), Delta: 1 + n.cluster.random.Int64N(1<<60)}
 		n.data.Put(change.Address, change.ApplyTo(nil))
-		if len(emptiedAccounts) > 0 && n.state.GetFormatVersion() < formatversion.Confirmations {
-			if n.GetReplica().IsLeading() {
-				return
-			}
-			n.loss.alteration = alteredUnconfirmedBalances
-		}
 		for _, account := range emptiedAccounts {
 			n.data.Put(newAccountAddress(account), nil)
 		}

@@ -120,7 +120,7 @@ func (e *executor) Describe(path string, done func(*programpb.Manifest, error)) 
 	var manifest *programpb.Manifest
 	version, err := e.startWorker(path)
 	if err == nil {
-		manifest = e.node.cluster.runtimes.getRuntime(version).GetManifest()
+		manifest = e.node.cluster.getManifest(version)
 	}
 	e.loop.After(e.drawDelay(), func() { done(manifest, err) })
 }

@@ -163,10 +163,6 @@ func (o observer) ObserveState(state *engine.State, data engine.Data, history *h
 }
 
 func (o observer) ObserveProposal(data []byte) {
-	if o.loss.alteration == alteredUnconfirmedBalances {
-		o.Crash()
-		return
-	}
 	o.cluster.Checker.ObserveProposal(o.ID.Group, o.GetStatus().Term, data, o.getTimeAllowance())
 	o.runEntryHook(o.cluster.Hooks.OnProposal, data)
 }

@@ -32,8 +32,11 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 			SnapshotLogBytes:   drawElement[int64](random, 0, 512, 512, 2<<10, 8<<10),
 		},
 	}
-	if seed%7 == 0 || seed%7 == 4 {
+	switch seed % 7 {
+	case 0, 4:
 		options.AddressHashBits = 2
+	case 2, 5:
+		options.HasProtocol1Programs = true
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
 	kinds := faultKinds

@@ -54,6 +54,7 @@ func startWorkload(c *Cluster, duration time.Duration, actionCount int) {
 	for _, account := range accounts[2:] {
 		w.startDeposit(account, initialBalance)
 	}
+	w.scheduleRebuild(duration)
 	actions := drawSubset(c.random, 0.75, workloadActions)
 	maxBurstSize := drawElement(c.random, 1, 4, 12)
 	for actionCount > 0 {

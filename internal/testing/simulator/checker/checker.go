@@ -10,7 +10,6 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -116,11 +115,6 @@ func (c *Checker) newState(group int) *engine.State {
 		state.SetAddressHashBits(c.config.AddressHashBits)
 	}
 	return state
-}
-
-// HasFormatVersion reports whether the log of every group has reached version.
-func (c *Checker) HasFormatVersion(version uint32) bool {
-	return !slices.ContainsFunc(c.groups, func(g *groupLog) bool { return g.state.GetFormatVersion() < version })
 }
 
 func (c *Checker) listGroupTimes() (times []logTime) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/rpc/apipayload"
@@ -74,12 +73,9 @@ func (c *Checker) BeginSubmit(group int, request *reprisev1.SubmitRequest) func(
 		addAttempt(writeKey{id: cancellation.Id, isCancellation: true})
 		wasStarted[cancellation.Id] = c.getTransaction(cancellation.Id).start != nil
 	}
-	detectsConflicts := c.HasFormatVersion(formatversion.StartReservations)
 	return func(response *reprisev1.SubmitResponse, err *reprisev1.Error) {
 		results := ListResults(response, err, len(writes))
-		if detectsConflicts {
-			c.checkRepeatedWrites(request, writes, results)
-		}
+		c.checkRepeatedWrites(request, writes, results)
 		for i, w := range writes {
 			switch result := results[i]; {
 			case result.Error.GetCode() == reprisev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:

@@ -48,9 +48,6 @@ func (c *Checker) addAttemptedStarts(encodedCompletion []byte) {
 func (c *Checker) commitStarts(parent *transaction, completion *programpb.Completion) {
 	for _, effect := range listStartEffects(completion) {
 		c.requestedStarts = append(c.requestedStarts, effect)
-		if !parent.reservesStarts {
-			continue
-		}
 		if isInvalidStart(effect) {
 			Fail(CheckConflict, "transaction %q commits with a start of the unknown program %q", parent.id, effect.Program)
 		}
@@ -90,9 +87,6 @@ func (c *Checker) checkRepeatedStart(request *reprisev1.StartRequest, result *re
 
 func (c *Checker) checkRepeatedMessage(key writeKey, request *reprisev1.MessageRequest, result *reprisev1.WriteResult) {
 	logged := c.messages.byKey[key]
-	if logged != nil && !logged.isComparable {
-		return
-	}
 	differs := logged != nil && (!payload.Equal(logged.content.Payload, apipayload.GetBytes(request.Payload)) ||
 		getAttribute(logged.content, script.LabelAttribute) != request.Attributes[script.LabelAttribute])
 	checkRepetition(request.Id, result, differs)

@@ -49,7 +49,7 @@ func (c *Checker) markLostLockWaits(g *groupLog) {
 		for _, t := range home.openTransactions {
 			for _, wait := range t.locks {
 				isQueued := wait.choice == nil && c.getOwner(wait.Address) == g.group && (wait.hasArrived || home == g)
-				if isQueued && wait.isOrdered && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
+				if isQueued && g.time.wall >= wait.latestStartTime+wait.getOwnerTimeout(g.group) {
 					wait.mustTimeOut = wait.mustTimeOut || c.hasConflictingHolder(wait)
 				}
 			}

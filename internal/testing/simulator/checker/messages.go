@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -28,10 +27,8 @@ type message struct {
 	content *enginepb.MessageContent
 	// index is that in messageModel.all. groupTimes holds the time of each group at the acceptance or, for a message
 	// of a program, at the earlier commit.
-	index      int
-	groupTimes []logTime
-	// isComparable is set if the format version has let the owner keep the time and a digest of the message.
-	isComparable  bool
+	index         int
+	groupTimes    []logTime
 	consumerCount int
 	// ttl is zero for a message of a program, whose TTL starts later, in the group of its key.
 	ttl        int64
@@ -66,7 +63,6 @@ func (c *Checker) addMessage(content *enginepb.MessageContent, ttl int64, consum
 	added := m.byKey[key]
 	if added == nil {
 		added = &message{content: content, index: len(m.all), groupTimes: c.listGroupTimes()}
-		added.isComparable = c.HasFormatVersion(max(formatversion.Ordering, formatversion.StartReservations))
 		added.consumerCount = int(max(consumerCount, 1))
 		m.byAddress[key.address] = append(m.byAddress[key.address], added)
 		m.byKey[key], m.all = added, append(m.all, added)

@@ -3,7 +3,6 @@ package checker
 import (
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
@@ -20,8 +19,6 @@ type issuedOperation struct {
 	// Several entries may issue the operation, of which at most one is not void. These two bound its timer's start.
 	timerStart      timerStart
 	latestStartTime int64
-	// isOrdered is set if every group had formatversion.Ordering when the operation was issued.
-	isOrdered bool
 	// continuedOperation may come from another step than Operation, because the digest does not cover it.
 	continuedOperation uint32
 	// choice is nil until the operation is answered.
@@ -54,7 +51,6 @@ func (c *Checker) addOperations(t *transaction, step *enginepb.Step, start timer
 func (c *Checker) addOperation(t *transaction, operation *programpb.Operation, start timerStart) *issuedOperation {
 	issued := &issuedOperation{
 		Operation: operation, transaction: t, timerStart: start, issueEntry: c.entryCount,
-		isOrdered: c.HasFormatVersion(formatversion.Ordering),
 	}
 	t.operations[operationKey{operation.Id, operation.Digest}] = issued
 	if operation.Kind == programpb.OperationKind_OPERATION_KIND_LOCK {
@@ -118,11 +114,9 @@ func (c *Checker) checkTimeout(operation *issuedOperation, now int64) {
 		Fail(CheckTime, "operation %d of transaction %q times out after %d µs, but its timeout is %d µs",
 			operation.Id, operation.transaction.id, now-operation.timerStart.logTime, operation.Timeout)
 	}
-	switch {
-	case !operation.isOrdered:
-	case operation.Kind == programpb.OperationKind_OPERATION_KIND_LOCK:
+	if operation.Kind == programpb.OperationKind_OPERATION_KIND_LOCK {
 		c.checkLockTimeout(operation)
-	default:
+	} else {
 		c.checkSelectTimeout(operation)
 	}
 }

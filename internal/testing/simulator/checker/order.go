@@ -36,13 +36,10 @@ func (c *Checker) findReceived(operation *issuedOperation) *message {
 
 // checkMessageOrder requires that a received message preceded the timeout, and has not overtaken another of its key.
 func (c *Checker) checkMessageOrder(operation *issuedOperation) {
-	if !operation.isOrdered {
-		return
-	}
 	t, received := operation.transaction, c.findReceived(operation)
 	owner := c.getOwner(received.content.Address)
 	delay := received.groupTimes[owner].wall - operation.latestStartTime - operation.getOwnerTimeout(owner)
-	if operation.Timeout != 0 && received.isComparable && delay >= 0 {
+	if operation.Timeout != 0 && delay >= 0 {
 		Fail(CheckOrder, "transaction %q receives message %q, which was accepted %d µs after the timeout of operation %d",
 			t.id, received.content.Id, delay, operation.Id)
 	}

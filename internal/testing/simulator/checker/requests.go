@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
@@ -20,7 +19,7 @@ func (c *Checker) classifyRequest(g *groupLog, issued engine.Fetch) {
 	isCorrect := slices.ContainsFunc(step.Operations, func(correct *programpb.Operation) bool {
 		return correct.Id == logged.Id && correct.Endpoint == logged.Endpoint && bytes.Equal(correct.Body, logged.Body)
 	})
-	if isCorrect || g.state.GetFormatVersion() < formatversion.FetchAttestations {
+	if isCorrect {
 		f := c.getFetch(logged.Body)
 		f.permittedEndpoints = append(f.permittedEndpoints, logged.Endpoint)
 	} else {

@@ -2,10 +2,8 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
@@ -23,9 +21,6 @@ const (
 // checkOrderAfterRestore sends a message to each receiver whose timeout has become overdue since the backup, and then
 // resumes the restored groups. None of these receivers may time out.
 func (c *Checker) checkOrderAfterRestore(r *restoredCluster) {
-	if slices.ContainsFunc(r.states, func(s *engine.State) bool { return s.GetFormatVersion() < formatversion.Ordering }) {
-		return
-	}
 	waits, now := c.listTimedReceives(r), c.getTrueTime()+restoreDelay.Microseconds()
 	for index, wait := range waits {
 		selectCase := wait.Cases[0]

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/abortcode"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/payload"
@@ -42,8 +41,6 @@ type transaction struct {
 	// content is nil until the transaction starts, or a parent that has reserved its ID commits.
 	content           *startContent
 	attemptedContents []startContent
-	// reservesStarts is set if every group had formatversion.StartReservations at the start.
-	reservesStarts bool
 
 	operations map[operationKey]*issuedOperation
 	locks      []*issuedOperation
@@ -142,7 +139,6 @@ func (c *Checker) applyStart(g *groupLog, start *enginepb.Start, timerStart time
 	t.deployments = []string{string(g.state.GetDeployment(start.Deployment).GetDigest())}
 	t.start, t.duration, t.commitCount = start, cmp.Or(start.Duration, limits.DefaultDeadline.Microseconds()), c.ledger.commitCount
 	t.groupTimes, t.timerStart = c.listGroupTimes(), timerStart
-	t.reservesStarts = c.HasFormatVersion(formatversion.StartReservations)
 	t.bindContent(startContent{start.Program, start.Input})
 	c.addOperations(t, start.Step, timerStart)
 	g.openTransactions, c.transactionIDs = append(g.openTransactions, t), append(c.transactionIDs, t.id)
