@@ -4,12 +4,12 @@ import "github.com/gendry-freight/reprise/internal/platform"
 
 const (
 	// syncIntervalBytes bounds the dirty data of a Writer, behind which another file's sync may wait.
-	syncIntervalBytes = 4 << 20
+	syncIntervalBytes = 1 << 20
 	// writeBufferBytes is the size from which a write goes directly to the file.
 	writeBufferBytes = 64 << 10
 )
 
-// Writer writes a large file sequentially from offset 0. It buffers small writes, and syncs every few
+// Writer writes a large file sequentially from offset 0. It buffers small writes, and syncs every
 // MiB so that the log's sync on the same disk never waits for much data. The first error is returned
 // by all later calls, because a sync that follows a failed sync can succeed without storing the data.
 type Writer struct {
