@@ -7,23 +7,19 @@ import (
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gendry-freight/reprise/internal/consensus/wal"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
-// The leader compresses each proposal once, so messages and all five logs hold the small form
+// entryCompressor runs once per proposal, on the leader, so messages and all five logs hold the small form
 // (journal/log-compression.md):
 //
-//	compressedPrefix (1) | S2 block
-//
-// The entries of a version 1 log are not compressed. They are protobuf messages, whose first byte is never zero.
-const compressedPrefix = 0
-
-// entryCompressor reuses its output buffer.
+//	wal.CompressedPrefix (1) | S2 block
 type entryCompressor struct{ buffer []byte }
 
 // compressData returns the stored form of data, which is valid until the next call.
 func (c *entryCompressor) compressData(data []byte) []byte {
-	c.buffer = append(slices.Grow(c.buffer[:0], 1+s2.MaxEncodedLen(len(data))), compressedPrefix)
+	c.buffer = append(slices.Grow(c.buffer[:0], 1+s2.MaxEncodedLen(len(data))), wal.CompressedPrefix)
 	return c.buffer[:1+len(s2.Encode(c.buffer[1:cap(c.buffer)], data))]
 }
 
@@ -32,7 +28,7 @@ func decompressEntry(stored *raftpb.Entry) ([]byte, error) {
 	if stored.GetType() != raftpb.EntryNormal || len(stored.Data) == 0 {
 		return nil, nil
 	}
-	if stored.Data[0] != compressedPrefix {
+	if !wal.IsCompressed(stored) {
 		return stored.Data, nil
 	}
 	block := stored.Data[1:]

@@ -124,8 +124,7 @@ func (l *Log) repairManifest() error {
 
 // raiseVersion precedes the first entry that the previous release would take for damage.
 func (l *Log) raiseVersion(entries []*raftpb.Entry) (err error) {
-	isProposal := func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 }
-	if l.hasLatestVersion || !slices.ContainsFunc(entries, isProposal) {
+	if l.hasLatestVersion || !slices.ContainsFunc(entries, IsCompressed) {
 		return nil
 	}
 	l.manifestMutex.Lock()

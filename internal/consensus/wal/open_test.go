@@ -101,18 +101,23 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestLogKeepsVersion1UntilAnEntryHasData(t *testing.T) {
+func TestLogKeepsVersion1UntilAnEntryIsCompressed(t *testing.T) {
 	device, log, entries := writeSampleLog(t)
 	manifestPath := log.getManifestPath()
 	testkit.RequireNoError(t, disk.WriteChecksummedFile(device.Mount(), manifestPath, 1, log.manifest.encodeFields()))
 	log, err := tryOpen(device)
 	testkit.RequireNoError(t, err)
 	requireEntries(t, log, entries)
-	for dataBytes, expected := range []uint32{1, formatVersion} {
-		testkit.RequireNoError(t, log.Append(nil, makeEntries(log.GetLastIndex()+1, 9, 1, dataBytes), true))
+	for _, step := range []struct {
+		data     []byte
+		expected uint32
+	}{{nil, 1}, {[]byte{8}, 1}, {[]byte{CompressedPrefix}, formatVersion}} {
+		appended := makeEntries(log.GetLastIndex()+1, 9, 1, 0)
+		appended[0].Data = step.data
+		testkit.RequireNoError(t, log.Append(nil, appended, true))
 		_, version, err := disk.ReadChecksummedFile(device.Mount(), manifestPath, formatVersion)
-		if err != nil || version != expected {
-			t.Errorf("after %d bytes of data the version is %d (%v), expected %d", dataBytes, version, err, expected)
+		if err != nil || version != step.expected {
+			t.Errorf("after the data %x the version is %d (%v), expected %d", step.data, version, err, step.expected)
 		}
 	}
 }

@@ -17,6 +17,15 @@ const (
 	entryHeaderBytes  = 13
 )
 
+// CompressedPrefix is the first byte of the data that only a log of version 2 may hold. The proposals of version 1 are
+// protobuf messages, whose first byte is never zero.
+const CompressedPrefix = 0
+
+// IsCompressed reports whether entry is a proposal that starts with CompressedPrefix.
+func IsCompressed(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 && entry.Data[0] == CompressedPrefix
+}
+
 // hardState is raftpb.HardState as a value.
 type hardState struct{ term, vote, commit uint64 }
 
