@@ -29,7 +29,8 @@ const (
 	BytesTag   = 2
 )
 
-// NewReader returns a Reader that is positioned before the first field.
+// NewReader returns a Reader that is positioned before the first field. Declare it outside of a for statement, which
+// would copy it in each iteration.
 func NewReader(encoded []byte) Reader { return Reader{encoded: encoded} }
 
 // Next advances to the next field. It returns false at the end, and sets IsMalformed if that is premature.

@@ -74,7 +74,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// The version comes next, because every later phase depends on it. An entry under another shard map must change
 	// nothing else.
 	s.beginEntry()
-	s.raiseFormatVersion(entry.FormatVersion)
+	s.root.FormatVersion = max(s.root.FormatVersion, entry.FormatVersion)
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
 		return &s.result

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -67,7 +66,6 @@ type standardWorkload struct {
 
 func newStandardWorkload(b *testing.B, groupCount int) *standardWorkload {
 	c, random := newCluster(b, groupCount), rand.New(rand.NewPCG(1, 2))
-	c.formatVersion = formatversion.Latest
 	for _, state := range c.states {
 		state.AttachData(&tableData{})
 	}

@@ -44,8 +44,7 @@ type cluster struct {
 	// isCutOff holds groups whose chunks are not delivered. withholdDecisions stops certification.
 	isCutOff          map[int]bool
 	withholdDecisions bool
-	// formatVersion is the least version of each entry. checksInvariants calls CheckInvariants after each.
-	formatVersion    uint32
+	// checksInvariants calls CheckInvariants after each entry.
 	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
 	executeStep func(*Transaction) []byte
@@ -55,8 +54,8 @@ type cluster struct {
 func newCluster(t testing.TB, groupCount int) *cluster {
 	c := &cluster{
 		TB: t, runtime: execution.NewRuntime(settlement.Programs...), time: initialTime,
-		formatVersion: formatversion.Latest,
-		logs:          make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
+
+		logs: make([][][]byte, groupCount), outcomes: map[string]string{}, isCutOff: map[int]bool{},
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	c.applyEntry = applyEncoded
@@ -152,7 +151,7 @@ func applyEncoded(state *State, encoded []byte) *Result {
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
-	entry.FormatVersion = max(entry.FormatVersion, c.formatVersion)
+	entry.FormatVersion = formatversion.Latest
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {

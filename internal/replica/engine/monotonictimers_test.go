@@ -18,7 +18,7 @@ func TestMonotonicTimerEndsTTLWithMargin(t *testing.T) {
 	state.AttachData(mapData{})
 	content := &enginepb.MessageContent{Address: keyspace.NewAddress(keyspace.Channel, "jobs", "key"), Id: "message"}
 	result := state.Apply(&enginepb.Entry{
-		FormatVersion: formatversion.Min, Time: entryTime, LatestTime: entryTime + margin, ElapsedTime: 1,
+		FormatVersion: formatversion.Latest, Time: entryTime, LatestTime: entryTime + margin, ElapsedTime: 1,
 		Messages: []*enginepb.Message{{Content: content, Ttl: ttl}},
 	})
 	if expiry := result.Block.Messages[0].ExpiryTime; expiry != entryTime+ttl+margin {

@@ -123,7 +123,8 @@ type selectCase struct {
 
 // visitCases is an iterator over the request's cases.
 func (r *request) visitCases(yield func(selectCase) bool) {
-	for cases := wire.NewReader(r.cases); cases.Next(); {
+	cases := wire.NewReader(r.cases)
+	for cases.Next() {
 		if !yield(decodeCase(cases.Bytes)) {
 			return
 		}
@@ -153,7 +154,8 @@ func decodeCase(encoded []byte) selectCase {
 // visitAttributes is an iterator over the attributes that the case requires. A malformed one is nil.
 func (c *selectCase) visitAttributes(yield func(*programpb.Attribute) bool) {
 	var attribute programpb.Attribute
-	for reader := wire.NewReader(c.encoded); reader.Next(); {
+	reader := wire.NewReader(c.encoded)
+	for reader.Next() {
 		if reader.Tag != caseAttributesTag {
 			continue
 		}

@@ -54,7 +54,8 @@ func (s *State) addCutToOutputHash() {
 // findResult returns the result in an encoded completion. An outcome takes it from there and not from Ending.Result,
 // because the attestations and the history hash cover only the completion.
 func findResult(completion []byte) (result []byte) {
-	for reader := wire.NewReader(completion); reader.Next(); {
+	reader := wire.NewReader(completion)
+	for reader.Next() {
 		if reader.Tag == completionResultTag {
 			result = reader.Bytes
 		}

@@ -46,7 +46,8 @@ func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []
 // PredictAnswers calls visit for each suspended transaction that the content of a chunk from another group answers,
 // with the record as from predictRecord.
 func (s *State) PredictAnswers(content []byte, visit func(*Transaction, []byte)) {
-	for chunk := wire.NewReader(content); chunk.Next(); {
+	chunk := wire.NewReader(content)
+	for chunk.Next() {
 		// The kind is the first field of a message.
 		first := wire.NewReader(chunk.Bytes)
 		if chunk.Tag != chunkMessagesTag || !first.Next() || first.Tag != messageKindTag ||

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
-	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 )
@@ -19,7 +18,7 @@ func TestChildInheritsOnlyForAsLongAsTheSourceCanHaveRun(t *testing.T) {
 			tx.Start(reprise.StartRequest{ID: id, Program: "deposit"})
 			return 0, nil
 		}))
-		c.withholdDecisions, c.formatVersion = true, formatversion.StartReservations
+		c.withholdDecisions = true
 		c.startTransaction(parentID, "parent", findIDWithHome("child", childGroup), 0)
 		c.runUntilIdle()
 		for group, state := range c.states {

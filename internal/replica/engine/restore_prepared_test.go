@@ -13,7 +13,7 @@ import (
 // The source cluster goes on to run the child, wherever the backup has interrupted its parent's commit.
 func TestChildOfParentThatFinishedBeforeBackupMayHaveRunInSource(t *testing.T) {
 	stages := []string{"PREPARE is in flight", "prepared", "COMMIT is in flight", "scheduled"}
-	for _, version := range []uint32{2, formatversion.StartReservations} {
+	for _, version := range []uint32{2, formatversion.Latest} {
 		for _, backupStage := range stages {
 			t.Run(fmt.Sprintf("version %d, %s", version, backupStage), func(t *testing.T) {
 				c, parentID := newCluster(t, 2), findIDWithHome("parent", parentGroup)
