@@ -151,6 +151,7 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
+	s.usedWork = 0
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)

@@ -121,7 +121,7 @@ func (t *Transaction) removeAwaited(group int) {
 // keys can miss a decided commit. The timestamp is above its clock, and thus above that of every read that it has
 // completed, and is at least that of each prepare.
 func (s *State) commitIfReady(t *Transaction) {
-	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 {
+	if t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0 || !s.takeOutcomeWork(t) {
 		return
 	}
 	if failure := s.checkEffects(&t.local, t.local.effects); failure != nil {
@@ -157,18 +157,23 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	}
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
-	s.discardEffects(&t.local)
-	s.releaseHolds(&t.local, false)
-	t.local.effects, t.local.holds, t.local.index = nil, nil, nil
 	t.awaitParticipants()
-	t.removeAwaited(s.group)
-	if len(t.Ending.Awaited) == 0 {
-		s.reportAbort(t)
-		return
-	}
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
 	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	s.sendOutcome(t, s.newGroupMessage(kindAbort, t.Number))
+	s.releaseAborted(t)
+}
+
+// releaseAborted is this group's part of an abort.
+func (s *State) releaseAborted(t *Transaction) {
+	hasBudget := s.takeOutcomeWork(t)
+	if !hasBudget {
+		return
+	}
+	s.discardEffects(&t.local)
+	s.releaseHolds(&t.local, false)
+	t.local.effects, t.local.holds, t.local.index = nil, nil, nil
+	s.handleAborted(s.group, t.Number)
 }
 
 // sendOutcome sends a COMMIT or an ABORT to the other participants.

@@ -32,7 +32,7 @@ func (c *cluster) importAsVersion2(group int) {
 		data[address] = source.GetValue([]byte(address))
 	}
 	destination.AttachData(data)
-	copyAddressHashBits(destination, source)
+	copyParameters(destination, source)
 	root := proto.CloneOf(source.root)
 	root.LastVersion2Sequence = root.Sequence
 	importer := destination.BeginImport(root)
@@ -51,8 +51,9 @@ func (c *cluster) importAsVersion2(group int) {
 	}
 }
 
-func copyAddressHashBits(destination, source *State) {
+func copyParameters(destination, source *State) {
 	destination.SetAddressHashBits(64 - int(source.addressHasher.shift))
+	destination.workBudget = source.workBudget
 }
 
 func exportRecords(source *State, importer *Importer) {
@@ -115,7 +116,7 @@ func TestRandomStepsContinueAfterImports(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 1))}
-			runRandomSteps(t, generator, func(c *cluster) {
+			runRandomSteps(t, generator, defaultWorkBudget, func(c *cluster) {
 				if group := generator.IntN(len(c.states)); c.states[group].startReservations.GetCount() == 0 {
 					c.importAsVersion2(group)
 				}

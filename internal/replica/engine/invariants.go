@@ -97,7 +97,8 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 		"the leader's work contradicts transaction %q with needsLeader=%t", t.Id, t.stored.needsLeader)
 	c.requireCondition(t.local.home == c.actual.group && t.local.prepareTimestamp == 0,
 		"transaction %q has home=%d and prepareTimestamp=%d", t.Id, t.local.home, t.local.prepareTimestamp)
-	c.requireCondition(t.Phase != phaseAborting || t.stored.participationCount == 0,
+	c.requireCondition(t.Phase != phaseAborting || t.stored.participationCount == 0 ||
+		slices.Contains(t.Ending.Awaited, uint32(t.local.home)),
 		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.holds))
 	c.expected.retainAccounts(&t.local)
 	c.checkParticipation(&t.local)
@@ -165,7 +166,8 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 	case operationLock:
 		c.expected.addKeyWaiter(p, h)
 		_, isLocked := s.locks.Get(h.address)
-		c.requireCondition(isLocked, "reference %#x waits for the free lock %s", p.getReference(),
+		c.requireCondition(isLocked || s.hasContinuations(), "reference %#x waits for the free lock %s",
+			p.getReference(),
 			describeAddress(h.address))
 	case operationSelect:
 		for selected := range h.visitCases {
@@ -179,7 +181,8 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 	default:
 		c.expected.addKeyWaiter(p, h)
 		_, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp)
-		c.requireCondition(isBlocked, "reference %#x waits on %s, which has no prepare at or below %d",
+		c.requireCondition(isBlocked || s.hasContinuations(),
+			"reference %#x waits on %s, which has no prepare at or below %d",
 			p.getReference(), describeAddress(h.address), h.blockingTimestamp)
 	}
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -9,7 +8,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
-	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // storedMessage is a channel message, a retained publication or a subscriber's copy of one. Its Number
@@ -96,16 +94,6 @@ func (s *State) deleteMessage(m *storedMessage) {
 	s.setListed(m, false)
 	s.deleteMonotonicTimer(newTimer(0, timerMessage, 0, m.Number))
 	s.messages.deleteRecord(m)
-}
-
-// scanMessages calls visit for the messages that index lists for address. visit may delete the message.
-func (s *State) scanMessages(index *memory.Multimap, address []byte, visit func(*storedMessage)) {
-	item, exists := index.SeekKey(s.hashAddress(address), 0)
-	for ; exists; item, exists = index.Seek(getSuccessor(item)) {
-		if m := s.messages.findRecord(item.Value); bytes.Equal(m.Content.Address, address) {
-			visit(m)
-		}
-	}
 }
 
 // findMessage returns the earliest listed message that one case of hold can receive, or nil.

@@ -93,6 +93,6 @@ func (s *State) endParticipation(p *remoteParticipation, committed bool) {
 	s.participations.deleteRecord(p)
 	for address := range p.visitPreparedAddresses {
 		s.accounts.getAccount(address).removePrepared(p.prepareTimestamp)
-		s.resumeBlockedWaiters(address)
+		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
 }

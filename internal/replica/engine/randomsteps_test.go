@@ -148,7 +148,7 @@ func (g stepGenerator) drawStartCheck(sequence uint64) *enginepb.StartCheck {
 
 // runRandomSteps applies random transactions. It calls finishRound after each round. In each group, every second entry
 // has a margin from a random round on, or none has.
-func runRandomSteps(t *testing.T, generator stepGenerator, finishRound func(*cluster)) *cluster {
+func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finishRound func(*cluster)) *cluster {
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
@@ -156,6 +156,7 @@ func runRandomSteps(t *testing.T, generator stepGenerator, finishRound func(*clu
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
+		state.workBudget = workBudget
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
 	}
 	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }
@@ -195,7 +196,7 @@ func reloadState(t *testing.T, state *State) *State {
 	var dump bytes.Buffer
 	frozen, loaded := state.Freeze(), New(state.group, state.groupCount)
 	defer frozen.Release()
-	copyAddressHashBits(loaded, state)
+	copyParameters(loaded, state)
 	loaded.AttachData(maps.Clone(state.data.(mapData)))
 	if err := cmp.Or(frozen.Dump(&dump), loaded.Load(&dump)); err != nil {
 		t.Fatal(err)
@@ -208,8 +209,8 @@ func reloadState(t *testing.T, state *State) *State {
 func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 	for group, log := range c.logs {
 		cached, reloaded := New(group, len(c.logs)), New(group, len(c.logs))
-		copyAddressHashBits(cached, c.states[group])
-		copyAddressHashBits(reloaded, c.states[group])
+		copyParameters(cached, c.states[group])
+		copyParameters(reloaded, c.states[group])
 		cached.AttachData(mapData{})
 		reloaded.AttachData(mapData{})
 		for index, entry := range log {
@@ -229,11 +230,11 @@ func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 }
 
 func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(90) {
 		generator := stepGenerator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c := runRandomSteps(t, generator, func(*cluster) {})
+			c := runRandomSteps(t, generator, []int{defaultWorkBudget, 1}[seed/60], func(*cluster) {})
 			c.requireCacheIndependence(t, generator.Rand)
 			if !generator.breaksRules {
 				c.requireNoLeak()

@@ -44,6 +44,8 @@ type State struct {
 	locks, subscriptions, subscribers memory.Table
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
 	idleSubscriptions memory.Table
+	// continuations maps the subject of a continuation's timer to its address.
+	continuations memory.Table
 	// outbox maps (group, sequence) to the content of a chunk that is not yet acknowledged.
 	outbox memory.Table
 	// scheduledStarts maps a sequence to a Start that a committed transaction requested.
@@ -72,6 +74,8 @@ type State struct {
 	randomSeed  []byte
 	timerMargin int64
 	localQueue  localQueue
+	// workBudget limits usedWork; see takeWork.
+	workBudget, usedWork int
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
 	localParticipationCount int
 	// ended lists the transactions that have got their outcome in this entry.
@@ -86,7 +90,7 @@ type State struct {
 
 // New returns the initial state of a group.
 func New(group, groupCount int) *State {
-	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}}
+	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, workBudget: defaultWorkBudget}
 	s.shardMap, s.outgoing = keyspace.NewInitialShardMap(groupCount), make([]outgoingChunk, groupCount)
 	s.transactions.handleWrite = s.updateSummaries
 	for range groupCount {
@@ -106,10 +110,10 @@ func (s *State) listCellTables() [3]*memory.CellTable {
 	return [...]*memory.CellTable{&s.transactions.cells, &s.participations.cells, &s.messages.cells}
 }
 
-func (s *State) listTables() [7]*memory.Table {
+func (s *State) listTables() [8]*memory.Table {
 	return [...]*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
-		&s.startReservations,
+		&s.startReservations, &s.continuations,
 	}
 }
 

@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"bytes"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // subscriptionIdleTimeout keeps a subscription, and its copies, for the next waiter of the same key.
@@ -48,8 +51,41 @@ func (s *State) endIdleSubscription(generation uint64) {
 	address, _ := s.idleSubscriptions.Get(key.encodeKey(generation))
 	s.idleSubscriptions.Delete(key.encodeKey(generation))
 	s.subscriptions.Delete(address)
-	s.scanMessages(&s.indexes.messages.copies, address, s.deleteMessage)
+	s.deleteCopies(s.newContinuation(timerCopies, address))
 	s.sendSubscriptionChange(kindUnsubscribe, address, generation)
+}
+
+// deleteCopies begins with the latest copy. If a new subscription interrupts it, the remaining copies are therefore the
+// first that the owner sends again, and no waiter can skip a publication.
+func (s *State) deleteCopies(c continuation) {
+	if _, isSubscribed := s.subscriptions.Get(c.address); isSubscribed {
+		return
+	}
+	copies := &s.indexes.messages.copies
+	item, exists := copies.SeekBefore(memory.Item{Key: s.hashAddress(c.address), Rank: math.MaxUint64})
+	for ; exists; item, exists = copies.SeekBefore(item) {
+		m := s.messages.findRecord(item.Value)
+		if !bytes.Equal(m.Content.Address, c.address) {
+			continue
+		}
+		if !s.takeWork(1) {
+			s.deferContinuation(c)
+			return
+		}
+		s.deleteMessage(m)
+	}
+}
+
+// hasCopy reports whether an earlier subscription has left a copy of publication.
+func (s *State) hasCopy(publication *enginepb.TopicMessage) bool {
+	copies, address := &s.indexes.messages.copies, publication.Content.Address
+	item, exists := copies.SeekKey(s.hashAddress(address), publication.Sequence)
+	for ; exists && item.Rank == publication.Sequence; item, exists = copies.Seek(getSuccessor(item)) {
+		if bytes.Equal(s.messages.findRecord(item.Value).Content.Address, address) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
@@ -60,17 +96,44 @@ func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address [
 }
 
 func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
-	address := request.Content.Address
-	subscriber := &enginepb.Subscriber{Group: uint32(source), Generation: request.Generation}
+	c := s.newContinuation(timerPublications, request.Content.Address)
+	c.group = uint32(source)
 	var list enginepb.Subscribers
-	loadRecord(&s.subscribers, address, &list)
-	list.Subscribers = append(list.Subscribers, subscriber)
-	s.storeRecord(&s.subscribers, address, &list)
-	s.scanMessages(&s.indexes.messages.originals, address, func(m *storedMessage) {
-		if !s.hasExpired(m) {
+	loadRecord(&s.subscribers, c.address, &list)
+	added := &enginepb.Subscriber{Group: c.group, Generation: request.Generation, NextSequence: 1}
+	list.Subscribers = append(list.Subscribers, added)
+	s.storeRecord(&s.subscribers, c.address, &list)
+	s.sendRetainedPublications(c)
+}
+
+// sendRetainedPublications lets a new subscriber catch up, also with what is published meanwhile.
+func (s *State) sendRetainedPublications(c continuation) {
+	var list enginepb.Subscribers
+	loadRecord(&s.subscribers, c.address, &list)
+	for _, subscriber := range list.Subscribers {
+		if subscriber.Group == c.group && subscriber.NextSequence != 0 {
+			subscriber.NextSequence = s.sendPublicationsFrom(c, subscriber)
+			s.storeRecord(&s.subscribers, c.address, &list)
+		}
+	}
+}
+
+func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
+	originals := &s.indexes.messages.originals
+	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
+	for ; exists; item, exists = originals.Seek(getSuccessor(item)) {
+		if !s.takeWork(1) {
+			s.deferContinuation(c)
+			return item.Rank
+		}
+		m := s.messages.findRecord(item.Value)
+		// The TTL counts as of the subscription. The publication's timer follows the continuation.
+		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime)
+		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			s.sendPublication(subscriber, m)
 		}
-	})
+	}
+	return 0
 }
 
 func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
@@ -87,7 +150,9 @@ func (s *State) forwardPublication(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
 	for _, subscriber := range list.Subscribers {
-		s.sendPublication(subscriber, m)
+		if subscriber.NextSequence == 0 {
+			s.sendPublication(subscriber, m)
+		}
 	}
 }
 
@@ -106,7 +171,7 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 func (s *State) handlePublication(source int, publication *enginepb.TopicMessage) {
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, publication.Content.Address, &subscription)
-	if subscription.Generation != publication.Generation {
+	if subscription.Generation != publication.Generation || s.hasCopy(publication) {
 		return
 	}
 	m := s.messages.createRecord(s.takeSequence())

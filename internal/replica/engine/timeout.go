@@ -154,10 +154,21 @@ func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation
 
 // handleExpire is the owner's side of rule 2.
 func (s *State) handleExpire(transaction reference, operationID uint32) {
+	if h := s.modifyParticipation(transaction).findHold(operationID); h != nil && h.position != 0 {
+		// No later message may prolong the attempts to confirm.
+		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
+	}
+	if s.hasContinuations() {
+		// One of them may have an earlier grant or publication. This timer follows them all.
+		s.timers.Insert(newTimer(s.getAcceptTime()+1, timerConfirmation, operationID, transaction))
+	} else {
+		s.confirmExpiry(transaction, operationID)
+	}
+}
+
+func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	p := s.modifyParticipation(transaction)
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
-		// No later message may prolong the attempts below.
-		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
 		// The wake-up of an earlier message may not have reached the waiter yet.
 		isGranted, isDeferred := s.tryReceive(p, h)
 		if isDeferred {

@@ -18,6 +18,13 @@ const (
 	timerSubscription timerKind = 4 // The end of an idle subscription, by generation.
 	timerConfirmation timerKind = 5 // The next attempt to confirm a timeout, by reference.
 	timerDeadlock     timerKind = 6 // A transaction's next deadlock probe.
+
+	// The remaining kinds are continuations.
+	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
+	timerLockWaiters    timerKind = 8  // The grants of a lock.
+	timerBlockedWaiters timerKind = 9  // The answers to reservations and reads after a prepared transaction has ended.
+	timerPublications   timerKind = 10 // The retained publications for a new subscriber.
+	timerCopies         timerKind = 11 // The deletion of an ended subscription's copies.
 )
 
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
@@ -75,10 +82,11 @@ func (s *State) GetNextTimerTime() int64 {
 }
 
 func (s *State) fireTimers(budget int) {
-	for ; budget > 0 && s.GetMonotonicTimerDelay() <= 0; budget-- {
+	s.usedWork = 0
+	for ; budget > 0 && s.usedWork < s.workBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
 		s.fireMonotonicTimer()
 	}
-	for ; budget > 0; budget-- {
+	for ; budget > 0 && s.usedWork < s.workBudget; budget-- {
 		timer, exists := s.seekTimer(memory.Item{})
 		if !exists || int64(timer.Key) > s.getExpiryTime() {
 			return
@@ -102,11 +110,21 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerMessage:
 		s.expireMessage(s.messages.modifyRecord(subject))
 	case timerConfirmation:
-		s.handleExpire(subject, uint32(timer.Rank))
+		s.confirmExpiry(subject, uint32(timer.Rank))
 	case timerDeadlock:
 		s.startDeadlockProbe(s.transactions.modifyRecord(subject))
 	case timerSubscription:
 		s.endIdleSubscription(subject)
+	case timerOutcome:
+		s.continueOutcome(subject)
+	case timerLockWaiters:
+		s.serveLockWaiters(s.takeContinuation(timer), nil)
+	case timerBlockedWaiters:
+		s.resumeBlockedWaiters(s.takeContinuation(timer))
+	case timerPublications:
+		s.sendRetainedPublications(s.takeContinuation(timer))
+	case timerCopies:
+		s.deleteCopies(s.takeContinuation(timer))
 	}
 	s.finishCommand()
 }

@@ -84,15 +84,22 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 
 // resumeBlockedWaiters stops at the first waiter on address that is still blocked: the later ones have blocking
 // timestamps at least as high.
-func (s *State) resumeBlockedWaiters(address []byte) {
+func (s *State) resumeBlockedWaiters(c continuation) {
 	if s.blockedWaiters.GetCount() == 0 {
 		return
 	}
-	addressHash := s.hashAddress(address)
+	addressHash := s.hashAddress(c.address)
 	item, exists := s.blockedWaiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.blockedWaiters.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
-		if bytes.Equal(h.address, address) && !s.tryCommittedValue(p, h, h.blockingTimestamp) {
+		if !bytes.Equal(h.address, c.address) {
+			continue
+		}
+		if !s.takeWork(1) {
+			s.deferContinuation(c)
+			return
+		}
+		if !s.tryCommittedValue(p, h, h.blockingTimestamp) {
 			return
 		}
 	}

@@ -88,6 +88,17 @@ func (m *Multimap) Seek(pivot Item) (Item, bool) {
 	return least, count > 0 && !isLess(least, pivot)
 }
 
+// SeekBefore returns the last item that has the key of pivot and is less than it.
+func (m *Multimap) SeekBefore(pivot Item) (Item, bool) {
+	least, count := m.GetFirst(pivot.Key)
+	if count > 1 {
+		if item, exists := m.tails.SeekBefore(pivot); exists && item.Key == pivot.Key {
+			return item, true
+		}
+	}
+	return least, count > 0 && isLess(least, pivot)
+}
+
 // SeekKey returns the first item with the given key and a rank of at least minimumRank.
 func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
 	return m.Seek(Item{Key: key, Rank: minimumRank})

@@ -77,6 +77,15 @@ func (s *Set) Seek(pivot Item) (first Item, exists bool) {
 	return first, exists
 }
 
+// SeekBefore returns the last item that is less than pivot.
+func (s *Set) SeekBefore(pivot Item) (last Item, exists bool) {
+	s.getTree().Descend(pivot, func(item Item) bool {
+		last, exists = item, item != pivot
+		return !exists
+	})
+	return last, exists
+}
+
 // SeekKey returns the first item with the given key and a rank of at least minimumRank.
 func (s *Set) SeekKey(key, minimumRank uint64) (Item, bool) {
 	item, exists := s.Seek(Item{Key: key, Rank: minimumRank})

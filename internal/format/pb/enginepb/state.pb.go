@@ -1586,9 +1586,11 @@ func (x *Subscribers) GetSubscribers() []*Subscriber {
 }
 
 type Subscriber struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The retained publications from this sequence on have not been sent. Zero once the subscriber has caught up.
+	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1633,6 +1635,13 @@ func (x *Subscriber) GetGroup() uint32 {
 func (x *Subscriber) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Subscriber) GetNextSequence() uint64 {
+	if x != nil {
+		return x.NextSequence
 	}
 	return 0
 }
@@ -1792,13 +1801,14 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x02 \x01(\x04R\vwaiterCount\x12*\n" +
 	"\x11idle_timeout_time\x18\x03 \x01(\x03R\x0fidleTimeoutTime\"N\n" +
 	"\vSubscribers\x12?\n" +
-	"\vsubscribers\x18\x01 \x03(\v2\x1d.reprise.engine.v1.SubscriberR\vsubscribers\"B\n" +
+	"\vsubscribers\x18\x01 \x03(\v2\x1d.reprise.engine.v1.SubscriberR\vsubscribers\"g\n" +
 	"\n" +
 	"Subscriber\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation*R\n" +
+	"generation\x12#\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FINISHED\x10\x01\x12\x12\n" +

@@ -1,0 +1,76 @@
+package engine
+
+import "github.com/gendry-freight/reprise/internal/replica/memory"
+
+// The size of an entry bounds the work of its commands, except where a short command affects much state: it ends a
+// large transaction, frees a key with many waiters, or starts or ends a subscription with many publications. Such work
+// is paid from a budget. What exceeds the budget becomes a continuation, which is a timer that is already due.
+//
+// A continuation keeps the time of its cause, so it precedes every later timeout. For the same reason handleExpire
+// waits for the continuations of addresses.
+
+const (
+	// defaultWorkBudget is the number of holds, effects, waiters and publications for the commands of one entry. Its
+	// timers get as many again.
+	defaultWorkBudget = 2048
+	// freeOutcomeWork holds and effects are covered by the command that ends their transaction.
+	freeOutcomeWork = 8
+)
+
+// takeWork reports whether any budget is left, and then charges count. The last charge may exceed the budget.
+func (s *State) takeWork(count int) bool {
+	if count > 0 && s.usedWork >= s.workBudget {
+		return false
+	}
+	s.usedWork += max(0, count)
+	return true
+}
+
+// takeOutcomeWork reports whether this entry can end the local participation of t. Otherwise continueOutcome follows.
+func (s *State) takeOutcomeWork(t *Transaction) bool {
+	hasBudget := s.takeWork(len(t.local.holds) + len(t.local.effects) - freeOutcomeWork)
+	if !hasBudget {
+		s.timers.Insert(newTimer(s.getAcceptTime(), timerOutcome, 0, t.Number))
+	}
+	return hasBudget
+}
+
+func (s *State) continueOutcome(number uint64) {
+	if t := s.transactions.modifyRecord(number); t != nil && t.Phase == phaseAborting {
+		s.releaseAborted(t)
+	} else if s.expireTransaction(t) != nil {
+		s.commitIfReady(t)
+	}
+}
+
+// continuation is unfinished work on an address.
+type continuation struct {
+	kind    timerKind
+	address []byte
+	// acceptTime is the result of getAcceptTime for the cause.
+	acceptTime int64
+	// group is the subscriber of a timerPublications.
+	group uint32
+	// isResumed is set when the timer fires, after every earlier continuation.
+	isResumed bool
+}
+
+func (s *State) newContinuation(kind timerKind, address []byte) continuation {
+	return continuation{kind: kind, address: address, acceptTime: s.getAcceptTime()}
+}
+
+func (s *State) deferContinuation(c continuation) {
+	var key numberKey
+	sequence := s.takeSequence()
+	s.continuations.Put(key.encodeKey(sequence), c.address)
+	s.timers.Insert(newTimer(c.acceptTime, c.kind, c.group, sequence))
+}
+
+func (s *State) takeContinuation(timer memory.Item) continuation {
+	var key numberKey
+	address, _ := s.continuations.Get(key.encodeKey(timer.Value))
+	s.continuations.Delete(key.encodeKey(timer.Value))
+	return continuation{timerKind(timer.Rank >> 32), address, int64(timer.Key), uint32(timer.Rank), true}
+}
+
+func (s *State) hasContinuations() bool { return s.continuations.GetCount() > 0 }

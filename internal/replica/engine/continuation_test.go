@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+// requireBoundedEntries fails the test if a later entry changes measure by more than limit.
+func (c *cluster) requireBoundedEntries(limit int, measure func(*State) int) {
+	c.applyEntry = func(state *State, encoded []byte) *Result {
+		previous := measure(state)
+		result := applyEncoded(state, encoded)
+		if change := measure(state) - previous; max(change, -change) > limit {
+			c.Fatalf("one entry of group %d makes a change of %d, expected at most %d", state.group, change, limit)
+		}
+		return result
+	}
+}
+
+func (c *cluster) setWorkBudget(budget int) {
+	for _, state := range c.states {
+		state.workBudget = budget
+	}
+}
+
+func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
+	const waiterCount, budget = 100, 4
+	c := newOrderingCluster(t, 2)
+	c.setWorkBudget(budget)
+	key := c.findKey("key", 0)
+	c.startTransaction(c.findKey("holder", 0), "lock",
+		waitInput{Keys: []string{key}, Timeout: time.Hour, Sleep: time.Second}, 0)
+	c.runUntilIdle()
+	for index := range waiterCount {
+		c.startTransaction(fmt.Sprint(index), "lock",
+			waitInput{Keys: []string{"shared:" + key}, Timeout: 2 * time.Second, Sleep: time.Hour}, 0)
+	}
+	c.runUntilIdle()
+	c.requireBoundedEntries(2*budget+2, func(s *State) int { return s.lockWaiters.GetCount() })
+	for c.time += second; c.states[0].lockWaiters.GetCount() == waiterCount; {
+		c.runRound()
+	}
+	c.time += 10 * second
+	c.advanceTime(2 * time.Hour)
+	c.requireCommitCount(waiterCount + 1)
+	c.requireNoLeak()
+}
+
+func TestLastOfManyRetainedPublicationsWinsAgainstATimeout(t *testing.T) {
+	const publicationCount, budget = 100, 4
+	for owner := range 2 {
+		c := newOrderingCluster(t, 2)
+		c.setWorkBudget(budget)
+		c.executeStep = func(*Transaction) []byte { return nil }
+		address := keyspace.NewAddress(keyspace.Topic, "name", c.findKey("key", owner))
+		for index := range publicationCount {
+			c.sendMessage(address, fmt.Sprint("sender-", index), 0)
+		}
+		c.runUntilIdle()
+		c.requireBoundedEntries(2*budget, func(s *State) int { return s.indexes.messages.copies.GetCount() })
+
+		// The second receiver subscribes while the copies of the first subscription are being deleted.
+		for receiver := range 2 {
+			id, sender := c.findKey(receiver, 0), fmt.Sprint("sender-", publicationCount-1)
+			cases := []*programpb.SelectCase{{Address: address, Sender: sender}}
+			c.startWithOperations(id, &programpb.Operation{Kind: operationSelect, Cases: cases, Timeout: 1})
+			c.runRound()
+			c.time += second
+			c.runUntilIdle()
+			number, _ := c.states[0].FindTransactionNumber(id)
+			record, copyCount := c.states[0].FindTransaction(number).Record,
+				c.states[0].indexes.messages.copies.GetCount()
+			if !bytes.Contains(record, []byte(sender)) || copyCount != publicationCount {
+				t.Fatalf("owner %d: the record is %q, with %d copies", owner, record, copyCount)
+			}
+			c.time += subscriptionIdleTimeout.Microseconds()
+			c.runRound()
+		}
+		c.applyEntry = applyEncoded
+		c.requireNoLeak()
+	}
+}
+
+func TestLargeTransactionsEndInSeparateEntries(t *testing.T) {
+	const transactionCount, lockCount = 10, 50
+	for _, expected := range []string{"committed", abortcode.Cancelled} {
+		c := newOrderingCluster(t, 1)
+		c.setWorkBudget(lockCount / 2)
+		c.completeWith()
+		for index := range transactionCount {
+			var operations []*programpb.Operation
+			for lock := range lockCount {
+				address := keyspace.NewAddress(keyspace.Map, "name", fmt.Sprint(lock))
+				operations = append(operations, &programpb.Operation{Kind: operationLock, Address: address})
+			}
+			c.startWithOperations(fmt.Sprint(index), operations...)
+			if expected == abortcode.Cancelled {
+				c.next[0].Cancellations = append(c.next[0].Cancellations, fmt.Sprint(index))
+			}
+		}
+		c.applyEntry = func(state *State, encoded []byte) *Result {
+			result := applyEncoded(state, encoded)
+			if outcomeCount := len(result.Block.Outcomes); outcomeCount > 2 {
+				t.Fatalf("an entry has %d outcomes, expected one from its commands and one from its timers",
+					outcomeCount)
+			}
+			return result
+		}
+		c.runUntilIdle()
+		for index := range transactionCount {
+			c.requireOutcome(fmt.Sprint(index), expected)
+		}
+		c.requireNoLeak()
+	}
+}
