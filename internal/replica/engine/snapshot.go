@@ -17,9 +17,6 @@ import (
 const (
 	dumpBufferBytes = 256 << 10
 	maxRootBytes    = 64 << 20
-	// initialStateVersion is in the header of a dump of a state that has applied no entry, and so has no format
-	// version yet. The first release writes and expects this value.
-	initialStateVersion = 1
 )
 
 // dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow as one
@@ -57,8 +54,7 @@ type Snapshot struct {
 // Freeze returns the present state without the data store, which the caller checkpoints at the same
 // entry. Apply may continue while the snapshot is written.
 func (s *State) Freeze() *Snapshot {
-	version := max(s.root.FormatVersion, initialStateVersion)
-	snapshot := &Snapshot{version: version, stateHash: s.GetHash(), root: wire.Encode(s.root)}
+	snapshot := &Snapshot{version: s.GetFormatVersion(), stateHash: s.GetHash(), root: wire.Encode(s.root)}
 	for _, container := range s.listContainers() {
 		snapshot.views = append(snapshot.views, container.FreezeContent())
 	}
@@ -113,9 +109,8 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("%w: the format version %#x does not match its inverse %#x", memory.ErrMalformed,
 			header.FormatVersion, header.InvertedVersion)
 	}
-	versionError := formatversion.CheckSupported(header.FormatVersion)
-	if versionError != nil && header.FormatVersion != initialStateVersion {
-		return fmt.Errorf("reading the memory dump: %w", versionError)
+	if err := formatversion.CheckSupported(header.FormatVersion); err != nil {
+		return fmt.Errorf("reading the memory dump: %w", err)
 	}
 	reader := bufio.NewReaderSize(disk.NewDecompressingReader(source), dumpBufferBytes)
 	root := make([]byte, min(header.RootBytes, maxRootBytes))
@@ -125,9 +120,6 @@ func (s *State) loadDump(source io.Reader) error {
 	s.root.Reset()
 	if err := s.root.UnmarshalVT(root); err != nil {
 		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
-	}
-	if hasAppliedEntry := s.root.Time != 0; versionError != nil && hasAppliedEntry {
-		return fmt.Errorf("reading the memory dump: %w", versionError)
 	}
 	for _, container := range s.listContainers() {
 		if err := container.Load(reader); err != nil {
