@@ -55,7 +55,9 @@ func TestReplicasVoteDuringLongApply(t *testing.T) {
 		}
 		c.world.RunFor(time.Second)
 		c.crashNodes(leader)
-		c.waitUntil("the responsive follower serves", 3*time.Second, func() bool { return c.findLeader() == followers[0] })
+		c.waitUntil("the responsive follower serves", 3*time.Second, func() bool {
+			return c.findLeader() == followers[0]
+		})
 		c.commitEntries(3)
 	})
 }

@@ -44,21 +44,21 @@ var (
 )
 
 // Application is the replicated state machine. Its methods are called on the state stage, and may call any
-// method of the Client except Receive, Flush and Close.
+// method of the Client except Receive, Flush and Close. It calls each done function on the state stage too.
 type Application interface {
 	// Apply receives every committed entry in order. Data is nil for Raft's own entries. It is never
 	// modified or reused, but it may share its allocation with other entries.
 	Apply(index, term uint64, data []byte)
-	// PrepareSnapshot lets the application select the entry of the next snapshot. It calls done on the loop, between
+	// PrepareSnapshot lets the application select the entry of the next snapshot. It calls done between
 	// entries or at the end of Apply. With nil, done calls WriteSnapshot. An error counts as one of WriteSnapshot.
 	PrepareSnapshot(done func(error))
 	// WriteSnapshot follows PrepareSnapshot, and Apply continues while it is in progress. It calls
-	// done on the loop once it has written the state as of the last applied entry into directory, which
+	// done once it has written the state as of the last applied entry into directory, which
 	// exists and is empty. The Node syncs the files. See snapshot.IsImmutablePath for hard links.
 	// An error that matches snapshot.ErrCanceled abandons the snapshot without a fault.
 	WriteSnapshot(directory string, done func(error))
-	// LoadSnapshot loads and verifies a snapshot in the background and calls done on the loop. Unless
-	// there is an error or the process ends, the Node later calls either install, which replaces the
+	// LoadSnapshot loads and verifies a snapshot in the background and calls done. Unless
+	// there is an error or the process ends, the Client later calls either install, which replaces the
 	// state, or discard, which frees what was loaded. Until then it starts no other LoadSnapshot or
 	// WriteSnapshot, but Apply may continue. The application never modifies directory, which is deleted
 	// when a later snapshot exists. An empty directory name means the empty initial state.

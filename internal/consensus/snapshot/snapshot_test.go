@@ -175,7 +175,10 @@ func TestDownload(t *testing.T) {
 			source, target := world.GetMachine(platform.NodeID{Slot: 0}), world.GetMachine(platform.NodeID{Slot: 1})
 			for _, machine := range []*simulation.Machine{source, target} {
 				testkit.RequireNoError(t, machine.Start(func(loop platform.Loop, network platform.Network) (simulation.Process, error) {
-					return &transferProcess{loop, transfer.New(transfer.Config{Channel: platform.ChannelTransfer, Loop: loop, Network: network, FileSystem: machine.GetFileSystem(), Directory: "/node"})}, nil
+					return &transferProcess{loop, transfer.New(transfer.Config{
+						Loop: loop, Network: network, Channel: platform.ChannelTransfer,
+						FileSystem: machine.GetFileSystem(), Directory: "/node",
+					})}, nil
 				}))
 			}
 			sourceStore, remote := openWithSnapshot(t, source.GetFileSystem())

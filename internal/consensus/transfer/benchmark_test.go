@@ -57,7 +57,9 @@ func startSocketNode(b *testing.B, connection net.Conn, peer platform.NodeID, di
 		startTime: time.Now(), random: rand.New(rand.NewPCG(1, 2)),
 		callbacks: make(chan func(), capacity), jobs: make(chan func(), capacity), outgoing: make(chan []byte, capacity),
 	}
-	n.service = New(Config{Channel: platform.ChannelTransfer, Loop: n, Network: n, FileSystem: disk.OS{}, Directory: directory})
+	n.service = New(Config{
+		Loop: n, Network: n, Channel: platform.ChannelTransfer, FileSystem: disk.OS{}, Directory: directory,
+	})
 	b.Cleanup(func() { connection.Close() })
 	done := b.Context().Done()
 	for _, functions := range []chan func(){n.callbacks, n.jobs} {

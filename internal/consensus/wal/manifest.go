@@ -65,7 +65,8 @@ func (m *manifest) decodeFields(data []byte) error {
 
 // writeManifestLocked stores next and makes it current. After an error, the disk may hold either one.
 func (l *Log) writeManifestLocked(next manifest) error {
-	if err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), next.version, next.encodeFields()); err != nil {
+	err := disk.WriteChecksummedFile(l.config.FileSystem, l.getManifestPath(), next.version, next.encodeFields())
+	if err != nil {
 		return fmt.Errorf("write log manifest: %w", err)
 	}
 	l.manifest = next

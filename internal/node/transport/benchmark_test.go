@@ -29,7 +29,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	for group := 1; group < len(cluster.Groups); group++ {
-		sender, loop := startLoopNode(&cluster, platform.NodeID{Group: group}, func(sender *Sender, from platform.NodeID, payload []byte) {
+		id := platform.NodeID{Group: group}
+		sender, loop := startLoopNode(&cluster, id, func(sender *Sender, from platform.NodeID, payload []byte) {
 			sender.Send(from, platform.ChannelReplica, payload)
 		})
 		go loop.Run(context.Background(), sender.Flush)
@@ -39,7 +40,9 @@ func TestMain(m *testing.M) {
 }
 
 // startLoopNode wires a transport to an event loop as a node does.
-func startLoopNode(cluster *topology.Topology, id platform.NodeID, receive func(*Sender, platform.NodeID, []byte)) (*Sender, *eventloop.Loop) {
+func startLoopNode(
+	cluster *topology.Topology, id platform.NodeID, receive func(*Sender, platform.NodeID, []byte),
+) (*Sender, *eventloop.Loop) {
 	listener, err := net.Listen("tcp", cluster.GetNode(id).Peer)
 	if err != nil {
 		panic(err)

@@ -101,7 +101,9 @@ func (l *link) processQueueLocked() {
 	if current := l.getConnectionLocked(); current != nil {
 		batch := l.queue
 		l.queue, l.isWriting = nil, true
-		l.transport.goroutines.Go(func() { l.finishWrite(current, getAccountedBytes(batch...), current.writeFrames(batch)) })
+		l.transport.goroutines.Go(func() {
+			l.finishWrite(current, getAccountedBytes(batch...), current.writeFrames(batch))
+		})
 	} else if !l.isDialing {
 		l.isDialing = true
 		earlierMessageCount := len(l.queue)
