@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 var benchmarkSuspendedCount = flag.Int("suspended", 3_000_000, "the number of suspended contracts in BenchmarkApply")
@@ -152,10 +154,10 @@ func (w *standardWorkload) addVoyageContract(contract benchmarkContract) {
 
 // applyMeter measures the decoding, Apply and the attested hash of each entry.
 type applyMeter struct {
-	entry          enginepb.Entry
-	hasFullAudits  bool
-	duration       time.Duration
-	allocatedBytes uint64
+	entry                     enginepb.Entry
+	hasFullAudits             bool
+	duration, longestDuration time.Duration
+	allocatedBytes            uint64
 	// evictionBuffer is written before each entry. In a cluster, other threads use the processor's cache meanwhile.
 	evictionBuffer []byte
 }
@@ -172,7 +174,8 @@ func (m *applyMeter) measureEntry(state *State, encoded []byte) *Result {
 	}
 	startBytes, startTime := getAllocatedBytes(), time.Now()
 	result := m.applyEntry(state, encoded)
-	m.duration += time.Since(startTime)
+	duration := time.Since(startTime)
+	m.duration, m.longestDuration = m.duration+duration, max(m.longestDuration, duration)
 	m.allocatedBytes += getAllocatedBytes() - startBytes
 	return result
 }
@@ -198,8 +201,32 @@ func BenchmarkApply(b *testing.B) {
 					w.runRounds(b.N, w.addContract)
 					b.ReportMetric(float64(meter.duration)/float64(b.N), "ns/op")
 					b.ReportMetric(float64(meter.allocatedBytes)/float64(b.N), "allocated-B/op")
+					b.ReportMetric(meter.longestDuration.Seconds()*1000, "longest-entry-ms")
 				})
 			}
 		})
 	}
+}
+
+// BenchmarkSnapshot reports the pause for a snapshot, and the times to write and to load it.
+func BenchmarkSnapshot(b *testing.B) {
+	state := newStandardWorkload(b, 1).cluster.states[0]
+	measurePhase := func(unit string, runPhase func()) {
+		startTime := time.Now()
+		runPhase()
+		b.ReportMetric(time.Since(startTime).Seconds()*1000, unit)
+	}
+	for b.Loop() {
+		var snapshot *Snapshot
+		var dump bytes.Buffer
+		loaded := New(0, 1)
+		loaded.AttachData(state.data)
+		dump.Grow(state.GetUsage().RecordBytes)
+		measurePhase("freeze-ms", func() { snapshot = state.Freeze() })
+		measurePhase("dump-ms", func() { testkit.RequireNoError(b, snapshot.Dump(&dump)) })
+		snapshot.Release()
+		b.ReportMetric(float64(dump.Len())/float64(*benchmarkSuspendedCount), "dump-B/contract")
+		measurePhase("load-ms", func() { testkit.RequireNoError(b, loaded.Load(&dump)) })
+	}
+	b.ReportMetric(float64(state.GetUsage().RecordBytes)/float64(*benchmarkSuspendedCount), "cell-B/contract")
 }
