@@ -3,8 +3,8 @@ package engine
 import "github.com/gendry-freight/reprise/internal/replica/memory"
 
 // The size of an entry bounds the work of its commands, except where a short command affects much state: it ends a
-// large transaction, frees a key with many waiters, or starts or ends a subscription with many publications. Such work
-// is paid from a budget. What exceeds the budget becomes a continuation, which is a timer that is already due.
+// large transaction, unblocks many reservations, or starts or ends a subscription with many publications. Such work is
+// paid from a budget. What exceeds the budget becomes a continuation, which is a timer that is already due.
 //
 // A continuation keeps the time of its cause, so it precedes every later timeout. For the same reason handleExpire
 // waits for the continuations of addresses.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
@@ -29,25 +29,22 @@ func (c *cluster) setWorkBudget(budget int) {
 	}
 }
 
-func TestManySharedWaitersGetALockThatWasFreeBeforeTheirTimeout(t *testing.T) {
+func TestManyBlockedReservationsResumeInSeveralEntries(t *testing.T) {
 	const waiterCount, budget = 100, 4
-	c := newOrderingCluster(t, 2)
+	c := newCluster(t, 2)
 	c.setWorkBudget(budget)
-	key := c.findKey("key", 0)
-	c.startTransaction(c.findKey("holder", 0), "lock",
-		waitInput{Keys: []string{key}, Timeout: time.Hour, Sleep: time.Second}, 0)
+	c.checksInvariants, c.withholdDecisions = true, true
+	deposit, depositID := settlement.Deposit{Account: c.findKey("shipper", 0), Amount: 1 << 40}, c.findKey("id", 1)
+	c.startTransaction(depositID, settlement.DepositProgram, deposit, 0)
 	c.runUntilIdle()
+	c.withholdDecisions = false
 	for index := range waiterCount {
-		c.startTransaction(fmt.Sprint(index), "lock",
-			waitInput{Keys: []string{"shared:" + key}, Timeout: 2 * time.Second, Sleep: time.Hour}, 0)
+		c.startContract(fmt.Sprint(index), deposit.Account, "", 0)
+		c.sendProof(fmt.Sprint(index), "carrier")
 	}
 	c.runUntilIdle()
-	c.requireBoundedEntries(2*budget+2, func(s *State) int { return s.lockWaiters.GetCount() })
-	for c.time += second; c.states[0].lockWaiters.GetCount() == waiterCount; {
-		c.runRound()
-	}
-	c.time += 10 * second
-	c.advanceTime(2 * time.Hour)
+	c.requireBoundedEntries(2*budget, func(s *State) int { return s.blockedWaiters.GetCount() })
+	c.certifyTransaction(depositID)
 	c.requireCommitCount(waiterCount + 1)
 	c.requireNoLeak()
 }

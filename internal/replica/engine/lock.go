@@ -13,7 +13,7 @@ const nonHolderPosition = 1 << 62
 func (s *State) requestLock(p *participation, h *hold) {
 	isHolder := p.sumGrants(h.address).lockCount > 0
 	_, hasWaiters := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
-	if (isHolder || !hasWaiters) && s.tryLock(p, h, 0) {
+	if (isHolder || !hasWaiters) && s.tryLock(p, h) {
 		return
 	}
 	h.position = s.takeSequence()
@@ -22,11 +22,11 @@ func (s *State) requestLock(p *participation, h *hold) {
 	}
 	p.insertHold(h)
 	s.addKeyWaiter(p, h)
-	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), h)
+	s.serveLockWaiters(h.address, h)
 }
 
 // tryLock grants a new or waiting hold if it is compatible with the holds of other transactions.
-func (s *State) tryLock(p *participation, h *hold, freeTime int64) bool {
+func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
 	if lock.HoldCount > p.sumGrants(h.address).lockCount && (h.exclusive || lock.ExclusiveHoldCount > 0) {
@@ -34,7 +34,7 @@ func (s *State) tryLock(p *participation, h *hold, freeTime int64) bool {
 	}
 	choice := s.scratch.choices.allocateElement()
 	choice.Value = s.accounts.getAccount(h.address).value
-	s.answerHold(p, h, choice, s.getAnswerTime(h, freeTime))
+	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getAcceptTime()))
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
 	s.addLockHold(p, h)
@@ -54,25 +54,20 @@ func (s *State) addLockHold(p *participation, h *hold) {
 
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
 // It drops the waiters whose timeout has passed, except newHold: a request gets a free lock however late it arrives.
-func (s *State) serveLockWaiters(c continuation, newHold *hold) {
-	addressHash, servedCount := s.hashAddress(c.address), 0
+//
+// It takes no work budget: a continuation could not tell for which waiters the lock had been free before their timeout.
+func (s *State) serveLockWaiters(address []byte, newHold *hold) {
+	addressHash := s.hashAddress(address)
 	item, exists := s.lockWaiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
-		if !bytes.Equal(h.address, c.address) {
+		if !bytes.Equal(h.address, address) {
 			continue
 		}
-		// The cause pays for one waiter. For an earlier continuation, the waiter may not be too late.
-		isTooLate := h != newHold && h.isTooLate(c.acceptTime)
-		if !s.takeWork(min(servedCount, 1)) || (isTooLate && !c.isResumed && s.hasContinuations()) {
-			s.deferContinuation(c)
-			return
-		}
-		servedCount++
-		if isTooLate {
+		if h != newHold && h.isTooLate(s.getAcceptTime()) {
 			s.removeWaiter(p, h)
 			p.removeHold(h)
-		} else if !s.tryLock(p, h, c.acceptTime) {
+		} else if !s.tryLock(p, h) {
 			return
 		}
 	}
@@ -93,5 +88,5 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 		}
 		s.storeRecord(&s.locks, h.address, &lock)
 	}
-	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
+	s.serveLockWaiters(h.address, nil)
 }

@@ -21,10 +21,9 @@ const (
 
 	// The remaining kinds are continuations.
 	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
-	timerLockWaiters    timerKind = 8  // The grants of a lock.
-	timerBlockedWaiters timerKind = 9  // The answers to reservations and reads after a prepared transaction has ended.
-	timerPublications   timerKind = 10 // The retained publications for a new subscriber.
-	timerCopies         timerKind = 11 // The deletion of an ended subscription's copies.
+	timerBlockedWaiters timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
+	timerPublications   timerKind = 9  // The retained publications for a new subscriber.
+	timerCopies         timerKind = 10 // The deletion of an ended subscription's copies.
 )
 
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
@@ -117,8 +116,6 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.endIdleSubscription(subject)
 	case timerOutcome:
 		s.continueOutcome(subject)
-	case timerLockWaiters:
-		s.serveLockWaiters(s.takeContinuation(timer), nil)
 	case timerBlockedWaiters:
 		s.resumeBlockedWaiters(s.takeContinuation(timer))
 	case timerPublications:
