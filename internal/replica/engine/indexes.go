@@ -35,6 +35,20 @@ func (x *recordIndexes) addParticipation(p *participation) {
 	}
 }
 
+// prefetchTransaction prepares for addTransaction.
+func (x *recordIndexes) prefetchTransaction(t *Transaction) {
+	x.transactionNumbers.Prefetch(hashID(t.Id))
+	x.prefetchParticipation(&t.local)
+}
+
+func (x *recordIndexes) prefetchParticipation(p *participation) {
+	for _, h := range getFirstElements(p.holds) {
+		for c := range h.visitCases {
+			x.waiters.byAddress.Prefetch(x.waiters.hasher.hashAddress(c.address))
+		}
+	}
+}
+
 // hashedContainer is a container with a hash of its content.
 type hashedContainer interface {
 	GetCount() int
@@ -52,11 +66,13 @@ func (x *recordIndexes) listHashed() [6]hashedContainer {
 // buildIndexes fills empty indexes from the cells, and returns the value for State.localParticipationCount.
 func (s *State) buildIndexes(indexes *recordIndexes) (localParticipationCount int) {
 	indexes.setHasher(s.addressHasher)
-	s.transactions.scanRecords(func(t *Transaction) {
+	s.transactions.scanPrefetched(indexes.prefetchTransaction, func(t *Transaction) {
 		indexes.addTransaction(t)
 		localParticipationCount += int(t.stored.participationCount)
 	})
-	s.participations.scanRecords(func(p *remoteParticipation) { indexes.addParticipation(&p.participation) })
+	s.participations.scanPrefetched(
+		func(p *remoteParticipation) { indexes.prefetchParticipation(&p.participation) },
+		func(p *remoteParticipation) { indexes.addParticipation(&p.participation) })
 	s.messages.scanRecords(func(m *storedMessage) {
 		if m.Listed {
 			indexes.messages.addMessage(m)

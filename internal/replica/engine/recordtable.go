@@ -140,9 +140,25 @@ func (t *recordTable[T, P]) peekRecord(number uint64, storage P) P {
 
 // scanRecords calls visit for each cell, in an order that must not affect replicated state. The record is valid only
 // during the call.
-func (t *recordTable[T, P]) scanRecords(visit func(P)) {
-	storage := P(new(T))
-	t.cells.Scan(func(number uint64, content []byte) { visit(decodeRecord(storage, number, content)) })
+func (t *recordTable[T, P]) scanRecords(visit func(P)) { t.scanPrefetched(func(P) {}, visit) }
+
+// scanPrefetched is scanRecords that passes each record to prefetch some time before it visits it.
+func (t *recordTable[T, P]) scanPrefetched(prefetch, visit func(P)) {
+	batch := make([]T, 0, min(PrefetchBatchSize, t.cells.GetCount()))
+	visitBatch := func() {
+		for i := range batch {
+			visit(&batch[i])
+		}
+		batch = batch[:0]
+	}
+	t.cells.Scan(func(number uint64, content []byte) {
+		batch = batch[:len(batch)+1]
+		prefetch(decodeRecord(P(&batch[len(batch)-1]), number, content))
+		if len(batch) == cap(batch) {
+			visitBatch()
+		}
+	})
+	visitBatch()
 }
 
 func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content []byte) P {
