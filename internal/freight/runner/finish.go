@@ -5,11 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/gendry-freight/reprise/internal/freight/checker"
 	"github.com/gendry-freight/reprise/internal/freight/jsonl"
@@ -70,28 +67,12 @@ func (r *Run) collectObservations(ctx context.Context, check *checker.Checker) e
 	// The feed's log comes last, so that it has the request of every outcome.
 	requests := newLineSink(r.OutputDirectory, observation.FeedFile, check.AddFeedRequest)
 	r.feedLogEnd = r.feedClock.GetTime()
-	feedErr := r.readFeedLog(ctx, requests.addLines)
-	return errors.Join(
-		barrierErr, feedErr, reads.closeFile(), outcomes.closeFile(), balances.closeFile(), requests.closeFile())
-}
-
-func (r *Run) readFeedLog(ctx context.Context, consume func([]observation.FeedLine)) error {
-	const linesPerCall = 4096
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { writer.CloseWithError(r.environment.feed.CopyLog(ctx, writer, r.logQuery)) }()
-	var lines []observation.FeedLine
-	parseLine := func(text []byte, line *observation.FeedLine) error { return json.Unmarshal(text, line) }
-	err := jsonl.Scan(reader, parseLine, func(line *observation.FeedLine) error {
-		lines = append(lines, *line)
-		if len(lines) == linesPerCall {
-			consume(lines)
-			lines = lines[:0]
-		}
+	feedErr := r.environment.feed.ReadLog(ctx, r.logQuery, func(lines []observation.FeedLine) error {
+		requests.addLines(lines)
 		return nil
 	})
-	consume(lines)
-	return err
+	return errors.Join(
+		barrierErr, feedErr, reads.closeFile(), outcomes.closeFile(), balances.closeFile(), requests.closeFile())
 }
 
 // lineSink passes the lines of one kind to the checker and, if there is an output directory, to their file.
