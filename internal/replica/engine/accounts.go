@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,8 +14,12 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// maxFreeAccounts bounds the memory that a burst leaves behind.
-const maxFreeAccounts = 8192
+const (
+	// maxFreeAccounts bounds the memory that a burst leaves behind.
+	maxFreeAccounts = 8192
+	// accountBatchSize is the number of accounts that endEntry prefetches together.
+	accountBatchSize = 32
+)
 
 // accountTable holds the counters and map entries that are in use: those of the present entry, and those that are
 // retained or prepared. Apply reaches the data store only through it.
@@ -225,29 +230,40 @@ func (t *accountTable) removeAccount(a *account) {
 
 // endEntry checks, writes and hashes each account that the entry has used, once.
 func (t *accountTable) endEntry() {
-	for _, a := range t.touched {
-		if a.checksum != 0 && a.isModified() {
-			t.prefetchAddresses = append(t.prefetchAddresses, a.getKey())
+	// The rest of a large entry has displaced the accounts and their stored values from the processor's cache.
+	for batch := range slices.Chunk(t.touched, accountBatchSize) {
+		for _, a := range batch {
+			memory.Prefetch(a)
 		}
-	}
-	t.prefetchStored(t.prefetchAddresses)
-	for _, a := range t.touched {
-		t.assertValid(a)
-		if a.isModified() {
-			t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
-			a.stored = a.accountValue
+		for _, a := range batch {
+			t.byHash.Prefetch(a.addressHash)
+			if a.isModified() {
+				t.prefetchAddresses = append(t.prefetchAddresses, a.getKey())
+			}
 		}
-		a.isTouched = false
-		t.hash -= a.checksum
-		if a.isInUse() {
-			a.checksum = a.computeChecksum()
-			t.hash += a.checksum
-		} else {
-			t.removeAccount(a)
+		t.prefetchStored(t.prefetchAddresses)
+		for _, a := range batch {
+			t.writeAccount(a)
 		}
 	}
 	clear(t.touched)
 	t.touched = t.touched[:0]
+}
+
+func (t *accountTable) writeAccount(a *account) {
+	t.assertValid(a)
+	if a.isModified() {
+		t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
+		a.stored = a.accountValue
+	}
+	a.isTouched = false
+	t.hash -= a.checksum
+	if a.isInUse() {
+		a.checksum = a.computeChecksum()
+		t.hash += a.checksum
+	} else {
+		t.removeAccount(a)
+	}
 }
 
 // assertValid panics if the account violates its invariants. After a failed read of the data store that is no defect:
