@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
@@ -12,7 +14,7 @@ import (
 type Result struct {
 	// Cancellations has one status per cancellation of the entry.
 	Cancellations []CancelStatus
-	// Runnable lists transactions whose record grew, or whose step was void.
+	// Runnable lists transactions whose record grew, or whose step was void, and that have taken no step since.
 	Runnable []*Transaction
 	// Resumed lists those of Runnable whose wait for a message, a publication or a timer has ended.
 	Resumed []*Transaction
@@ -151,7 +153,7 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
-	s.usedWork = 0
+	s.usedWork, s.acceptedStepCount = 0, 0
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
@@ -163,6 +165,7 @@ func (s *State) beginEntry() {
 }
 
 func (s *State) endEntry() {
+	s.result.Runnable = slices.DeleteFunc(s.result.Runnable, func(t *Transaction) bool { return t == nil })
 	s.forgetEndedIDs()
 	s.transactions.endEntry()
 	s.participations.endEntry()

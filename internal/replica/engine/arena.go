@@ -45,6 +45,7 @@ type scratch struct {
 	receipts      arena[historypb.MessageReceipt]
 	effects       []effect
 	steps         [PrefetchBatchSize]decodedStep
+	messageBatch  [PrefetchBatchSize]*groupMessage
 	audit         historypb.Audit
 	audits        []byte
 	// predictedRecord is the last result of predictRecord.

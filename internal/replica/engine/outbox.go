@@ -95,20 +95,26 @@ func (s *State) receiveChunk(chunk *enginepb.Chunk) {
 		}
 	}
 	requireWellFormed(!reader.IsMalformed)
-	var storage [PrefetchBatchSize]*groupMessage
-	batch := storage[:0]
-	for reader = wire.NewReader(chunk.Content); reader.Next(); {
-		if reader.Tag != chunkMessagesTag {
-			continue
+	s.decodeMessageBatches(chunk.Content, nil, func(batch []*groupMessage) {
+		s.handleGroupMessages(int(chunk.Group), batch)
+	})
+}
+
+// decodeMessageBatches calls handle for the messages of a chunk's content, which are valid during the call. Unless
+// accepts is nil, it selects them by their encoding.
+func (s *State) decodeMessageBatches(content []byte, accepts func([]byte) bool, handle func([]*groupMessage)) {
+	reader := wire.NewReader(content)
+	for isFull := true; isFull; s.scratch.resetMessages() {
+		batch := s.scratch.messageBatch[:0]
+		for len(batch) < PrefetchBatchSize && reader.Next() {
+			if reader.Tag == chunkMessagesTag && (accepts == nil || accepts(reader.Bytes)) {
+				batch = append(batch, s.scratch.groupMessages.allocateElement())
+				batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch)
+			}
 		}
-		batch = append(batch, s.scratch.groupMessages.allocateElement())
-		batch[len(batch)-1].decodeFields(reader.Bytes, &s.scratch)
-		if len(batch) == len(storage) {
-			s.handleGroupMessages(int(chunk.Group), batch)
-			batch = batch[:0]
-		}
+		handle(batch)
+		isFull = len(batch) == PrefetchBatchSize
 	}
-	s.handleGroupMessages(int(chunk.Group), batch)
 }
 
 func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
@@ -121,7 +127,6 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 		s.handleGroupMessage(source, message)
 		s.drainLocalQueue()
 	}
-	s.scratch.resetMessages()
 }
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.

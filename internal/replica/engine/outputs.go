@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -18,7 +16,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	}
 	buffer := appendWord(s.encodeBuffer[:0], stateHash)
 	// These counts differ on a replica that voids a step that the others accept.
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(r.Runnable))), uint64(len(r.Replays)))
+	buffer = appendNumber(appendNumber(appendNumber(buffer, s.acceptedStepCount), len(r.Runnable)), len(r.Replays))
 	// A step has just verified the other replays. A damaged copy must not count as a mismatch, which would abort.
 	for i := 0; i < len(r.Replays) && len(entry.ReplayRequests) > 0; i++ {
 		hash := HashTransaction(s.hashExecution(r.Replays[i]), r.Replays[i].Ending.Completion)

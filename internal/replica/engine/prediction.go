@@ -46,31 +46,46 @@ func (s *State) PredictMatch(content *enginepb.MessageContent) (*Transaction, []
 // PredictAnswers calls visit for each suspended transaction that the content of a chunk from another group answers,
 // with the record as from predictRecord.
 func (s *State) PredictAnswers(content []byte, visit func(*Transaction, []byte)) {
-	chunk := wire.NewReader(content)
-	for chunk.Next() {
-		// The kind is the first field of a message.
-		first := wire.NewReader(chunk.Bytes)
-		if chunk.Tag != chunkMessagesTag || !first.Next() || first.Tag != messageKindTag ||
-			first.Number != uint64(kindAnswer) {
-			continue
-		}
-		var message groupMessage
-		message.decodeFields(chunk.Bytes, &s.scratch)
-		if t := s.transactions.findRecord(message.transaction); t != nil && t.IsSuspended() {
-			if pending := t.FindPending(message.choice.Operation); pending != nil {
-				visit(t, s.predictRecord(t.Record, pending, message.choice))
+	s.decodeMessageBatches(content, isAnswer, func(answers []*groupMessage) {
+		s.prefetchGroupMessages(noGroup, answers)
+		for _, answer := range answers {
+			if t := s.transactions.findRecord(answer.transaction); t != nil && t.IsSuspended() {
+				if pending := t.FindPending(answer.choice.Operation); pending != nil {
+					visit(t, s.predictRecord(t.Record, pending, answer.choice))
+				}
 			}
 		}
-		s.scratch.resetMessages()
+	})
+}
+
+// isAnswer relies on the kind being the first field of an encoded group message.
+func isAnswer(encoded []byte) bool {
+	first := wire.NewReader(encoded)
+	return first.Next() && first.Tag == messageKindTag && first.Number == uint64(kindAnswer)
+}
+
+// PredictSelects examines encoded programpb.Step values that ran on records. If the only operation of a step is a
+// SELECT that a message in this group answers at once, it calls visit with the resulting record, as from predictRecord.
+func (s *State) PredictSelects(records, encodedSteps [][]byte, visit func(index int, predicted []byte)) {
+	for first := 0; first < len(encodedSteps); first += PrefetchBatchSize {
+		steps := s.scratch.steps[:min(PrefetchBatchSize, len(encodedSteps)-first)]
+		for i := range steps {
+			steps[i].decodeFields(encodedSteps[first+i])
+			for j := range getFirstElements(steps[i].operations) {
+				for c := range steps[i].operations[j].visitCases {
+					s.indexes.messages.getReceivable(c.address).Prefetch(s.hashAddress(c.address))
+				}
+			}
+		}
+		for i := range steps {
+			if predicted := s.predictSelect(records[first+i], &steps[i]); predicted != nil {
+				visit(first+i, predicted)
+			}
+		}
 	}
 }
 
-// PredictSelect examines an encoded programpb.Step that ran on record. If its only operation is a SELECT that a message
-// in this group answers at once, it returns the record with that answer, as from predictRecord. Otherwise it returns
-// nil.
-func (s *State) PredictSelect(record, encodedStep []byte) (predicted []byte) {
-	step := &s.scratch.steps[0]
-	step.decodeFields(encodedStep)
+func (s *State) predictSelect(record []byte, step *decodedStep) (predicted []byte) {
 	if step.isMalformed || step.held || len(step.cancelledOperations) > 0 || len(step.operations) != 1 ||
 		step.operations[0].kind != operationSelect {
 		return nil

@@ -29,7 +29,9 @@ func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 		t.Fatalf("the record after the reservation is %x, but %x was predicted", transaction.Record, predicted)
 	}
 
-	task := transaction.NewTask(slices.Clone(state.PredictSelect(transaction.Record, c.next[home].Steps[0].Progress)))
+	state.PredictSelects([][]byte{transaction.Record}, [][]byte{c.next[home].Steps[0].Progress},
+		func(_ int, record []byte) { predicted = slices.Clone(record) })
+	task := transaction.NewTask(predicted)
 	task.KnownOperationCount++
 	c.runRound()
 	transaction = state.FindTransaction(number)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -128,12 +129,7 @@ func (s *State) addAccountPrefetch(address []byte) {
 func (s *State) prefetchRecords() {
 	transactions, participations := s.transactions.prefetchRecords(), s.participations.prefetchRecords()
 	for _, t := range transactions {
-		memory.PrefetchSlice(t.Record)
-		memory.PrefetchString(t.Id)
-		memory.PrefetchSlice(t.Input)
-		if t.Ending != nil {
-			memory.PrefetchSlice(t.Ending.Completion)
-		}
+		t.prefetchContent()
 	}
 	for _, p := range participations {
 		for _, h := range getFirstElements(p.holds) {
@@ -157,6 +153,54 @@ func (s *State) addOutcomePrefetch(p *participation) {
 	for i := range getFirstElements(p.effects) {
 		if e := &p.effects[i]; e.changesAccount() {
 			s.accounts.addPrefetch(e.address)
+		}
+	}
+}
+
+func (t *Transaction) prefetchContent() {
+	memory.PrefetchSlice(t.Record)
+	memory.PrefetchString(t.Id)
+	memory.PrefetchSlice(t.Input)
+	if t.Ending != nil {
+		memory.PrefetchSlice(t.Ending.Completion)
+	}
+}
+
+// prefetchSummary loads the fields that the users of a Result read.
+func (t *Transaction) prefetchSummary() {
+	memory.Prefetch(&t.recordHeader)
+	memory.Prefetch(&t.Transaction)
+	memory.Prefetch(&t.endingStorage.Completion)
+}
+
+// VisitTransactions is slices.All for a list of a Result. It prefetches the transactions.
+func VisitTransactions(transactions []*Transaction) iter.Seq2[int, *Transaction] {
+	return visitPrefetched(transactions, (*Transaction).prefetchSummary, (*Transaction).prefetchContent)
+}
+
+// VisitFetches is like VisitTransactions.
+func VisitFetches(fetches []Fetch) iter.Seq2[int, Fetch] {
+	return visitPrefetched(fetches, func(f Fetch) {
+		f.Transaction.prefetchSummary()
+		memory.Prefetch(f.Operation)
+	}, func(f Fetch) {
+		f.Transaction.prefetchContent()
+		memory.PrefetchSlice(f.Operation.Body)
+	})
+}
+
+// visitPrefetched passes each batch of elements to every one of prefetches before it yields them.
+func visitPrefetched[T any](elements []T, prefetches ...func(T)) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		for index, element := range elements {
+			for i := 0; i < len(prefetches) && index%PrefetchBatchSize == 0; i++ {
+				for _, next := range elements[index:min(len(elements), index+PrefetchBatchSize)] {
+					prefetches[i](next)
+				}
+			}
+			if !yield(index, element) {
+				return
+			}
 		}
 	}
 }

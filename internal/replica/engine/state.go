@@ -74,6 +74,8 @@ type State struct {
 	randomSeed  []byte
 	timerMargin int64
 	localQueue  localQueue
+	// acceptedStepCount counts the steps of this entry that were not void.
+	acceptedStepCount int
 	// workBudget limits usedWork; see takeWork.
 	workBudget, usedWork int
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.

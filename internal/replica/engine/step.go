@@ -88,6 +88,10 @@ func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 // advanceTransaction applies a step that ran on the transaction's present record.
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *decodedStep) {
 	t.Runnable = false
+	s.acceptedStepCount++
+	if s.isReportedRunnable(t) {
+		s.result.Runnable[t.runnableIndex] = nil // endEntry closes the gap.
+	}
 	if failure != nil {
 		s.abortTransaction(t, failure.Code, failure.Message)
 		return
@@ -132,9 +136,13 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	s.scheduleDeadlockProbe(t, firstProbeInterval)
 }
 
+func (s *State) isReportedRunnable(t *Transaction) bool {
+	return int(t.runnableIndex) < len(s.result.Runnable) && s.result.Runnable[t.runnableIndex] == t
+}
+
 // reportRunnable lists t once per entry, although one entry can answer thousands of its operations.
 func (s *State) reportRunnable(t *Transaction) {
-	if runnable := s.result.Runnable; int(t.runnableIndex) >= len(runnable) || runnable[t.runnableIndex] != t {
-		t.runnableIndex, s.result.Runnable = uint32(len(runnable)), append(runnable, t)
+	if !s.isReportedRunnable(t) {
+		t.runnableIndex, s.result.Runnable = uint32(len(s.result.Runnable)), append(s.result.Runnable, t)
 	}
 }

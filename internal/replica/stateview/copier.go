@@ -128,9 +128,10 @@ func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work
 		work.Runnable = append(work.Runnable, t)
 	})
 	work.NewFetches = make([]Fetch, 0, len(result.Fetches))
-	for _, key := range ListFetchKeys(result.Fetches) {
-		work.NewFetches = c.appendFetch(work.NewFetches, key, &budget)
-	}
+	c.reader.visitNewFetches(result, func(fetch Fetch) {
+		c.detachFetch(&fetch, &budget)
+		work.NewFetches = append(work.NewFetches, fetch)
+	})
 	for _, key := range ListFetchKeys(result.Claimed) {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, key, new(0))
 	}
@@ -210,9 +211,18 @@ func (c *Copier) PredictAnswers(chunkContents [][]byte) (resumed []Transaction) 
 	return resumed
 }
 
-// PredictSelect is engine.State.PredictSelect.
+// PredictSelects returns, for each step, the result of engine.State.PredictSelects or nil.
+func (c *Copier) PredictSelects(records, encodedSteps [][]byte) [][]byte {
+	predicted := make([][]byte, len(records))
+	c.state.PredictSelects(records, encodedSteps, func(index int, record []byte) {
+		predicted[index] = c.buffers.Clone(record)
+	})
+	return predicted
+}
+
+// PredictSelect is PredictSelects for one step.
 func (c *Copier) PredictSelect(record, encodedStep []byte) []byte {
-	return bytes.Clone(c.state.PredictSelect(record, encodedStep))
+	return c.PredictSelects([][]byte{record}, [][]byte{encodedStep})[0]
 }
 
 // CopyChunks returns about maxBytes of the outbox to group, from firstSequence on.

@@ -106,9 +106,18 @@ func (r Reader) predictAnswers(chunkContent []byte, visit func(Transaction)) {
 // The remaining methods take the result of the last applied entry.
 
 func (Reader) visitRunnable(result *engine.Result, visit func(Transaction)) {
-	for _, t := range result.Runnable {
+	for _, t := range engine.VisitTransactions(result.Runnable) {
 		if t.IsRunnable() {
 			visit(viewTransaction(t))
+		}
+	}
+}
+
+// visitNewFetches skips the fetches that the same entry has ended.
+func (r Reader) visitNewFetches(result *engine.Result, visit func(Fetch)) {
+	for _, fetch := range engine.VisitFetches(result.Fetches) {
+		if fetch.Transaction.FindPending(fetch.Operation.Id) == fetch.Operation {
+			visit(r.viewFetch(fetch.Transaction, fetch.Operation))
 		}
 	}
 }
@@ -116,7 +125,7 @@ func (Reader) visitRunnable(result *engine.Result, visit func(Transaction)) {
 // ViewReplays yields result.Replays with their positions.
 func (Reader) ViewReplays(result *engine.Result) iter.Seq2[int, Transaction] {
 	return func(yield func(int, Transaction) bool) {
-		for position, t := range result.Replays {
+		for position, t := range engine.VisitTransactions(result.Replays) {
 			if !yield(position, viewTransaction(t)) {
 				return
 			}
