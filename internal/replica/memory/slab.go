@@ -12,11 +12,16 @@ import (
 
 const (
 	chunkBytes = 64 << 10
-	// sizeClassBytes is the granularity of slot sizes.
-	sizeClassBytes = 8
+	// Slot sizes are multiples of sizeClassBytes up to maxSmallSlotBytes, and of largeClassBytes above.
+	sizeClassBytes    = 8
+	maxSmallSlotBytes = 4 << 10
+	largeClassBytes   = 256
 	// maxSlotBytes is the largest record that shares a chunk with others.
-	maxSlotBytes = 4 << 10
-	slotBits     = 12
+	maxSlotBytes = 64 << 10
+	// minChunkSlots takes precedence over chunkBytes.
+	minChunkSlots = 16
+	classCount    = maxSmallSlotBytes/sizeClassBytes + maxSlotBytes/largeClassBytes + 1
+	slotBits      = 12
 )
 
 // handle locates a record: the chunk's index above slotBits, and the slot below.
@@ -49,7 +54,7 @@ type slab struct {
 	unusedChunks []int
 	// openChunks lists chunks with free slots by size class. It may also name chunks that have since
 	// been released; findChunk skips those.
-	openChunks [maxSlotBytes/sizeClassBytes + 1][]int
+	openChunks [classCount][]int
 	retired    []handle
 	byteCount  int
 }
@@ -76,13 +81,21 @@ func (s *slab) allocateRecord(size int) (handle, []byte) {
 	return handle(chunkIndex<<slotBits | slot), c.getSlot(slot)[:size]
 }
 
+func getSizeClass(size int) (class, slotSize int) {
+	if size > maxSmallSlotBytes {
+		unitCount := (size + largeClassBytes - 1) / largeClassBytes
+		return maxSmallSlotBytes/sizeClassBytes + unitCount, unitCount * largeClassBytes
+	}
+	class = (max(size, chunkBytes>>slotBits) + sizeClassBytes - 1) / sizeClassBytes
+	return class, class * sizeClassBytes
+}
+
 // findChunk returns a chunk with a free slot of at least size bytes.
 func (s *slab) findChunk(size int) int {
 	if size > maxSlotBytes {
 		return s.addChunk(size, 1)
 	}
-	class := (max(size, chunkBytes>>slotBits) + sizeClassBytes - 1) / sizeClassBytes
-	slotSize := class * sizeClassBytes
+	class, slotSize := getSizeClass(size)
 	open := &s.openChunks[class]
 	for len(*open) > 0 {
 		chunkIndex := (*open)[len(*open)-1]
@@ -95,7 +108,7 @@ func (s *slab) findChunk(size int) int {
 		*open = (*open)[:len(*open)-1]
 	}
 	// The first chunks are small, so that a table with few records stays small.
-	chunkIndex := s.addChunk(slotSize, min(chunkBytes, max(slotSize*4, s.byteCount/4))/slotSize)
+	chunkIndex := s.addChunk(slotSize, min(max(minChunkSlots, chunkBytes/slotSize), max(4, s.byteCount/4/slotSize)))
 	s.chunks[chunkIndex].listed = true
 	*open = append(*open, chunkIndex)
 	return chunkIndex
@@ -145,13 +158,14 @@ func (s *slab) reclaimSlots(maxCount int) {
 			s.releaseChunk(chunkIndex)
 			continue
 		}
-		open := &s.openChunks[c.slotSize/sizeClassBytes]
+		class, _ := getSizeClass(c.slotSize)
+		open := &s.openChunks[class]
 		if !c.listed {
 			c.listed = true
 			*open = append(*open, chunkIndex)
 		}
-		// A few empty chunks are kept, because short-lived records would allocate them again at once.
-		if c.freeCount*c.slotSize == len(c.bytes) && len(*open) > 16 {
+		// A few empty chunks of small slots are kept, because short-lived records would allocate them again at once.
+		if c.freeCount*c.slotSize == len(c.bytes) && (len(*open) > 16 || c.slotSize > maxSmallSlotBytes) {
 			s.releaseChunk(chunkIndex)
 		}
 	}
