@@ -1,20 +1,17 @@
 package signing
 
 import (
-	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha512"
 
-	"filippo.io/edwards25519"
-
-	"github.com/gendry-freight/reprise/internal/format/signing/fixedbase"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-const (
-	// pointBytes is the size of R, the first half of a signature.
-	pointBytes = 32
-	// maxChunkLength is the number of signatures that share an inversion. Their points fit on the stack.
-	maxChunkLength = 32
-)
+// coefficientBytes is the size of the random coefficients. A batch with an invalid signature passes
+// with probability 2^-128 at most.
+const coefficientBytes = 16
 
 // SignedMessage is a message with its claimed signature.
 type SignedMessage struct {
@@ -22,50 +19,66 @@ type SignedMessage struct {
 	Signature []byte
 }
 
-// VerifyBatch returns what Verify returns for each item. It is several times faster for the signatures of the key
-// that matched last. Its first use of a key computes a fixedbase.Table.
+// VerifyBatch returns what Verify returns for each item. It is several times faster than Verify if one
+// key has signed all items, and somewhat slower otherwise.
 func (v *Verifier) VerifyBatch(items []SignedMessage) []bool {
+	isBatchValid := len(items) > 1 && v.keys[v.recentKeyIndex.Load()].verifyAll(items)
 	results := make([]bool, len(items))
-	for start := 0; start < len(items); start += maxChunkLength {
-		chunk := items[start:min(start+maxChunkLength, len(items))]
-		v.keys[v.recentKeyIndex.Load()].verifyCofactorless(chunk, results[start:])
-	}
 	for index, item := range items {
-		results[index] = results[index] || v.Verify(item.Message, item.Signature)
+		results[index] = isBatchValid || v.Verify(item.Message, item.Signature)
 	}
 	return results
 }
 
-// verifyCofactorless sets results[i] if the signature (R, s) of items[i] has a canonical s, and R is the canonical
-// encoding of [s]B - [k]A. That implies the equation of verifyOptions, and holds for every signer that follows
-// RFC 8032. Both points are fixed, and R is never decoded (journal/signature-verification.md).
-func (k *PublicKey) verifyCofactorless(items []SignedMessage, results []bool) {
-	var sums [maxChunkLength]fixedbase.Sum
-	for index, item := range items {
-		sums[index] = fixedbase.NewSum()
-		if len(item.Signature) != ed25519.SignatureSize {
-			continue
-		}
-		s, err := edwards25519.NewScalar().SetCanonicalBytes(item.Signature[pointBytes:])
-		if err != nil {
-			continue
-		}
-		challenge := HashToScalar(item.Signature[:pointBytes], k.encoded[:], item.Message)
-		fixedbase.GetGeneratorTable().AddMultiple(&sums[index], s)
-		k.getNegatedTable().AddMultiple(&sums[index], &challenge)
-		results[index] = true
-	}
-	fixedbase.EncodeSums(sums[:len(items)], func(index int, encoding [pointBytes]byte) {
-		results[index] = results[index] && encoding == [pointBytes]byte(items[index].Signature)
-	})
-}
-
-// HashToScalar returns the SHA-512 digest of the concatenated parts, modulo the order of the group.
-func HashToScalar(parts ...[]byte) (scalar edwards25519.Scalar) {
+// verifyAll checks the cofactored batch equation for signatures (R_i, s_i) by the one key A:
+//
+//	[8]( sum([z_i]R_i) + [sum(z_i * k_i)]A - [sum(z_i * s_i)]B ) = 0
+//
+// where z_i is random and k_i = SHA-512(R_i, A, message_i). The library's BatchVerifier has one term
+// [z_i * k_i]A per signature. Merging them leaves one 128-bit multiplication per signature
+// (journal/signature-verification.md). The encoding checks are those of verifyOptions.
+func (k *PublicKey) verifyAll(items []SignedMessage) bool {
+	var keyCoefficient, baseCoefficient scalar.Scalar
+	coefficients := append(make([]*scalar.Scalar, 0, len(items)+2), &keyCoefficient, &baseCoefficient)
+	points := append(make([]*curve.EdwardsPoint, 0, len(items)+2), &k.point, curve.ED25519_BASEPOINT_POINT)
+	terms := make([]struct {
+		z scalar.Scalar
+		r curve.EdwardsPoint
+	}, len(items))
+	randomBytes := make([]byte, coefficientBytes*len(items))
+	rand.Read(randomBytes)
 	hash := sha512.New()
-	for _, part := range parts {
-		hash.Write(part)
+	digest := make([]byte, 0, sha512.Size)
+
+	for index, item := range items {
+		if len(item.Signature) != ed25519.SignatureSize {
+			return false
+		}
+		term := &terms[index]
+		var s, challenge scalar.Scalar
+		encodedR := (*curve.CompressedEdwardsY)(item.Signature)
+		if _, err := term.r.SetCompressedY(encodedR); err != nil || !encodedR.IsCanonicalVartime() {
+			return false
+		}
+		if _, err := s.SetCanonicalBytes(item.Signature[len(encodedR):]); err != nil {
+			return false
+		}
+		hash.Reset()
+		hash.Write(encodedR[:])
+		hash.Write(k.encoded[:])
+		hash.Write(item.Message)
+		if _, err := challenge.SetBytesModOrderWide(hash.Sum(digest)); err != nil {
+			return false
+		}
+		var encodedZ [scalar.ScalarSize]byte
+		copy(encodedZ[:coefficientBytes], randomBytes[index*coefficientBytes:])
+		if _, err := term.z.SetBits(encodedZ[:]); err != nil {
+			return false
+		}
+		keyCoefficient.Add(&keyCoefficient, challenge.Mul(&challenge, &term.z))
+		baseCoefficient.Sub(&baseCoefficient, s.Mul(&s, &term.z))
+		coefficients, points = append(coefficients, &term.z), append(points, &term.r)
 	}
-	_, _ = scalar.SetUniformBytes(hash.Sum(make([]byte, 0, sha512.Size))) // It fails only for another length.
-	return scalar
+	var sum curve.EdwardsPoint
+	return sum.MultiscalarMulVartime(coefficients, points).IsSmallOrder()
 }

@@ -4,14 +4,10 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
-	"filippo.io/edwards25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"github.com/gendry-freight/reprise/internal/format/signing/fixedbase"
 )
 
 // verifyOptions define which signatures are valid: the cofactored equation of RFC 8032, with canonical
@@ -22,9 +18,8 @@ var verifyOptions = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOr
 // PublicKey is an Ed25519 public key that is canonically encoded and not of small order.
 type PublicKey struct {
 	encoded  curve.CompressedEdwardsY
+	point    curve.EdwardsPoint
 	expanded *ed25519.ExpandedPublicKey
-	// getNegatedTable returns the multiples of -A, which it computes at its first call.
-	getNegatedTable func() *fixedbase.Table
 }
 
 // ParsePublicKey decodes a key in standard base64. Errors do not quote text, which may be a private
@@ -38,14 +33,12 @@ func ParsePublicKey(text string) (*PublicKey, error) {
 		return nil, fmt.Errorf("key has %d bytes, expected %d", len(decoded), ed25519.PublicKeySize)
 	}
 	key := &PublicKey{encoded: curve.CompressedEdwardsY(decoded)}
-	point, err := new(edwards25519.Point).SetBytes(decoded)
-	if err != nil || !key.encoded.IsCanonicalVartime() {
+	if _, err := key.point.SetCompressedY(&key.encoded); err != nil || !key.encoded.IsCanonicalVartime() {
 		return nil, errors.New("key is not the canonical encoding of an Ed25519 point")
 	}
-	if new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+	if key.point.IsSmallOrder() {
 		return nil, errors.New("key has small order, so anyone could sign for it")
 	}
-	key.getNegatedTable = sync.OnceValue(func() *fixedbase.Table { return fixedbase.NewTable(point.Negate(point)) })
 	key.expanded, err = ed25519.NewExpandedPublicKey(decoded)
 	return key, err
 }

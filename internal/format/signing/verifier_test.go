@@ -74,10 +74,6 @@ func addToS(item SignedMessage, addend []byte) SignedMessage {
 	return item
 }
 
-func verifyAll(verifier *Verifier, items []SignedMessage) bool {
-	return !slices.Contains(verifier.VerifyBatch(items), false)
-}
-
 func TestSingleAndBatchVerificationAgreeOnEdgeCases(t *testing.T) {
 	const secret = 0x1234567890abcdef
 	groupOrder, _ := scalar.BASEPOINT_ORDER.MarshalBinary()
@@ -97,9 +93,9 @@ func TestSingleAndBatchVerificationAgreeOnEdgeCases(t *testing.T) {
 			if actual := verifier.Verify(item.Message, item.Signature); actual != expected {
 				t.Errorf("key torsion %d, %s: Verify = %t, expected %t", keyTorsion, name, actual, expected)
 			}
+			// The library changes its multiplication algorithm at 190 terms.
 			for _, batchSize := range []int{2, 200} {
-				items := append(slices.Repeat([]SignedMessage{ordinary}, batchSize-1), item)
-				if actual := verifyAll(verifier, items); actual != expected {
+				if actual := verifier.keys[0].verifyAll(append(slices.Repeat([]SignedMessage{ordinary}, batchSize-1), item)); actual != expected {
 					t.Errorf("key torsion %d, %s: batch of %d = %t, expected %t", keyTorsion, name, batchSize, actual, expected)
 				}
 			}
@@ -117,8 +113,8 @@ func TestSingleAndBatchVerificationAgreeOnEdgeCases(t *testing.T) {
 		check("no signature", SignedMessage{ordinary.Message, nil}, false)
 		check("long signature", SignedMessage{ordinary.Message, append(slices.Clone(ordinary.Signature), 0)}, false)
 
-		// The errors in s are +1 and -1, and would cancel in a sum of the equations.
-		if verifyAll(verifier, []SignedMessage{sign(8, newPoint(7, 0)), sign(6, newPoint(7, 0))}) {
+		// The errors in s are +1 and -1, and would cancel if the coefficients were equal.
+		if verifier.keys[0].verifyAll([]SignedMessage{sign(8, newPoint(7, 0)), sign(6, newPoint(7, 0))}) {
 			t.Errorf("key torsion %d: two invalid signatures passed together", keyTorsion)
 		}
 	}
@@ -144,9 +140,7 @@ func TestBatchAcceptsEachConfiguredKeyAndNoOther(t *testing.T) {
 	if results := verifier.VerifyBatch(items); !slices.Equal(results, []bool{true, true, false, true, true}) {
 		t.Fatalf("results = %v", results)
 	}
-	results := make([]bool, maxChunkLength)
-	verifier.keys[verifier.recentKeyIndex.Load()].verifyCofactorless(signMessages(newKey, len(results)), results)
-	if slices.Contains(results, false) {
+	if !verifier.keys[verifier.recentKeyIndex.Load()].verifyAll(signMessages(newKey, 20)) {
 		t.Fatal("batches do not use the key that matched last")
 	}
 }
@@ -169,14 +163,12 @@ func TestParsePublicKeyRefusesUnusableKeys(t *testing.T) {
 func BenchmarkVerify(b *testing.B) {
 	key := newPrivateKey(1)
 	verifier := newVerifier(b, getPublicKey(key))
-	// Repeating a few signatures would keep their table entries in the cache.
-	items := signMessages(key, 1<<13)
-	verifyAll(verifier, items)
 	run := func(name string, batchSize int, verify func([]SignedMessage) bool) {
+		items := signMessages(key, batchSize)
 		b.Run(fmt.Sprintf("%s/%d", name, batchSize), func(b *testing.B) {
 			startCPUTime := testkit.GetCPUTime()
-			for start := 0; b.Loop(); start = (start + batchSize) % len(items) {
-				if !verify(items[start : start+batchSize]) {
+			for b.Loop() {
+				if !verify(items) {
 					b.Fatal("a valid signature was refused")
 				}
 			}
@@ -187,7 +179,7 @@ func BenchmarkVerify(b *testing.B) {
 		return ed25519.Verify(getPublicKey(key), items[0].Message, items[0].Signature)
 	})
 	for _, batchSize := range []int{1, 2, 8, 32, 128} {
-		run("tables", batchSize, func(items []SignedMessage) bool { return verifyAll(verifier, items) })
+		run("merged-key", batchSize, func(items []SignedMessage) bool { return !slices.Contains(verifier.VerifyBatch(items), false) })
 		run("library-batch", batchSize, func(items []SignedMessage) bool {
 			batch := voi.NewBatchVerifierWithCapacity(len(items))
 			for _, item := range items {
@@ -212,7 +204,7 @@ func FuzzBatchEqualsSingleVerification(f *testing.F) {
 		if len(item.Signature) == ed25519.SignatureSize && len(addend) <= scalar.ScalarSize {
 			item = addToS(item, addend)
 		}
-		if isBatchValid, isValid := verifyAll(verifier, []SignedMessage{valid, item}), verifier.Verify(item.Message, item.Signature); isBatchValid != isValid {
+		if isBatchValid, isValid := verifier.keys[0].verifyAll([]SignedMessage{valid, item}), verifier.Verify(item.Message, item.Signature); isBatchValid != isValid {
 			t.Fatalf("signature %x: batch = %t, single = %t", item.Signature, isBatchValid, isValid)
 		}
 	})

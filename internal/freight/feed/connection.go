@@ -19,8 +19,8 @@ const (
 	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
 	PipelineDepth         = 64
 	connectionBufferBytes = 20 << 10
-	// socketLoopCount suffices for about 150,000 requests per second.
-	socketLoopCount = 6
+	// socketLoopCount suffices for about 130,000 requests per second.
+	socketLoopCount = 5
 )
 
 // Serve accepts TCP connections until ctx ends, and then closes them and listener.
@@ -30,11 +30,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // serveConnections serves plain HTTP if tlsConfig is nil.
 func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
-	loops, err := socketloop.NewPool(socketLoopCount, newSigningBatcher)
+	loops, err := socketloop.NewPool(socketLoopCount)
 	if err != nil {
 		return err
 	}
 	defer loops.Close()
+	signatures := socketloop.NewBatcher(loops, signMessages)
 	var setups sync.WaitGroup
 	defer setups.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -60,7 +61,7 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 				stream = session
 				_ = session.HandshakeContext(ctx) // The first read repeats the error.
 			}
-			loops.StartTask(func(task *socketloop.Task, signatures *signingBatcher) {
+			loops.StartTask(func(task *socketloop.Task) {
 				if socket.AttachTo(task) == nil {
 					// Every killed node causes errors. ServeConn closes the connection.
 					_ = server.ServeConn(&connection{Conn: stream, task: task, signatures: signatures})
@@ -76,7 +77,7 @@ func (s *Server) serveConnections(ctx context.Context, listener net.Listener, tl
 type connection struct {
 	net.Conn
 	task       *socketloop.Task
-	signatures *signingBatcher
+	signatures *socketloop.Batcher[*signingJob]
 	writeTime  time.Time
 	// job is reused for each reply.
 	job signingJob

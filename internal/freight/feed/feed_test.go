@@ -1,9 +1,9 @@
 package feed
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -20,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 type testFeed struct {
@@ -76,26 +77,14 @@ func (f *testFeed) fetchQuote(key, contract string) testReply {
 
 // readLog returns the lines in the order of their times, and without them.
 func (f *testFeed) readLog(query LogQuery) (lines []observation.FeedLine) {
-	var text bytes.Buffer
-	if err := f.CopyLog(f.t.Context(), &text, query); err != nil {
-		f.t.Fatal(err)
-	}
-	for line := range bytes.Lines(text.Bytes()) {
-		var fields struct {
-			At       float64 `json:"at_ms"`
-			Contract string
-			Key      string `json:"idempotency_key"`
-			Price    int64
-			Invalid  bool `json:"invalid_signature"`
-		}
-		if err := json.Unmarshal(line, &fields); err != nil {
-			f.t.Fatal(err)
-		}
-		lines = append(lines, observation.FeedLine{
-			At: trace.Time(fields.At * float64(trace.Millisecond)), Contract: fields.Contract, IdempotencyKey: fields.Key,
-			Price: fields.Price, HasInvalidSignature: fields.Invalid,
-		})
-	}
+	var mutex sync.Mutex
+	err := f.ReadLog(f.t.Context(), query, func(block []observation.FeedLine) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		lines = append(lines, block...)
+		return nil
+	})
+	testkit.RequireNoError(f.t, err)
 	slices.SortFunc(lines, func(a, b observation.FeedLine) int { return cmp.Compare(a.At, b.At) })
 	for index := range lines {
 		lines[index].At = 0
@@ -186,6 +175,50 @@ func TestLogQuerySelectsTimeAndShard(t *testing.T) {
 	second := feed.readLog(LogQuery{Since: status.Now, Shard: trace.Shard{Index: 1, Count: 2}})
 	if len(first) == 0 || len(second) == 0 || len(first)+len(second) != 40 {
 		t.Errorf("the shards have %d and %d lines; expected 40 together", len(first), len(second))
+	}
+}
+
+func TestSignaturesEqualThoseOfTheStandardLibrary(t *testing.T) {
+	feed, privateKey := startTestFeed(t, Behavior{}), ed25519.NewKeyFromSeed(make([]byte, SeedBytes))
+	var requests sync.WaitGroup
+	for index := range 500 {
+		requests.Go(func() {
+			var response fasthttp.Response
+			key := strconv.Itoa(index)
+			body := feed.postQuote(key, "c-1", &response)
+			signature := ed25519.Sign(privateKey, signing.AppendSignedMessage(nil, key, body, response.Body()))
+			expected := base64.StdEncoding.EncodeToString(signature)
+			if actual := response.Header.Peek(signing.SignatureHeader); string(actual) != expected {
+				t.Errorf("key %s has the signature %s; expected %s", key, actual, expected)
+			}
+		})
+	}
+	requests.Wait()
+}
+
+func TestLogKeepsRandomIDsInFiftyBytesPerRequest(t *testing.T) {
+	var log requestLog
+	var expected, actual []observation.FeedLine
+	for index := range 20_000 {
+		var id, key [16]byte
+		rand.Read(id[:])
+		rand.Read(key[:])
+		line := observation.FeedLine{
+			At: trace.Time(10 * index), Price: int64(MinPrice + index%100), IdempotencyKey: fmt.Sprintf("%x", key),
+			Contract: fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]),
+		}
+		log.appendRequest(line.At, []byte(line.IdempotencyKey), line.Contract, quote{price: uint8(line.Price)})
+		expected = append(expected, line)
+	}
+	byteCount := 0
+	for index := range log.findBlocks(0).End {
+		block, err := log.getBlock(index)
+		testkit.RequireNoError(t, err)
+		testkit.RequireNoError(t, decodeBlock(block, func(line observation.FeedLine) { actual = append(actual, line) }))
+		byteCount += len(block)
+	}
+	if !slices.Equal(actual, expected) || byteCount > 50*len(expected) {
+		t.Errorf("the log has %d lines in %d bytes; expected the %d appended ones", len(actual), byteCount, len(expected))
 	}
 }
 

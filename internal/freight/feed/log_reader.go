@@ -4,14 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"runtime"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/gendry-freight/reprise/internal/freight/jsonl"
 	"github.com/gendry-freight/reprise/internal/freight/observation"
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
@@ -73,23 +70,4 @@ func (c *Client) appendBlockLines(
 		return nil, fmt.Errorf("feed: block %d of the log: %w", blockIndex, err)
 	}
 	return lines, nil
-}
-
-// CopyLog writes the selected requests as lines of observation.FeedFile.
-func (c *Client) CopyLog(ctx context.Context, writer io.Writer, query LogQuery) error {
-	var mutex sync.Mutex
-	return c.ReadLog(ctx, query, func(lines []observation.FeedLine) error {
-		var text bytes.Buffer
-		encoder := jsonl.NewEncoder(&text)
-		for index := range lines {
-			encoder.Encode(&lines[index])
-		}
-		if err := encoder.Flush(); err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		_, err := text.WriteTo(writer)
-		return err
-	})
 }

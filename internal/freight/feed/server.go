@@ -144,7 +144,7 @@ func (s *Server) setReply(
 		key += "-earlier"
 	}
 	job.message = signing.AppendSignedMessage(job.message[:0], key, requestBody, response.Body())
-	caller.signatures.AddItem(job)
+	caller.signatures.AddItem(caller.task, job)
 	caller.task.Suspend()
 	response.Header.SetContentType("application/json")
 	response.Header.SetBytesV(signing.SignatureHeader, base64.StdEncoding.AppendEncode(buffer[:0], job.signature[:]))

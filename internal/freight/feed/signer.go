@@ -6,8 +6,7 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"github.com/gendry-freight/reprise/internal/format/signing"
-	"github.com/gendry-freight/reprise/internal/format/signing/fixedbase"
+	"github.com/gendry-freight/reprise/internal/freight/feed/fixedbase"
 	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 )
 
@@ -34,24 +33,29 @@ type signingJob struct {
 	signature [ed25519.SignatureSize]byte
 }
 
-type signingBatcher = socketloop.Batcher[*signingJob]
-
-// newSigningBatcher follows RFC 8032, section 5.1.6. The points R of a batch share the inversion that encodes them.
-func newSigningBatcher(loop *socketloop.Loop) *signingBatcher {
-	table := fixedbase.GetGeneratorTable()
-	var points []fixedbase.Sum
-	return socketloop.NewBatcher(loop, func(jobs []*signingJob) {
-		points = points[:0]
-		for index, job := range jobs {
-			job.nonce, points = signing.HashToScalar(job.key.prefix, job.message), append(points, fixedbase.NewSum())
-			table.AddMultiple(&points[index], &job.nonce)
-		}
-		fixedbase.EncodeSums(points, func(index int, encodedR [32]byte) {
-			job := jobs[index]
-			s := signing.HashToScalar(encodedR[:], job.key.publicKey, job.message)
-			copy(job.signature[:], encodedR[:])
-			copy(job.signature[len(encodedR):], s.MultiplyAdd(&s, &job.key.scalar, &job.nonce).Bytes())
-			job.task.Resume()
-		})
+// signMessages follows RFC 8032, section 5.1.6. The points R of all jobs share the inversion that encodes them.
+func signMessages(jobs []*signingJob) {
+	const typicalJobCount = 16 // Their points fit on the stack.
+	points := make([]fixedbase.Sum, 0, typicalJobCount)
+	for index, job := range jobs {
+		job.nonce, points = hashToScalar(job.key.prefix, job.message), append(points, fixedbase.NewSum())
+		fixedbase.GetGeneratorTable().AddMultiple(&points[index], &job.nonce)
+	}
+	fixedbase.EncodeSums(points, func(index int, encodedR [32]byte) {
+		job := jobs[index]
+		s := hashToScalar(encodedR[:], job.key.publicKey, job.message)
+		copy(job.signature[:], encodedR[:])
+		copy(job.signature[len(encodedR):], s.MultiplyAdd(&s, &job.key.scalar, &job.nonce).Bytes())
+		job.task.Resume()
 	})
+}
+
+// hashToScalar returns the SHA-512 digest of the concatenated parts, modulo the order of the group.
+func hashToScalar(parts ...[]byte) (scalar edwards25519.Scalar) {
+	hash := sha512.New()
+	for _, part := range parts {
+		hash.Write(part)
+	}
+	_, _ = scalar.SetUniformBytes(hash.Sum(make([]byte, 0, sha512.Size))) // It fails only for another length.
+	return scalar
 }

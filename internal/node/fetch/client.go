@@ -19,7 +19,7 @@ import (
 )
 
 // socketLoopCount suffices for 100,000 requests per second. More loops have smaller rounds, and so more wake-ups.
-const socketLoopCount = 4
+const socketLoopCount = 3
 
 // Config describes a Client.
 type Config struct {
@@ -40,7 +40,8 @@ type Client struct {
 	replicated    *enginepb.Configuration
 
 	// loops run the workers of all endpoints.
-	loops *socketloop.Pool[*resultBatcher]
+	loops   *socketloop.Pool
+	results *resultQueue
 	// ctx ends at Close, which aborts the setup of connections.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -49,7 +50,7 @@ type Client struct {
 
 var _ platform.Fetcher = (*Client)(nil)
 
-// inFlightRequest is one request in flight through a worker and a resultBatcher.
+// inFlightRequest is one request in flight through a worker and the resultQueue.
 type inFlightRequest struct {
 	request platform.FetchRequest
 	result  platform.FetchResult
@@ -64,8 +65,9 @@ func (c *inFlightRequest) needsVerification() bool {
 		httpstatus.IsSuccess(c.result.HTTPStatus)
 }
 
-// postResults completes calls with one callback.
-func (c *Client) postResults(calls ...*inFlightRequest) {
+// deliverResults verifies the replies of calls, and completes them with one callback.
+func (c *Client) deliverResults(calls []*inFlightRequest) {
+	verifyReplies(calls)
 	c.config.Post(func() {
 		for _, call := range calls {
 			call.done(call.result)
@@ -78,14 +80,12 @@ func New(config Config) (*Client, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	client := &Client{config: config}
-	var err error
-	client.loops, err = socketloop.NewPool(socketLoopCount, func(loop *socketloop.Loop) *resultBatcher {
-		return newResultBatcher(loop, client.postResults)
-	})
+	loops, err := socketloop.NewPool(socketLoopCount)
 	if err != nil {
 		return nil, err
 	}
+	client := &Client{config: config, loops: loops}
+	client.results = newResultQueue(client.deliverResults)
 	client.endpoints.Store(&map[string]*endpoint{})
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	activate, err := client.PrepareEndpoints(config.Endpoints)
@@ -123,7 +123,7 @@ func (c *Client) Fetch(request platform.FetchRequest, done func(platform.FetchRe
 	}
 	if err != nil {
 		call.result = platform.FetchResult{Status: platform.FetchNotSent, Detail: err.Error()}
-		c.postResults(call)
+		c.deliverResults([]*inFlightRequest{call})
 	}
 }
 
@@ -135,7 +135,7 @@ func (c *Client) VerifyReply(
 	reply.Status, reply.Detail = platform.FetchReplied, ""
 	call := &inFlightRequest{request: request, result: reply, done: done}
 	call.pendingVerifier = c.getEndpoints()[request.Endpoint].verifier
-	c.loops.StartTask(func(_ *socketloop.Task, results *resultBatcher) { results.AddItem(call) })
+	c.results.addCall(call)
 }
 
 // Close aborts the requests in flight, posts their results, and waits for the client's goroutines.
@@ -145,6 +145,7 @@ func (c *Client) Close() {
 	}
 	c.cancel()
 	c.loops.Close()
+	c.results.waitUntilDelivered()
 	c.goroutines.Wait()
 }
 

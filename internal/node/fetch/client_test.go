@@ -86,7 +86,7 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 			client := newClient(t, Config{}, topology.Endpoint{URL: url})
 			endpoint := client.getEndpoints()[endpointName]
 			results := make(chan platform.FetchResult, 2)
-			client.loops.StartTask(func(task *socketloop.Task, _ *resultBatcher) {
+			client.loops.StartTask(func(task *socketloop.Task) {
 				connection := &connection{target: endpoint.target, task: task}
 				defer connection.closeSocket()
 				for range cap(results) {
@@ -247,7 +247,7 @@ func TestInvalidSignaturesFailOnlyTheirOwnRequests(t *testing.T) {
 
 	kinds := []string{"valid", "other key", "valid", "other request", "other reply", "malformed", "missing", "error"}
 	pending := map[string]<-chan platform.FetchResult{}
-	for index := range 48 * len(kinds) {
+	for index := range 8 * fullBatchSize {
 		key := fmt.Sprint(kinds[index%len(kinds)], ":", index)
 		pending[key] = startFetch(client, key)
 	}

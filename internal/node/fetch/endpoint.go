@@ -140,15 +140,15 @@ func (e *endpoint) sendPipelineLocked() {
 	} else {
 		started := &worker{pipeline: e.openPipeline}
 		e.openPipeline = nil
-		e.client.loops.StartTask(func(task *socketloop.Task, results *resultBatcher) {
+		e.client.loops.StartTask(func(task *socketloop.Task) {
 			started.task = task
-			e.runWorker(started, results)
+			e.runWorker(started)
 		})
 	}
 	e.openPipelineBytes = 0
 }
 
-func (e *endpoint) runWorker(w *worker, results *resultBatcher) {
+func (e *endpoint) runWorker(w *worker) {
 	connection := &connection{target: e.target, task: w.task}
 	defer connection.closeSocket()
 	for ; len(w.pipeline) > 0; w.task.Suspend() {
@@ -164,7 +164,7 @@ func (e *endpoint) runWorker(w *worker, results *resultBatcher) {
 			}
 			// The request is released before its result is known, so the caller's next one finds room.
 			e.releaseRequest(w, index == len(calls)-1)
-			results.AddItem(call)
+			e.client.results.addCall(call)
 		}
 	}
 }

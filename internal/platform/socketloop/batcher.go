@@ -1,28 +1,37 @@
 package socketloop
 
-// Batcher collects the items that the tasks of one round produce, and processes them at its end. A batch thus grows
-// with the load, and waits for no timer. It is confined to its loop.
+// Batcher collects the items that the tasks of one loop produce in one round, and processes them at its end. A batch
+// thus grows with the load, and waits for no timer.
 type Batcher[Item any] struct {
-	loop       *Loop
+	// batches is immutable. Each value is confined to its loop.
+	batches map[*loop]*batch[Item]
+}
+
+type batch[Item any] struct {
 	items      []Item
 	flushItems func()
 }
 
-// NewBatcher returns a Batcher that calls process on loop. process must neither keep its argument nor add an item.
-func NewBatcher[Item any](loop *Loop, process func([]Item)) *Batcher[Item] {
-	b := &Batcher[Item]{loop: loop}
-	b.flushItems = func() {
-		process(b.items)
-		clear(b.items)
-		b.items = b.items[:0]
+// NewBatcher returns a Batcher that calls process on the loops of pool. process must not block or keep its argument.
+func NewBatcher[Item any](pool *Pool, process func([]Item)) *Batcher[Item] {
+	batches := map[*loop]*batch[Item]{}
+	for _, loop := range pool.loops {
+		b := &batch[Item]{}
+		b.flushItems = func() {
+			process(b.items)
+			clear(b.items)
+			b.items = b.items[:0]
+		}
+		batches[loop] = b
 	}
-	return b
+	return &Batcher[Item]{batches}
 }
 
-// AddItem adds item to the next batch.
-func (b *Batcher[Item]) AddItem(item Item) {
-	b.items = append(b.items, item)
-	if len(b.items) == 1 {
-		b.loop.Post(b.flushItems)
+// AddItem must be called by task.
+func (b *Batcher[Item]) AddItem(task *Task, item Item) {
+	batch := b.batches[task.loop]
+	batch.items = append(batch.items, item)
+	if len(batch.items) == 1 {
+		task.loop.postCallback(batch.flushItems)
 	}
 }

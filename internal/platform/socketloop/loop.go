@@ -17,9 +17,9 @@ var clockOrigin = time.Now()
 
 func readClock() time.Duration { return time.Since(clockOrigin) }
 
-// Loop runs tasks and callbacks, one at a time, in rounds: first the tasks whose sockets are ready, then those whose
+// loop runs tasks and callbacks, one at a time, in rounds: first the tasks whose sockets are ready, then those whose
 // deadlines have passed, then the posted callbacks. None of them may block, except in the methods of Task and Socket.
-type Loop struct {
+type loop struct {
 	poller *poller
 	// sockets is indexed by file descriptor.
 	sockets   map[int]*attachedSocket
@@ -33,9 +33,9 @@ type Loop struct {
 	needsWakeUp bool
 }
 
-// Post runs callback on the loop. It may be called from any goroutine, and does not block. The callback of a task
+// postCallback runs callback on the loop. It may be called from any goroutine, and does not block. The callback of a task
 // follows the other ready tasks of its round, so it can process their results as a batch.
-func (l *Loop) Post(callback func()) {
+func (l *loop) postCallback(callback func()) {
 	l.mutex.Lock()
 	l.posted = append(l.posted, callback)
 	needsWakeUp := l.needsWakeUp
@@ -47,7 +47,7 @@ func (l *Loop) Post(callback func()) {
 }
 
 // runRounds returns once the loop is stopped and has no work left.
-func (l *Loop) runRounds() {
+func (l *loop) runRounds() {
 	defer l.poller.closePoller()
 	var callbacks []func()
 	for {
@@ -84,14 +84,14 @@ func (l *Loop) runRounds() {
 	}
 }
 
-func (l *Loop) continueTasksDueBy(now time.Duration) {
+func (l *loop) continueTasksDueBy(now time.Duration) {
 	for len(l.deadlines) > 0 && l.deadlines.getEarliest() <= now {
 		l.deadlines[0].continueTask()
 	}
 }
 
 // stopWaits ends every sleep, and makes every socket operation fail from now on.
-func (l *Loop) stopWaits() {
+func (l *loop) stopWaits() {
 	l.isStopped = true
 	l.continueTasksDueBy(noDeadline)
 }

@@ -15,15 +15,15 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-func startPool(t *testing.T) *Pool[*Loop] {
-	pool, err := NewPool(1, func(loop *Loop) *Loop { return loop })
+func startPool(t *testing.T) *Pool {
+	pool, err := NewPool(1)
 	testkit.RequireNoError(t, err)
 	t.Cleanup(pool.Close)
 	return pool
 }
 
 // startSocketTask runs body with one end of a connection. It returns the other end, and the result of body.
-func startSocketTask(t *testing.T, pool *Pool[*Loop], body func(*Task, *Socket) error) (*net.TCPConn, <-chan error) {
+func startSocketTask(t *testing.T, pool *Pool, body func(*Task, *Socket) error) (*net.TCPConn, <-chan error) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	testkit.RequireNoError(t, err)
 	defer listener.Close()
@@ -33,7 +33,7 @@ func startSocketTask(t *testing.T, pool *Pool[*Loop], body func(*Task, *Socket) 
 	testkit.RequireNoError(t, err)
 	t.Cleanup(func() { peer.Close() })
 	results := make(chan error, 1)
-	pool.StartTask(func(task *Task, _ *Loop) {
+	pool.StartTask(func(task *Task) {
 		socket := NewSocket(dialed)
 		defer socket.Close()
 		err := socket.AttachTo(task)
@@ -113,7 +113,7 @@ func TestEarlierSleepIsNotDelayedByALaterOne(t *testing.T) {
 	pool, endedDelays := startPool(t), make(chan time.Duration, 3)
 	for _, delay := range []time.Duration{time.Hour, 20 * time.Millisecond, time.Millisecond} {
 		endTime := time.Now().Add(delay)
-		pool.StartTask(func(task *Task, _ *Loop) {
+		pool.StartTask(func(task *Task) {
 			task.SleepUntil(endTime)
 			endedDelays <- delay
 		})
@@ -125,23 +125,23 @@ func TestEarlierSleepIsNotDelayedByALaterOne(t *testing.T) {
 
 func TestLoopContinuesDuringABlockingFunction(t *testing.T) {
 	pool, release, results := startPool(t), make(chan struct{}), make(chan error, 1)
-	pool.StartTask(func(task *Task, _ *Loop) {
+	pool.StartTask(func(task *Task) {
 		task.RunBlocking(func() { <-release })
 		results <- nil
 	})
-	pool.StartTask(func(*Task, *Loop) { close(release) })
+	pool.StartTask(func(*Task) { close(release) })
 	expectError(t, results, nil)
 }
 
 func TestItemsOfOneRoundFormOneBatch(t *testing.T) {
 	pool := startPool(t)
 	var batchLengths []int
-	pool.StartTask(func(task *Task, loop *Loop) {
-		batcher := NewBatcher(loop, func(items []int) { batchLengths = append(batchLengths, len(items)) })
-		batcher.AddItem(1)
-		batcher.AddItem(2)
+	batcher := NewBatcher(pool, func(items []int) { batchLengths = append(batchLengths, len(items)) })
+	pool.StartTask(func(task *Task) {
+		batcher.AddItem(task, 1)
+		batcher.AddItem(task, 2)
 		task.RunBlocking(func() {})
-		batcher.AddItem(3)
+		batcher.AddItem(task, 3)
 	})
 	pool.Close()
 	if !slices.Equal(batchLengths, []int{2, 1}) {

@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// Task is a coroutine on a Loop. Only the task itself may call its methods, except Resume.
+// Task is a coroutine on a loop. Only the task itself may call its methods, except Resume.
 type Task struct {
-	loop *Loop
+	loop *loop
 	// continueTask switches from the loop to the task, and yield switches back.
 	continueTask func()
 	yield        func(struct{}) bool
-	// deadline and heapIndex are valid while the task is in Loop.deadlines.
+	// deadline and heapIndex are valid while the task is in loop.deadlines.
 	deadline  time.Duration
 	heapIndex int
 }
 
-func newTask(loop *Loop, body func(*Task)) *Task {
+func newTask(loop *loop, body func(*Task)) *Task {
 	task := &Task{loop: loop}
 	next, _ := iter.Pull(func(yield func(struct{}) bool) {
 		task.yield = yield
@@ -33,7 +33,7 @@ func newTask(loop *Loop, body func(*Task)) *Task {
 func (t *Task) Suspend() { t.yield(struct{}{}) }
 
 // Resume ends one Suspend. It may be called from any goroutine, and does not block.
-func (t *Task) Resume() { t.loop.Post(t.continueTask) }
+func (t *Task) Resume() { t.loop.postCallback(t.continueTask) }
 
 // RunBlocking runs function on a goroutine and waits for it, while the loop continues.
 func (t *Task) RunBlocking(function func()) {

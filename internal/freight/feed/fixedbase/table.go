@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// windowBits gives a table of 480 KiB, and 32 additions per multiplication (journal/signature-verification.md).
+	// windowBits gives a table of 480 KiB, and 32 additions per multiplication (journal/feed-cost.md).
 	windowBits = 8
 	// windowCount covers a reduced scalar, which is below 2^252 + 2^125. The top digit is thus at most maxDigit, even
 	// with the carry.
