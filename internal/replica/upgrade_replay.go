@@ -44,13 +44,9 @@ func (m *stateMachine) beginVersion2Replay() {
 }
 
 // loadVersion2Dump verifies the state hash.
-func (m *stateMachine) loadVersion2Dump(source *io.SectionReader) (err error) {
-	dump := make([]byte, source.Size())
-	if _, err := io.ReadFull(source, dump); err != nil {
-		return err
-	}
+func (m *stateMachine) loadVersion2Dump(source io.Reader) (err error) {
 	m.beginVersion2Replay()
-	m.version2.snapshotHash, err = m.version2.state.Load(dump)
+	m.version2.snapshotHash, err = m.version2.state.Load(source)
 	return err
 }
 

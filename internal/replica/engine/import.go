@@ -21,9 +21,16 @@ const importBatchSize = 1024
 type Importer struct {
 	state       *State
 	recordCount int
-	buffer      []byte
+	// batch has the transactions of one call of AddTransactions.
+	batch []importedTransaction
 	// prepared holds (prepare timestamp, reference), because accounts need their prepares in order of time.
 	prepared []memory.Event
+}
+
+// importedTransaction is a decoded transaction with the parts of its participation in this group.
+type importedTransaction struct {
+	transaction enginepb.Transaction
+	local       importedParticipation
 }
 
 // BeginImport starts to fill a new State whose data store is attached. The state is usable after Importer.Finish.
@@ -52,9 +59,31 @@ func (im *Importer) AddMessage(sequence uint64, message *enginepb.StoredMessage)
 	im.countRecord()
 }
 
-// AddTransaction adds a transaction of this group, with its participation in this group or nil. The home group does not
-// prepare, so it ignores the prepare timestamp of local.
-func (im *Importer) AddTransaction(number uint64, source *enginepb.Transaction, local *enginepb.Participation) {
+// AddTransactions adds about PrefetchBatchSize encoded transactions of this group. Each has an encoded participation in
+// this group, which may be empty. The home group does not prepare, so it ignores their prepare timestamps.
+func (im *Importer) AddTransactions(numbers []uint64, encodedTransactions, encodedParticipations [][]byte) {
+	s := im.state
+	if len(im.batch) < len(numbers) {
+		im.batch = make([]importedTransaction, len(numbers))
+	}
+	for index, number := range numbers {
+		imported := &im.batch[index]
+		imported.transaction.ResetVT()
+		decodeMessage(encodedTransactions[index], &imported.transaction)
+		imported.local.decodeFields(encodedParticipations[index])
+		s.transactions.cells.PrefetchKey(number)
+		s.indexes.transactionNumbers.Prefetch(hashID(imported.transaction.Id))
+		for position := range getFirstElements(imported.local.holds) {
+			s.addRequestPrefetch(&imported.local.holds[position].request)
+		}
+	}
+	s.accounts.prefetch()
+	for index, number := range numbers {
+		im.addTransaction(number, &im.batch[index].transaction, &im.batch[index].local)
+	}
+}
+
+func (im *Importer) addTransaction(number uint64, source *enginepb.Transaction, local *importedParticipation) {
 	s := im.state
 	t := s.createTransaction(number)
 	copyTransactionFields(&t.Transaction, source)
@@ -83,12 +112,13 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.DeadlockCheck = source.DeadlockCheck
 }
 
-// AddParticipation adds what a transaction of another group holds in this one.
-func (im *Importer) AddParticipation(home int, number uint64, source *enginepb.Participation) {
-	s := im.state
+// AddParticipation adds the encoded participation of a transaction of another group.
+func (im *Importer) AddParticipation(home int, number uint64, encoded []byte) {
+	s, source := im.state, &importedParticipation{}
+	source.decodeFields(encoded)
 	p := s.participations.createRecord(newReference(home, number))
 	im.fillParticipation(&p.participation, source)
-	p.prepareTimestamp = source.PrepareTimestamp
+	p.prepareTimestamp = source.prepareTimestamp
 	if p.prepareTimestamp != 0 {
 		im.prepared = append(im.prepared, memory.Event{Time: uint64(p.prepareTimestamp), Subject: p.Number})
 	}
@@ -97,21 +127,13 @@ func (im *Importer) AddParticipation(home int, number uint64, source *enginepb.P
 	im.countRecord()
 }
 
-// fillParticipation leaves p pointing into the buffer, which the next call overwrites.
-func (im *Importer) fillParticipation(p *participation, source *enginepb.Participation) {
+// fillParticipation leaves p pointing into the encoded participation.
+func (im *Importer) fillParticipation(p *participation, source *importedParticipation) {
 	s := im.state
-	im.buffer = im.buffer[:0]
-	encodePart := func(part wire.Message) []byte {
-		start := len(im.buffer)
-		im.buffer = wire.Append(im.buffer, part)
-		return im.buffer[start:]
-	}
-	for _, effect := range source.GetEffects() {
-		p.effects = appendEffect(p.effects, encodePart(effect))
-	}
-	for _, stored := range source.GetHolds() {
+	p.effects = append(p.effects, source.effects...)
+	for index := range source.holds {
 		h := p.allocateHold()
-		h.importFields(stored, encodePart(stored.Operation))
+		*h = source.holds[index]
 		p.insertHold(h)
 		switch {
 		case h.kind == operationSelect:
@@ -123,11 +145,6 @@ func (im *Importer) fillParticipation(p *participation, source *enginepb.Partici
 			s.accounts.getAccount(h.address).reserved += h.amount
 		}
 	}
-}
-
-func (h *hold) importFields(stored *enginepb.Hold, encodedOperation []byte) {
-	h.request, h.position, h.message = decodeRequest(encodedOperation), stored.Position, stored.Message
-	h.blockingTimestamp, h.timeoutTime, h.isRejected = stored.BlockingTimestamp, stored.TimeoutTime, stored.IsRejected
 }
 
 // AddSubscription adds this group's subscription to a topic key.

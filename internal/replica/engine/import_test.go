@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -70,10 +71,11 @@ func exportRecords(source *State, importer *Importer) {
 	}
 	source.messages.scanRecords(func(m *storedMessage) { importer.AddMessage(m.Number, &m.StoredMessage) })
 	source.transactions.scanRecords(func(t *Transaction) {
-		importer.AddTransaction(t.Number, &t.Transaction, exportHolds(&t.local))
+		local := wire.Encode(exportHolds(&t.local))
+		importer.AddTransactions([]uint64{t.Number}, [][]byte{wire.Encode(&t.Transaction)}, [][]byte{local})
 	})
 	source.participations.scanRecords(func(p *remoteParticipation) {
-		importer.AddParticipation(p.home, p.number, exportHolds(&p.participation))
+		importer.AddParticipation(p.home, p.number, wire.Encode(exportHolds(&p.participation)))
 	})
 }
 

@@ -47,16 +47,16 @@ func (s *State) applyCommands(entry *version2pb.Entry) {
 		s.setExclusion(entry.Exclusion)
 	}
 	applyEach(s, entry.Acknowledgments, s.trimOutbox)
-	applyEach(s, entry.Starts, s.startTransaction)
+	s.applyStarts(entry.Starts)
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
-	applyEach(s, entry.Messages, s.acceptClientMessage)
+	s.applyMessages(entry.Messages)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	applyEach(s, entry.FetchReplies, s.recordFetchReply)
-	applyEach(s, entry.Steps, s.applyStep)
+	s.applySteps(entry.Steps)
 	applyEach(s, entry.Migrations, s.migrateTransaction)
 	applyEach(s, entry.FetchClaims, s.applyFetchClaim)
-	applyEach(s, entry.Verdicts, s.applyVerdict)
+	s.applyVerdicts(entry.Verdicts)
 	s.continueWakeUps(int(entry.WakeBudget))
 	s.fireTimers(int(entry.TimerBudget))
 }
@@ -94,10 +94,10 @@ func (s *State) sealBlock() []byte {
 // scheduleStart keeps a start until the leader has admitted it: only the leader can look up its ID.
 func (s *State) scheduleStart(start *version2pb.Start) {
 	var key numberKey
-	s.scheduledStarts.putValue(key.encodeKey(s.takeSequence()), s.encodeMessage(start))
+	s.scheduledStarts.Put(key.encodeKey(s.takeSequence()), s.encodeMessage(start))
 }
 
 func (s *State) removeScheduledStart(sequence uint64) {
 	var key numberKey
-	s.scheduledStarts.deleteKey(key.encodeKey(sequence))
+	s.scheduledStarts.Delete(key.encodeKey(sequence))
 }

@@ -137,7 +137,7 @@ func (s *State) abortTransaction(t *openTransaction, code, message string) {
 		return
 	}
 	t.Ending.ReleaseTimeoutTime = s.root.Time + releaseTimeout.Microseconds()
-	s.timers.insertItem(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
+	s.timers.Insert(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	request := newGroupMessage(kindAbort, t.Number)
 	for _, group := range t.Participants {
 		s.sendMessage(int(group), request)
@@ -154,7 +154,7 @@ func (s *State) handleAborted(source int, number uint64) {
 }
 
 func (s *State) reportAbort(t *openTransaction) {
-	s.timers.deleteItem(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
+	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
 	outcome := s.recordOutcome(t)
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.ReleasePending = len(t.Ending.Awaited) > 0
@@ -180,6 +180,10 @@ func (s *State) recordOutcome(t *openTransaction) *historypb.Outcome {
 // deleted transaction, which every command treats like an absent one, except that a start stays void.
 func (s *State) forgetEndedIDs() {
 	for _, outcome := range s.block.Outcomes {
-		s.transactionNumbers.deleteKey([]byte(outcome.Id))
+		s.transactionNumbers.AddPrefetch([]byte(outcome.Id))
+	}
+	s.transactionNumbers.Prefetch()
+	for _, outcome := range s.block.Outcomes {
+		s.transactionNumbers.Delete([]byte(outcome.Id))
 	}
 }

@@ -20,7 +20,7 @@ func (s *State) requestLock(p *participation, h *hold) {
 	} else if s.tryLock(p, h) {
 		return
 	}
-	s.lockWaiters.insertItem(newWaiterItem(p, h, address))
+	s.lockWaiters.Insert(newWaiterItem(p, h, address))
 	s.serveLockWaiters(address)
 }
 
@@ -52,7 +52,7 @@ func (s *State) serveLockWaiters(address []byte) {
 		if !s.tryLock(p, h) {
 			return
 		}
-		s.lockWaiters.deleteItem(item)
+		s.lockWaiters.Delete(item)
 	}
 }
 

@@ -1,6 +1,7 @@
 package version2
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -49,30 +50,30 @@ func (m frozenMachine) getStream(group int) *enginepb.Stream {
 }
 
 func (m frozenMachine) getChunk(group int, sequence uint64) []byte {
-	content, _ := m.outbox.getValue(new(chunkKey).encodeKey(group, sequence))
+	content, _ := m.outbox.Get(new(chunkKey).encodeKey(group, sequence))
 	return content
 }
 
 func (m frozenMachine) getValue(address []byte) []byte { return m.data.Get(address) }
 
 func (m frozenMachine) listScheduledStarts() (sequences []uint64, starts []*enginepb.Start) {
-	for key, encoded := range m.scheduledStarts.values {
-		sequences = append(sequences, decodeNumberKey([]byte(key)))
-		starts = append(starts, decodeNew[enginepb.Start](encoded))
+	for key, encoded := range visitSorted(&m.scheduledStarts) {
+		sequences = append(sequences, decodeNumberKey(key))
+		starts = append(starts, decodeNew[enginepb.Start](slices.Clone(encoded)))
 	}
 	return sequences, starts
 }
 
-func (m frozenMachine) hasWakeUps() bool { return m.wakeUps.getTree().Len() > 0 }
+func (m frozenMachine) hasWakeUps() bool { return m.wakeUps.GetCount() > 0 }
 
 // describeContents reports which kinds of content the state has.
 func (m frozenMachine) describeContents() map[string]bool {
 	return map[string]bool{
-		"unacknowledged chunks": len(m.outbox.values) > 0, "scheduled starts": len(m.scheduledStarts.values) > 0,
-		"wake-ups": m.hasWakeUps(), "prepared transactions": m.prepared.getTree().Len() > 0,
-		"lock waiters": m.lockWaiters.getTree().Len() > 0, "blocked waiters": m.blockedWaiters.getTree().Len() > 0,
-		"monotonic timers": m.root.MonotonicTimerCount > 0, "idle subscriptions": len(m.idleSubscriptions.values) > 0,
-		"copies of publications": m.copyIndex.getTree().Len() > 0, "reservations": len(m.counters.values) > 0,
+		"unacknowledged chunks": m.outbox.GetCount() > 0, "scheduled starts": m.scheduledStarts.GetCount() > 0,
+		"wake-ups": m.hasWakeUps(), "prepared transactions": m.prepared.GetCount() > 0,
+		"lock waiters": m.lockWaiters.GetCount() > 0, "blocked waiters": m.blockedWaiters.GetCount() > 0,
+		"monotonic timers": m.root.MonotonicTimerCount > 0, "idle subscriptions": m.idleSubscriptions.GetCount() > 0,
+		"copies of publications": m.copyIndex.GetCount() > 0, "reservations": m.counters.GetCount() > 0,
 	}
 }
 
@@ -97,7 +98,7 @@ func (m frozenMachine) convertMachine() (machine, error) {
 	}
 	dump, _ := m.encodeDump()
 	loaded := New(m.group, m.shardMap.GetGroupCount(), m.data)
-	if _, err := loaded.Load(dump); err != nil {
+	if _, err := loaded.Load(bytes.NewReader(dump)); err != nil {
 		return nil, err
 	}
 	peer, err := convertState(loaded)

@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/version2pb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // storedMessage is a channel message, a retained publication or a subscriber's copy of one. Its Number
@@ -83,16 +84,16 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	}
 	m.Listed = listed
 	index := orderedIndex(&s.messageIndex)
-	item := setItem{Key: hashAddress(m.Content.Address), Rank: m.Number, Value: m.Number}
+	item := memory.Item{Key: hashAddress(m.Content.Address), Rank: m.Number, Value: m.Number}
 	if m.isCopy() {
 		index, item.Rank = &s.copyIndex, m.OriginSequence
 	}
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
-		index.insertItem(item)
-		s.timers.insertItem(timer)
+		index.Insert(item)
+		s.timers.Insert(timer)
 	} else {
-		index.deleteItem(item)
-		s.timers.deleteItem(timer)
+		index.Delete(item)
+		s.timers.Delete(timer)
 	}
 }
 
@@ -152,7 +153,7 @@ func (s *State) requestMessage(p *participation, h *hold) {
 	}
 	h.position = s.takeSequence()
 	for c := range h.visitCases {
-		s.messageWaiters.insertItem(newWaiterItem(p, h, c.address))
+		s.messageWaiters.Insert(newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.addSubscriptionWaiter(c.address)
 		}
@@ -161,7 +162,7 @@ func (s *State) requestMessage(p *participation, h *hold) {
 
 func (s *State) removeMessageWaiter(p *participation, h *hold) {
 	for c := range h.visitCases {
-		s.messageWaiters.deleteItem(newWaiterItem(p, h, c.address))
+		s.messageWaiters.Delete(newWaiterItem(p, h, c.address))
 		if isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
 		}

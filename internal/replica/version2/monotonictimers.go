@@ -2,6 +2,7 @@ package version2
 
 import (
 	"github.com/gendry-freight/reprise/internal/format/pb/version2pb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A deadline, timeout or TTL that is set while the log time may lag has two timers, and ends with the first:
@@ -37,43 +38,43 @@ func (s *State) addMargin(duration int64, kind timerKind, operationID uint32, su
 	return duration + s.timerMargin
 }
 
-func newMonotonicItems(timer setItem, dueTime uint64) (byDueTime, bySubject setItem) {
+func newMonotonicItems(timer memory.Item, dueTime uint64) (byDueTime, bySubject memory.Item) {
 	rank := timer.Rank | monotonicRankFlag
-	return setItem{Key: monotonicKeyBase + dueTime, Rank: rank, Value: timer.Value},
-		setItem{Key: subjectKeyBase + timer.Value, Rank: rank, Value: dueTime}
+	return memory.Item{Key: monotonicKeyBase + dueTime, Rank: rank, Value: timer.Value},
+		memory.Item{Key: subjectKeyBase + timer.Value, Rank: rank, Value: dueTime}
 }
 
 // insertMonotonicTimer sets the monotonic timer for the Rank and Value of an ordinary timer. One exists already
 // only if a worker has repeated an operation ID.
-func (s *State) insertMonotonicTimer(timer setItem, duration int64) {
+func (s *State) insertMonotonicTimer(timer memory.Item, duration int64) {
 	s.deleteMonotonicTimer(timer)
 	byDueTime, bySubject := newMonotonicItems(timer, uint64(s.root.MonotonicTime+duration))
-	s.timers.insertItem(byDueTime)
-	s.timers.insertItem(bySubject)
+	s.timers.Insert(byDueTime)
+	s.timers.Insert(bySubject)
 	s.root.MonotonicTimerCount++
 }
 
-func (s *State) findMonotonicTimer(timer setItem) (dueTime uint64, exists bool) {
+func (s *State) findMonotonicTimer(timer memory.Item) (dueTime uint64, exists bool) {
 	if s.root.MonotonicTimerCount == 0 {
 		return 0, false
 	}
 	_, expected := newMonotonicItems(timer, 0)
-	found, exists := s.timers.seekKey(expected.Key, expected.Rank)
+	found, exists := s.timers.SeekKey(expected.Key, expected.Rank)
 	return found.Value, exists && found.Rank == expected.Rank
 }
 
-func (s *State) deleteMonotonicTimer(timer setItem) {
+func (s *State) deleteMonotonicTimer(timer memory.Item) {
 	if dueTime, exists := s.findMonotonicTimer(timer); exists {
 		byDueTime, bySubject := newMonotonicItems(timer, dueTime)
-		s.timers.deleteItem(byDueTime)
-		s.timers.deleteItem(bySubject)
+		s.timers.Delete(byDueTime)
+		s.timers.Delete(bySubject)
 		s.root.MonotonicTimerCount--
 	}
 }
 
 // deleteTimer deletes an ordinary timer and its monotonic timer.
-func (s *State) deleteTimer(timer setItem) {
-	s.timers.deleteItem(timer)
+func (s *State) deleteTimer(timer memory.Item) {
+	s.timers.Delete(timer)
 	s.deleteMonotonicTimer(timer)
 }
 
@@ -82,7 +83,7 @@ func (s *State) hasDueMonotonicTimer() bool {
 	if s.root.MonotonicTimerCount == 0 || s.root.Restoration.GetHoldsTimers() {
 		return false
 	}
-	first, _ := s.timers.seekItem(setItem{Key: monotonicKeyBase})
+	first, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
 	return int64(first.Key-monotonicKeyBase) <= s.root.MonotonicTime
 }
 
@@ -103,7 +104,7 @@ func (s *State) removeDeadlineMargin(t *openTransaction) {
 
 // fireMonotonicTimer removes the rest of the margin from the subject of the first monotonic timer, which then expires.
 func (s *State) fireMonotonicTimer() {
-	timer, _ := s.timers.seekItem(setItem{Key: monotonicKeyBase})
+	timer, _ := s.timers.Seek(memory.Item{Key: monotonicKeyBase})
 	timer.Rank &^= monotonicRankFlag
 	switch timerKind(timer.Rank >> 32) {
 	case timerDeadline:

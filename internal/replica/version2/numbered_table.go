@@ -1,6 +1,10 @@
 package version2
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
 
 // maxDecodedRecordCount is the number of decoded records at which an entry ends with flushRecords.
 const maxDecodedRecordCount = 1 << 14
@@ -26,20 +30,29 @@ type numberedRecord[T any] interface {
 // numberedTable is a table of records with numeric keys. A transaction passes through several entries in quick
 // succession, so a record stays decoded until flushRecords, whose timing affects no result.
 type numberedTable[T any, P numberedRecord[T]] struct {
-	encoded map[uint64][]byte
-	// records lists the decoded records, and decoded indexes them by number. They supersede the encoded ones.
+	table memory.Table
+	// records lists the decoded records, and decoded indexes them by number. They supersede those in table.
 	records []P
 	decoded map[uint64]P
 }
 
-func (t *numberedTable[T, P]) resetElements(count uint64) {
-	t.encoded, t.decoded = make(map[uint64][]byte, count), map[uint64]P{}
+func (t *numberedTable[T, P]) addPrefetch(number uint64) {
+	var key numberKey
+	t.table.AddPrefetch(key.encodeKey(number))
 }
 
-func (t *numberedTable[T, P]) loadElement(key, value []byte) { t.encoded[decodeNumberKey(key)] = value }
+// getEncoded returns the table's version of a record, or nil.
+func (t *numberedTable[T, P]) getEncoded(number uint64) []byte {
+	var key numberKey
+	encoded, _ := t.table.Get(key.encodeKey(number))
+	return encoded
+}
 
 // createRecord adds a record under a number that is not in use.
 func (t *numberedTable[T, P]) createRecord(number uint64) P {
+	if t.decoded == nil {
+		t.decoded = map[uint64]P{}
+	}
 	record := P(new(T))
 	record.getHeader().Number = number
 	t.decoded[number], t.records = record, append(t.records, record)
@@ -54,8 +67,8 @@ func (t *numberedTable[T, P]) findRecord(number uint64) P {
 		}
 		return record
 	}
-	encoded, exists := t.encoded[number]
-	if !exists {
+	encoded := t.getEncoded(number)
+	if encoded == nil {
 		return nil
 	}
 	record := t.createRecord(number)
@@ -64,18 +77,25 @@ func (t *numberedTable[T, P]) findRecord(number uint64) P {
 	return record
 }
 
-// flushRecords makes encoded exact. It is called between entries.
+// flushRecords makes table exact. It is called between entries.
 func (t *numberedTable[T, P]) flushRecords() {
+	var key numberKey
 	var buffer []byte
-	for _, record := range t.records {
-		if header := record.getHeader(); !header.deleted {
-			buffer = record.appendEncoding(buffer[:0])
-			t.encoded[header.Number] = slices.Clone(buffer)
-		} else if header.stored {
-			delete(t.encoded, header.Number)
+	for batch := range slices.Chunk(t.records, prefetchBatchSize) {
+		for _, record := range batch {
+			t.addPrefetch(record.getHeader().Number)
+		}
+		t.table.Prefetch()
+		for _, record := range batch {
+			if header := record.getHeader(); !header.deleted {
+				buffer = record.appendEncoding(buffer[:0])
+				t.table.Put(key.encodeKey(header.Number), buffer)
+			} else if header.stored {
+				t.table.Delete(key.encodeKey(header.Number))
+			}
 		}
 	}
-	t.records = nil
+	t.records = t.records[:0]
 	clear(t.decoded)
 }
 
@@ -83,4 +103,8 @@ func (s *State) flushRecords() {
 	s.transactions.flushRecords()
 	s.participations.flushRecords()
 	s.messages.flushRecords()
+	// Only now does no decoded record point into a replaced one.
+	for _, table := range s.listTables() {
+		table.ReclaimRecords()
+	}
 }

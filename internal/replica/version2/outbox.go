@@ -60,7 +60,7 @@ func (s *State) sealChunk(group int) {
 	stream.LastSent++
 	stream.UnacknowledgedBytes += uint64(len(content))
 	var key chunkKey
-	s.outbox.putValue(key.encodeKey(group, stream.LastSent), content)
+	s.outbox.Put(key.encodeKey(group, stream.LastSent), content)
 	s.outgoing[group] = content[:0]
 }
 
@@ -70,9 +70,9 @@ func (s *State) trimOutbox(acknowledgment *version2pb.Acknowledgment) {
 	var key chunkKey
 	for stream.LastAcknowledged < min(acknowledgment.Sequence, stream.LastSent) {
 		stream.LastAcknowledged++
-		content, _ := s.outbox.getValue(key.encodeKey(group, stream.LastAcknowledged))
+		content, _ := s.outbox.Get(key.encodeKey(group, stream.LastAcknowledged))
 		stream.UnacknowledgedBytes -= uint64(len(content))
-		s.outbox.deleteKey(key.encodeKey(group, stream.LastAcknowledged))
+		s.outbox.Delete(key.encodeKey(group, stream.LastAcknowledged))
 	}
 }
 

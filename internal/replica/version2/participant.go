@@ -8,6 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/pb/version2pb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 const (
@@ -24,12 +25,12 @@ func (s *State) openParticipation(transaction reference) *participation {
 	return s.participations.createRecord(transaction)
 }
 
-func newWaiterItem(p *participation, h *hold, address []byte) setItem {
-	return setItem{Key: hashAddress(address), Rank: h.position, Value: p.Number}
+func newWaiterItem(p *participation, h *hold, address []byte) memory.Item {
+	return memory.Item{Key: hashAddress(address), Rank: h.position, Value: p.Number}
 }
 
 // findWaiter resolves an item of one of the waiter sets.
-func (s *State) findWaiter(item setItem) (*participation, *hold) {
+func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 	if p := s.participations.findRecord(item.Value); p != nil {
 		for _, h := range p.holds {
 			if h.position == item.Rank {
@@ -85,9 +86,9 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 	}
 	switch h.kind {
 	case operationReserve, operationRead:
-		s.blockedWaiters.deleteItem(newWaiterItem(p, h, h.address))
+		s.blockedWaiters.Delete(newWaiterItem(p, h, h.address))
 	case operationLock:
-		s.lockWaiters.deleteItem(newWaiterItem(p, h, h.address))
+		s.lockWaiters.Delete(newWaiterItem(p, h, h.address))
 	case operationSelect:
 		s.removeMessageWaiter(p, h)
 	}
@@ -125,7 +126,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 			s.addAmounts(e.address, 0, e.delta)
 		}
 	}
-	p.visitPreparedItems(s.prepared.insertItem)
+	p.visitPreparedItems(s.prepared.Insert)
 	reply.timestamp = p.prepareTimestamp
 	s.sendMessage(home, reply)
 }
@@ -148,9 +149,9 @@ func (s *State) checkEffect(p *participation, e *effect) *version2pb.Failure {
 
 // visitPreparedItems visits the items that a prepared participation has in State.prepared: one for each
 // address whose value or free amount its outcome can change.
-func (p *participation) visitPreparedItems(visit func(setItem)) {
+func (p *participation) visitPreparedItems(visit func(memory.Item)) {
 	visitAddress := func(address []byte) {
-		visit(setItem{Key: hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
+		visit(memory.Item{Key: hashAddress(address), Rank: uint64(p.prepareTimestamp), Value: p.Number})
 	}
 	for _, e := range p.effects {
 		if e.kind == effectAdd || e.kind == effectWrite {
@@ -219,8 +220,8 @@ func (s *State) endParticipation(p *participation, committed bool) {
 			s.addAmounts(e.address, 0, -e.delta)
 		}
 	}
-	p.visitPreparedItems(func(item setItem) {
-		s.prepared.deleteItem(item)
+	p.visitPreparedItems(func(item memory.Item) {
+		s.prepared.Delete(item)
 		s.resumeBlockedWaiters(item.Key)
 	})
 }

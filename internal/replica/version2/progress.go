@@ -23,7 +23,7 @@ const (
 )
 
 // progress is a view of a programpb.Step and of its completion. It is the only input of Apply that user code
-// has produced, so decodeProgress checks all of it, and the views of its parts cannot fail later.
+// has produced, so decodeFields checks all of it, and the views of its parts cannot fail later.
 type progress struct {
 	isMalformed, isCompletionMalformed bool
 	cancellationDisabled, held         bool
@@ -35,8 +35,9 @@ type progress struct {
 	effects                         []effect
 }
 
-func decodeProgress(encoded []byte) *progress {
-	p := &progress{}
+// decodeFields reuses the lists of p.
+func (p *progress) decodeFields(encoded []byte) {
+	*p = progress{operations: p.operations[:0], cancelledOperations: p.cancelledOperations[:0], effects: p.effects[:0]}
 	reader := wire.NewReader(encoded)
 	for !p.isMalformed && reader.Next() {
 		switch reader.Tag {
@@ -56,7 +57,6 @@ func decodeProgress(encoded []byte) *progress {
 	}
 	p.isMalformed = p.isMalformed || reader.IsMalformed
 	p.isCompletionMalformed = !p.decodeCompletion()
-	return p
 }
 
 func (p *progress) decodeOperation(encoded []byte) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/version2pb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -42,6 +43,8 @@ func newMapData() *mapData { return &mapData{values: map[string][]byte{}} }
 func (d *mapData) Get(address []byte) []byte { return d.values[string(address)] }
 
 func (d *mapData) GetHash() uint64 { return d.hash }
+
+func (*mapData) Prefetch([]memory.HashedKey) {}
 
 func (d *mapData) Put(address, value []byte) {
 	if previous := d.Get(address); previous != nil {
@@ -121,7 +124,7 @@ func (r recordedEntry) replayEntry(state *State) error {
 	}
 	// The replay continues from the recorded dump.
 	*state = *New(r.Group, r.GroupCount, state.data)
-	_, err = state.Load(r.Dump)
+	_, err = state.Load(bytes.NewReader(r.Dump))
 	return err
 }
 
@@ -135,14 +138,14 @@ func TestDamagedDumpIsRefused(t *testing.T) {
 				testkit.RequireNoError(t, recorded.replayEntry(state))
 			}
 		}
-		if state.root.FormatVersion == FormatVersion && len(state.transactionNumbers.values) > 0 {
+		if state.root.FormatVersion == FormatVersion && state.transactionNumbers.GetCount() > 0 {
 			dump, _ = state.encodeDump()
 			loaded = state
 			break
 		}
 	}
 	loadDump := func(dump []byte) error {
-		_, err := New(0, loaded.shardMap.GetGroupCount(), loaded.data).Load(dump)
+		_, err := New(0, loaded.shardMap.GetGroupCount(), loaded.data).Load(bytes.NewReader(dump))
 		return err
 	}
 	testkit.RequireNoError(t, loadDump(dump))
@@ -163,7 +166,7 @@ func TestDumpOfVersion1IsAcceptedOnlyForInitialState(t *testing.T) {
 		source := New(0, 1, newMapData())
 		source.root.Time = logTime
 		dump, _ := source.encodeDump()
-		_, err := New(0, 1, newMapData()).Load(dump)
+		_, err := New(0, 1, newMapData()).Load(bytes.NewReader(dump))
 		return err
 	}
 	testkit.RequireNoError(t, dumpAndLoad(0))

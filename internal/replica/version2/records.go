@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // encodeMessage returns the encoding of message in a buffer that the next call overwrites.
@@ -32,18 +33,18 @@ func requireWellFormed(isWellFormed bool) {
 }
 
 // loadRecord decodes the value of key into message and reports whether it exists.
-func loadRecord(table *table, key []byte, message wire.Message) bool {
-	encoded, exists := table.getValue(key)
+func loadRecord(table *memory.Table, key []byte, message wire.Message) bool {
+	encoded, exists := table.Get(key)
 	decodeMessage(encoded, message)
 	return exists
 }
 
 // storeRecord writes message under key. A message with only zero fields is deleted instead.
-func (s *State) storeRecord(table *table, key []byte, message wire.Message) {
+func (s *State) storeRecord(table *memory.Table, key []byte, message wire.Message) {
 	if encoded := s.encodeMessage(message); len(encoded) > 0 {
-		table.putValue(key, encoded)
+		table.Put(key, encoded)
 	} else {
-		table.deleteKey(key)
+		table.Delete(key)
 	}
 }
 

@@ -1,22 +1,22 @@
 package version2
 
 import (
+	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-// A memory dump is a dumpHeader, the encoded root, the tables in the order of listTables, the set of the leader's
-// work, and the sets in the order of listSets. Each container begins with the uvarint number of its elements. An
-// element of a table is the uvarint lengths of key and value, then both. One of a set is three 64-bit integers.
-//
-// The state hash is the hash of the encoded root, the hash of each container in that order, and the hash of the data.
-// A container's hash is the sum of the hashes of its elements. Fixed-size integers are little-endian.
+// A memory dump is a little-endian dumpHeader, the encoded root, and the containers in the order of listContainers.
+// The state hash is the hash of the encoded root, the hash of each container, and the hash of the data.
 type dumpHeader struct {
 	FormatVersion, InvertedVersion uint32
 	RootBytes                      uint32
@@ -26,9 +26,8 @@ type dumpHeader struct {
 const (
 	// initialStateVersion is in the header of a state that has applied no entry, and so has no format version yet.
 	initialStateVersion = 1
-	setItemBytes        = 24
-	// minTableElementBytes is the size of two lengths and a key of one byte.
-	minTableElementBytes = 3
+	dumpBufferBytes     = 256 << 10
+	maxRootBytes        = 64 << 20
 )
 
 // DumpPrefixBytes is the number of bytes that IsDump needs.
@@ -40,124 +39,73 @@ func IsDump(prefix [DumpPrefixBytes]byte) bool {
 	return invertedVersion == ^version && (version == FormatVersion || version == initialStateVersion)
 }
 
-// dumpedTable is a container that a dump has as a table.
-type dumpedTable interface {
-	// resetElements empties the container, and allocates memory for count elements.
-	resetElements(count uint64)
-	// loadElement retains key and value.
-	loadElement(key, value []byte)
-}
-
-func (s *State) listTables() []dumpedTable {
-	return []dumpedTable{
-		&s.transactions, &s.participations, &s.messages, &s.transactionNumbers,
+func (s *State) listTables() []*memory.Table {
+	return []*memory.Table{
+		&s.transactions.table, &s.participations.table, &s.messages.table, &s.transactionNumbers,
 		&s.counters, &s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox,
-		&s.scheduledStarts, &s.messageWaiters, &s.messageIndex,
+		&s.scheduledStarts, &s.messageWaiters.heads, &s.messageIndex.heads,
 	}
 }
 
-func (s *State) listSets() []*orderedSet {
-	return []*orderedSet{
-		&s.timers, &s.messageWaiters.tails, &s.lockWaiters, &s.blockedWaiters, &s.messageIndex.tails,
-		&s.copyIndex, &s.wakeUps, &s.prepared,
-	}
-}
-
-// Load fills a new State from a memory dump for which IsDump holds. The state retains dump, which the caller must not
-// modify. Load verifies and returns the state hash, so a dump is accepted only with its own data.
-func (s *State) Load(dump []byte) (stateHash uint64, err error) {
-	var header dumpHeader
-	headerBytes, err := binary.Decode(dump, binary.LittleEndian, &header)
-	reader := dumpReader{remaining: dump[headerBytes:], isMalformed: err != nil}
-	root := reader.readBytes(uint64(header.RootBytes))
-	hashed := slices.Clone(root)
+// listContainers takes the index of the leader's work, which Apply never reads and therefore does not maintain.
+func (s *State) listContainers(leaderWork *memory.Set) (containers []memory.Container) {
 	for _, table := range s.listTables() {
-		hashed = binary.LittleEndian.AppendUint64(hashed, reader.readTable(table))
+		containers = append(containers, table)
 	}
-	// Apply never reads the leader's work.
-	var leaderWork orderedSet
-	for _, set := range slices.Insert(s.listSets(), 0, &leaderWork) {
-		hashed = binary.LittleEndian.AppendUint64(hashed, reader.readSet(set))
-	}
-	stateHash = xxh3.Hash(binary.LittleEndian.AppendUint64(hashed, s.data.GetHash()))
+	return append(containers, leaderWork, &s.timers, &s.messageWaiters.tails, &s.lockWaiters, &s.blockedWaiters,
+		&s.messageIndex.tails, &s.copyIndex, &s.wakeUps, &s.prepared)
+}
 
+func (s *State) hashState(encodedRoot []byte, containers []memory.Container) uint64 {
+	buffer := slices.Clone(encodedRoot)
+	for _, container := range containers {
+		buffer = binary.LittleEndian.AppendUint64(buffer, container.GetHash())
+	}
+	return xxh3.Hash(binary.LittleEndian.AppendUint64(buffer, s.data.GetHash()))
+}
+
+// Load fills a new State from a memory dump for which IsDump holds. It verifies and returns the state hash, so a dump
+// is accepted only with its own data.
+func (s *State) Load(source io.Reader) (stateHash uint64, err error) {
+	stateHash, err = s.loadDump(bufio.NewReaderSize(source, dumpBufferBytes))
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, memory.ErrMalformed) {
+		return 0, fmt.Errorf("%w: reading the memory dump: %w", platform.ErrCorrupt, err)
+	}
+	return stateHash, err
+}
+
+func (s *State) loadDump(reader *bufio.Reader) (stateHash uint64, err error) {
+	var header dumpHeader
+	if err := binary.Read(reader, binary.LittleEndian, &header); err != nil {
+		return 0, err
+	}
+	root := make([]byte, min(header.RootBytes, maxRootBytes))
+	if _, err := io.ReadFull(reader, root); err != nil {
+		return 0, err
+	}
 	s.root.Reset()
-	switch {
-	case reader.isMalformed || s.root.UnmarshalVT(root) != nil:
-		return 0, fmt.Errorf("%w: the memory dump of %d bytes is malformed", platform.ErrCorrupt, len(dump))
-	case header.FormatVersion != FormatVersion && s.root.Time != 0:
+	if err := s.root.UnmarshalVT(root); err != nil {
+		return 0, fmt.Errorf("%w: %w", memory.ErrMalformed, err)
+	}
+	if hasAppliedEntry := s.root.Time != 0; hasAppliedEntry && header.FormatVersion == initialStateVersion {
 		return 0, fmt.Errorf("reading the memory dump: %w", formatversion.CheckSupported(header.FormatVersion))
-	case stateHash != header.StateHash:
+	}
+	containers := s.listContainers(&memory.Set{})
+	for _, container := range containers {
+		if err := container.Load(reader); err != nil {
+			return 0, err
+		}
+	}
+	stateHash = s.hashState(root, containers)
+	if stateHash != header.StateHash {
 		return 0, fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, expected %016x",
 			platform.ErrCorrupt, stateHash, header.StateHash)
-	case len(s.root.Streams) != s.shardMap.GetGroupCount():
+	}
+	if len(s.root.Streams) != s.shardMap.GetGroupCount() {
 		return 0, fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
 			platform.ErrUnsupportedFormat, len(s.root.Streams), s.shardMap.GetGroupCount())
 	}
 	s.isGroupCountVerified = true
 	s.buildRoutes()
 	return stateHash, nil
-}
-
-// dumpReader returns zero values once isMalformed is set.
-type dumpReader struct {
-	remaining   []byte
-	isMalformed bool
-}
-
-func (r *dumpReader) markMalformed() { r.remaining, r.isMalformed = nil, true }
-
-func (r *dumpReader) readBytes(length uint64) (content []byte) {
-	if length > uint64(len(r.remaining)) {
-		r.markMalformed()
-		return nil
-	}
-	content, r.remaining = r.remaining[:length:length], r.remaining[length:]
-	return content
-}
-
-func (r *dumpReader) readUvarint() uint64 {
-	number, length := binary.Uvarint(r.remaining)
-	if length <= 0 {
-		r.markMalformed()
-		return 0
-	}
-	r.remaining = r.remaining[length:]
-	return number
-}
-
-// readCount reads the number of the following elements, each of which has at least minElementBytes.
-func (r *dumpReader) readCount(minElementBytes int) uint64 {
-	count := r.readUvarint()
-	if count > uint64(len(r.remaining)/minElementBytes) {
-		r.markMalformed()
-		return 0
-	}
-	return count
-}
-
-// readTable fills destination with keys and values that share memory with the dump.
-func (r *dumpReader) readTable(destination dumpedTable) (hash uint64) {
-	count := r.readCount(minTableElementBytes)
-	destination.resetElements(count)
-	for ; count > 0 && !r.isMalformed; count-- {
-		element := r.remaining
-		keyLength, valueLength := r.readCount(1), r.readCount(1)
-		key, value := r.readBytes(keyLength), r.readBytes(valueLength)
-		destination.loadElement(key, value)
-		hash += xxh3.Hash(element[:len(element)-len(r.remaining)])
-	}
-	return hash
-}
-
-func (r *dumpReader) readSet(destination *orderedSet) (hash uint64) {
-	for element := range slices.Chunk(r.readBytes(r.readCount(setItemBytes)*setItemBytes), setItemBytes) {
-		destination.getTree().Load(setItem{
-			Key:   binary.LittleEndian.Uint64(element),
-			Rank:  binary.LittleEndian.Uint64(element[8:]),
-			Value: binary.LittleEndian.Uint64(element[16:]),
-		})
-		hash += xxh3.Hash(element)
-	}
-	return hash
 }

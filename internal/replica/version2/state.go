@@ -3,7 +3,8 @@
 // version. Tests use it as an oracle for package engine. It serves no request and writes no snapshot.
 //
 // Its results must never change, including those that later versions have corrected. It therefore shares no
-// container, limit or state record with engine. TestEntriesAreAppliedAsByTheFirstRelease replays recorded logs.
+// limit or state record with engine. TestEntriesAreAppliedAsByTheFirstRelease replays recorded logs and dumps, and so
+// also fails for a change to the dumps or hashes of memory.Table and memory.Set.
 //
 // A group has two roles. As the home of a transaction it keeps the choice record and decides the
 // outcome (transaction.go, commit.go). As a participant it grants what transactions request of its
@@ -19,6 +20,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/version2pb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // FormatVersion is the version of the entries and snapshots that this package reads.
@@ -39,6 +41,8 @@ type Data interface {
 	// Put deletes the address if value is empty.
 	Put(address, value []byte)
 	GetHash() uint64
+	// Prefetch announces calls of Get.
+	Prefetch(addresses []memory.HashedKey)
 }
 
 // State is the replicated state of one group. It is not safe for concurrent use.
@@ -50,33 +54,33 @@ type State struct {
 
 	// transactions is keyed by transaction number, and transactionNumbers maps IDs to those numbers.
 	transactions       numberedTable[openTransaction, *openTransaction]
-	transactionNumbers table
+	transactionNumbers memory.Table
 	// participations is keyed by reference.
 	participations numberedTable[participation, *participation]
 	// messages is keyed by sequence.
 	messages numberedTable[storedMessage, *storedMessage]
 	// These four are keyed by address.
-	counters, locks, subscriptions, subscribers table
+	counters, locks, subscriptions, subscribers memory.Table
 	// idleSubscriptions maps the generation of a subscription without waiters to its address.
-	idleSubscriptions table
+	idleSubscriptions memory.Table
 	// outbox maps (group, sequence) to the content of a chunk that is not yet acknowledged.
-	outbox table
+	outbox memory.Table
 	// scheduledStarts maps a sequence to a Start that a committed transaction requested.
-	scheduledStarts table
+	scheduledStarts memory.Table
 
 	// timers holds (time, kind and operation, subject).
-	timers orderedSet
+	timers memory.Set
 	// These three hold (address hash, position, reference) for each waiting Hold.
 	messageWaiters              multimap
-	lockWaiters, blockedWaiters orderedSet
+	lockWaiters, blockedWaiters memory.Set
 	// messageIndex holds (address hash, order, sequence) for listed channel messages and retained
 	// publications, and copyIndex the same for a subscriber's copies.
 	messageIndex multimap
-	copyIndex    orderedSet
+	copyIndex    memory.Set
 	// wakeUps holds (turn, message sequence, next waiter position) for each unfinished wake-up.
-	wakeUps orderedSet
+	wakeUps memory.Set
 	// prepared holds (address hash, prepare timestamp, reference).
-	prepared orderedSet
+	prepared memory.Set
 
 	// The remaining fields are derived, or are valid during one entry.
 	routes map[route]uint32
@@ -88,6 +92,10 @@ type State struct {
 	outgoing             []outgoingChunk
 	block                *historypb.Block
 	encodeBuffer         []byte
+
+	// These two belong to one batch of commands.
+	steps             [prefetchBatchSize]progress
+	announcedCounters []memory.HashedKey
 }
 
 // New returns the initial state of a group.
@@ -95,9 +103,6 @@ func New(group, groupCount int, data Data) *State {
 	s := &State{
 		group: group, shardMap: keyspace.NewInitialShardMap(groupCount), data: data,
 		root: &version2pb.Root{}, outgoing: make([]outgoingChunk, groupCount),
-	}
-	for _, table := range s.listTables() {
-		table.resetElements(0)
 	}
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &version2pb.Stream{})
@@ -109,7 +114,7 @@ func New(group, groupCount int, data Data) *State {
 func (s *State) GetRoot() *version2pb.Root { return s.root }
 
 // GetOpenTransactionCount returns the number of open transactions whose home is this group.
-func (s *State) GetOpenTransactionCount() int { return len(s.transactionNumbers.values) }
+func (s *State) GetOpenTransactionCount() int { return s.transactionNumbers.GetCount() }
 
 func (s *State) getOwner(address []byte) int { return s.shardMap.GetOwner(address) }
 

@@ -18,8 +18,8 @@ func (s *State) addSubscriptionWaiter(address []byte) {
 		s.sendSubscriptionChange(kindSubscribe, address, subscription.Generation)
 	} else if subscription.WaiterCount == 0 {
 		var key numberKey
-		s.idleSubscriptions.deleteKey(key.encodeKey(subscription.Generation))
-		s.timers.deleteItem(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
+		s.idleSubscriptions.Delete(key.encodeKey(subscription.Generation))
+		s.timers.Delete(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 		subscription.IdleTimeoutTime = 0
 	}
 	subscription.WaiterCount++
@@ -33,17 +33,17 @@ func (s *State) removeSubscriptionWaiter(address []byte) {
 	if subscription.WaiterCount == 0 {
 		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
 		var key numberKey
-		s.idleSubscriptions.putValue(key.encodeKey(subscription.Generation), address)
-		s.timers.insertItem(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
+		s.idleSubscriptions.Put(key.encodeKey(subscription.Generation), address)
+		s.timers.Insert(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 	}
 	s.storeRecord(&s.subscriptions, address, &subscription)
 }
 
 func (s *State) endIdleSubscription(generation uint64) {
 	var key numberKey
-	address, _ := s.idleSubscriptions.getValue(key.encodeKey(generation))
-	s.idleSubscriptions.deleteKey(key.encodeKey(generation))
-	s.subscriptions.deleteKey(address)
+	address, _ := s.idleSubscriptions.Get(key.encodeKey(generation))
+	s.idleSubscriptions.Delete(key.encodeKey(generation))
+	s.subscriptions.Delete(address)
 	s.scanMessages(&s.copyIndex, address, 0, func(m *storedMessage) bool {
 		s.setListed(m, false)
 		m.deleted = true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // timerKind tells what the subject of a timer is. The values are part of the snapshot format.
@@ -17,8 +18,8 @@ const (
 	timerSubscription timerKind = 4 // The end of an idle subscription, by generation.
 )
 
-func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) setItem {
-	return setItem{Key: uint64(dueTime), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
+func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
+	return memory.Item{Key: uint64(dueTime), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
 }
 
 // getDuration returns microseconds, or fallback in microseconds if it is not positive.
@@ -31,7 +32,7 @@ func getDuration(microseconds int64, fallback time.Duration) int64 {
 
 // hasDueTimer reports whether the first ordinary timer is due.
 func (s *State) hasDueTimer() bool {
-	timer, exists := s.timers.seekItem(setItem{})
+	timer, exists := s.timers.Seek(memory.Item{})
 	return exists && int64(timer.Key) <= s.getExpiryTime()
 }
 
@@ -40,13 +41,13 @@ func (s *State) fireTimers(budget int) {
 		s.fireMonotonicTimer()
 	}
 	for ; budget > 0 && s.hasDueTimer(); budget-- {
-		timer, _ := s.timers.seekItem(setItem{})
+		timer, _ := s.timers.Seek(memory.Item{})
 		s.deleteTimer(timer)
 		s.fireTimer(timer)
 	}
 }
 
-func (s *State) fireTimer(timer setItem) {
+func (s *State) fireTimer(timer memory.Item) {
 	switch subject := timer.Value; timerKind(timer.Rank >> 32) {
 	case timerDeadline:
 		s.findUndecided(subject)

@@ -90,7 +90,7 @@ func (t *openTransaction) addParticipant(group int) {
 
 // findTransactionNumber returns the number of the open transaction with the given id.
 func (s *State) findTransactionNumber(id string) (number uint64, isOpen bool) {
-	encoded, isOpen := s.transactionNumbers.getValue([]byte(id))
+	encoded, isOpen := s.transactionNumbers.Get([]byte(id))
 	number, _ = binary.Uvarint(encoded)
 	return number, isOpen
 }
@@ -112,17 +112,17 @@ func (s *State) findUndecided(number uint64) *openTransaction {
 	return t
 }
 
-func (s *State) startTransaction(start *version2pb.Start) {
+func (s *State) startTransaction(start *version2pb.Start, step *progress) {
 	if _, isOpen := s.findTransactionNumber(start.Id); isOpen {
 		return
 	}
-	t, step := s.transactions.createRecord(s.takeSequence()), decodeProgress(start.Step.GetProgress())
+	t := s.transactions.createRecord(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
 	t.StartTime = s.root.Time
 	t.Duration = s.addMargin(getDuration(start.Duration, defaultDeadline), timerDeadline, 0, t.Number)
 	var key numberKey
-	s.transactionNumbers.putValue([]byte(t.Id), key.encodeKey(t.Number))
-	s.timers.insertItem(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
+	s.transactionNumbers.Put([]byte(t.Id), key.encodeKey(t.Number))
+	s.timers.Insert(newTimer(t.getDeadline(), timerDeadline, 0, t.Number))
 	if deployment := s.getDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
 		if s.isPaused(deployment) && start.Step.Failure == nil {
@@ -143,13 +143,13 @@ func (s *State) cancelTransaction(id string) {
 	}
 }
 
-func (s *State) applyStep(step *version2pb.Step) {
+func (s *State) applyStep(step *version2pb.Step, decoded *progress) {
 	t := s.findUndecided(step.Transaction)
 	if t == nil || !t.isRunnable() || s.isPaused(s.getDeployment(t.Deployment)) {
 		return
 	}
 	if step.Deployment == t.Deployment && step.RecordHash == t.hashRecord() {
-		s.advanceTransaction(t, step.Failure, decodeProgress(step.Progress))
+		s.advanceTransaction(t, step.Failure, decoded)
 	}
 }
 
@@ -195,7 +195,7 @@ func (s *State) issueOperation(t *openTransaction, issued *operation) {
 	pending := t.addPending(issued)
 	if issued.timeout > 0 {
 		pending.TimeoutTime = s.root.Time + s.addMargin(issued.timeout, timerOperation, pending.Id, t.Number)
-		s.timers.insertItem(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
+		s.timers.Insert(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number))
 	}
 	switch issued.kind {
 	case operationReserve, operationLock, operationRead:

@@ -46,7 +46,7 @@ func (s *State) addAmounts(address []byte, reserved, preparedCredit int64) {
 
 // isPrepared reports whether a transaction is prepared on address at or below timestamp.
 func (s *State) isPrepared(address []byte, timestamp int64) bool {
-	item, exists := s.prepared.seekKey(hashAddress(address), 0)
+	item, exists := s.prepared.SeekKey(hashAddress(address), 0)
 	return exists && int64(item.Rank) <= timestamp
 }
 
@@ -72,7 +72,7 @@ func (s *State) checkCounterChange(p *participation, e *effect) *version2pb.Fail
 func (s *State) requestCommittedValue(p *participation, h *hold) {
 	if !s.tryCommittedValue(p, h, s.root.Clock) {
 		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
-		s.blockedWaiters.insertItem(newWaiterItem(p, h, h.address))
+		s.blockedWaiters.Insert(newWaiterItem(p, h, h.address))
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 // timestamps at least as high.
 func (s *State) resumeBlockedWaiters(addressHash uint64) {
 	for {
-		item, exists := s.blockedWaiters.seekKey(addressHash, 0)
+		item, exists := s.blockedWaiters.SeekKey(addressHash, 0)
 		if !exists {
 			return
 		}
@@ -117,6 +117,6 @@ func (s *State) resumeBlockedWaiters(addressHash uint64) {
 		if !s.tryCommittedValue(p, h, h.blockingTimestamp) {
 			return
 		}
-		s.blockedWaiters.deleteItem(item)
+		s.blockedWaiters.Delete(item)
 	}
 }

@@ -2,6 +2,8 @@ package version2
 
 import (
 	"bytes"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // wakeUpQuantum is the number of waiters that a wake-up visits in one turn. The first turn is part of
@@ -20,13 +22,13 @@ func (s *State) startWakeUp(m *storedMessage) {
 func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int) {
 	addressHash := hashAddress(m.Content.Address)
 	for m.isCopy() || m.RemainingCount > 0 {
-		item, exists := s.messageWaiters.seekKey(addressHash, position)
+		item, exists := s.messageWaiters.SeekKey(addressHash, position)
 		// A waiter that came after a copy has already found it in the index.
 		if !exists || (m.isCopy() && item.Rank > m.Number) {
 			break
 		}
 		if visitCount == wakeUpQuantum {
-			s.wakeUps.insertItem(setItem{Key: s.takeSequence(), Rank: m.Number, Value: position})
+			s.wakeUps.Insert(memory.Item{Key: s.takeSequence(), Rank: m.Number, Value: position})
 			return visitCount
 		}
 		visitCount++
@@ -38,7 +40,7 @@ func (s *State) runWakeUpTurn(m *storedMessage, position uint64) (visitCount int
 	return visitCount
 }
 
-func (s *State) offerMessage(m *storedMessage, waiter setItem) {
+func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
 	p, h := s.findWaiter(waiter)
 	for c := range h.visitCases {
 		if !bytes.Equal(c.address, m.Content.Address) {
@@ -59,11 +61,11 @@ func (s *State) offerMessage(m *storedMessage, waiter setItem) {
 
 func (s *State) continueWakeUps(budget int) {
 	for budget > 0 {
-		turn, exists := s.wakeUps.seekItem(setItem{})
+		turn, exists := s.wakeUps.Seek(memory.Item{})
 		if !exists {
 			return
 		}
-		s.wakeUps.deleteItem(turn)
+		s.wakeUps.Delete(turn)
 		budget--
 		// A copy is deleted with its subscription.
 		if m := s.messages.findRecord(turn.Rank); m != nil {
