@@ -21,23 +21,6 @@ const (
 	Min = 2
 	// MinActive is the lowest version that package engine implements.
 	MinActive = 3
-	// Ordering decides between a message and a timeout at the key's owner, keeps the messages of a key in order,
-	// detects deadlocks, and keeps a message that its receiver rejects or has not yet reached.
-	Ordering = 3
-	// StartReservations checks and reserves the ID of a program's start before its transaction commits.
-	StartReservations = 3
-	// Configuration replicates the shard map, the endpoint declarations and the settings that affect results.
-	Configuration = 3
-	// FetchStates replicates the progress of fetches.
-	FetchStates = 3
-	// WorkerProtocol2 admits executables of worker protocol 2, which a node of an earlier release cannot run.
-	WorkerProtocol2 = 3
-	// Confirmations hashes the outputs of each entry, which the leader releases once a peer has had the same hash.
-	Confirmations = 3
-	// FetchAttestations holds a request back until the executions of two replicas have issued it.
-	FetchAttestations = 3
-	// CheckedCursors makes the outcome stream issue cursors with a checksum, which an earlier release cannot read.
-	CheckedCursors = 3
 	// Latest is the highest version that this source tree implements.
 	Latest = 3
 )

@@ -29,7 +29,7 @@ func TestCellsKeepEveryField(t *testing.T) {
 			if stored.Position == 0 {
 				stored.Operation.Cases, stored.TimeoutTime, stored.BlockingTimestamp, h.selectors = nil, 0, 0, ""
 			}
-			h.importFields(stored, wire.Encode(stored.Operation))
+			h.importFields(wire.Encode(stored))
 			if random.IntN(2) == 0 {
 				content := newRandomMessage(random, &enginepb.MessageContent{})
 				h.owned = ownedMessage{content, random.Int64(), random.Int64(), random.IntN(2) == 0}

@@ -20,6 +20,7 @@ const actionCount = 400
 // TestEngineAgreesWithVersion2 compares a cluster of version 2 with one whose groups are converted to package engine,
 // either before their first entry or each at a random one.
 func TestEngineAgreesWithVersion2(t *testing.T) {
+	t.Parallel()
 	isCovered := map[string]bool{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

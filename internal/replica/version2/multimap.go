@@ -99,7 +99,8 @@ func (m *multimap) Delete(item memory.Item) {
 		item = next.item
 	}
 	m.tails.Delete(item)
-	if _, next.hasTail = m.tails.SeekKey(item.Key, 0); next != h {
+	_, next.hasTail = m.tails.SeekKey(item.Key, 0)
+	if next != h {
 		m.putHead(next)
 	}
 }

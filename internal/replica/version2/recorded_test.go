@@ -69,6 +69,7 @@ func readRecordedSchedules(t testing.TB) (schedules [][]recordedEntry) {
 }
 
 func TestEntriesAreAppliedAsByTheFirstRelease(t *testing.T) {
+	t.Parallel()
 	dumpCount := 0
 	for scheduleIndex, schedule := range readRecordedSchedules(t) {
 		states := map[int]*State{}
@@ -129,6 +130,7 @@ func (r recordedEntry) replayEntry(state *State) error {
 }
 
 func TestDamagedDumpIsRefused(t *testing.T) {
+	t.Parallel()
 	var dump []byte
 	var loaded *State
 	for _, schedule := range readRecordedSchedules(t) {
@@ -162,6 +164,7 @@ func TestDamagedDumpIsRefused(t *testing.T) {
 
 // A dump of a state without entries and a dump of format version 1 have the same version in their headers.
 func TestDumpOfVersion1IsAcceptedOnlyForInitialState(t *testing.T) {
+	t.Parallel()
 	dumpAndLoad := func(logTime int64) error {
 		source := New(0, 1, newMapData())
 		source.root.Time = logTime
