@@ -183,16 +183,16 @@ func (s *stepScheduler) queryAnswers() {
 func (s *stepScheduler) querySelects() {
 	runs := s.selectingRuns
 	s.selectingRuns = make([]*stepRun, 0, len(runs))
+	records, steps := make([][]byte, len(runs)), make([][]byte, len(runs))
+	for i, run := range runs {
+		records[i], steps[i] = run.source.Record, run.step.Progress
+	}
 	queryState(s.link, func(copier *stateview.Copier) [][]byte {
-		records := make([][]byte, len(runs))
+		return copier.PredictSelects(records, steps)
+	}, func(predicted [][]byte) {
 		for i, run := range runs {
-			records[i] = copier.PredictSelect(run.source.Record, run.step.Progress)
-		}
-		return records
-	}, func(records [][]byte) {
-		for i, run := range runs {
-			if records[i] != nil {
-				s.predictSelect(run, records[i])
+			if predicted[i] != nil {
+				s.predictSelect(run, predicted[i])
 			}
 			run.source = nil
 		}

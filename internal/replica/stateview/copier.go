@@ -220,11 +220,6 @@ func (c *Copier) PredictSelects(records, encodedSteps [][]byte) [][]byte {
 	return predicted
 }
 
-// PredictSelect is PredictSelects for one step.
-func (c *Copier) PredictSelect(record, encodedStep []byte) []byte {
-	return c.PredictSelects([][]byte{record}, [][]byte{encodedStep})[0]
-}
-
 // CopyChunks returns about maxBytes of the outbox to group, from firstSequence on.
 func (c *Copier) CopyChunks(group int, firstSequence uint64, maxBytes int) (chunks []*enginepb.Chunk) {
 	position := c.summary.Streams[group]
