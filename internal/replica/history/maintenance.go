@@ -10,8 +10,9 @@ const (
 	tickInterval = time.Second
 	// maintenanceCommitDelay bounds the time until a merge or retention frees disk space.
 	maintenanceCommitDelay = time.Minute
-	// maxMergeEntriesPerStep keeps a job on platform.QueueMaintenance to a few milliseconds.
-	maxMergeEntriesPerStep = 128 << 10
+	// These keep a job on platform.QueueMaintenance to a few milliseconds.
+	maxMergeEntriesPerStep   = 128 << 10
+	maxCacheFillBytesPerStep = 512 << 10
 	// mergeStepDelay spreads a large merge, which all replicas start at about the same time. It allows 8 million
 	// entries per second, of which 100,000 transactions per second need about one million.
 	mergeStepDelay = 10 * time.Millisecond
@@ -28,7 +29,7 @@ type maintenance struct {
 	isCommitScheduled bool
 	commitTime        time.Duration
 
-	// isMergeDue is set if the index may have runs to merge.
+	// isMergeDue is set if the index may have runs to merge or buckets to cache.
 	isMergeDue bool
 	isMerging  bool
 
@@ -93,8 +94,12 @@ func (s *Store) startMerge() {
 	now := s.getExpiryTime()
 	s.config.Loop.Submit(platform.QueueMaintenance, func() func() {
 		hasWorked, err := s.storage.mergeIndex(now)
+		isCacheComplete := false
+		if err == nil {
+			isCacheComplete, err = s.storage.index.FillCache(maxCacheFillBytesPerStep)
+		}
 		return func() {
-			m.isMerging, m.isMergeDue = err == nil, m.isMergeDue || hasWorked || err != nil
+			m.isMerging, m.isMergeDue = err == nil, m.isMergeDue || hasWorked || !isCacheComplete
 			s.handleError("merge index", err)
 			if hasWorked {
 				s.scheduleCommit(maintenanceCommitDelay)

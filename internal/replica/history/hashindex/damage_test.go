@@ -20,7 +20,7 @@ func getSliceMemory[T any](values []T) []byte { return getMemory(&values[0], len
 // newMergingFixture returns an index with cached buckets, an unfinished merge and unflushed entries.
 func newMergingFixture(t *testing.T, seed uint64) *fixture {
 	f := newFixture(t, seed)
-	for range smallRunMergeRatio + 1 {
+	for range mergedRunCount {
 		f.addHashes(2*entriesPerBucket, f.random.Uint64)
 		f.checkError(f.commitRuns())
 	}

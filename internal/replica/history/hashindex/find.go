@@ -8,7 +8,7 @@ import (
 
 const pageBytes = bucketsPerPage * bucketBytes
 
-// bucketCache has the verified buckets of a run's first pages. A page is nil until it is needed.
+// bucketCache has the verified buckets of a run's first pages. After Open, a page is nil until it is loaded.
 type bucketCache []atomic.Pointer[[pageBytes]byte]
 
 // resizeCache leaves c valid for the searches that are using it.
@@ -80,7 +80,6 @@ func (s searchedRun) findMatches(hashes []uint64, matches []Match, buffers *read
 	if r.RunInfo != r.infoCopy {
 		return nil, errDamagedIndex
 	}
-	r.wasSearched.Store(true)
 	s.prefetchBuckets(hashes)
 	for queryIndex, hash := range hashes {
 		filterHash := r.getFilterHash(hash)
@@ -135,10 +134,42 @@ func (s searchedRun) getBucket(bucketIndex uint64, buffers *readBuffers) (_ *buc
 		}
 		return (*bucket)(buffers.buckets), nil
 	}
-	page := new([pageBytes]byte)
-	if _, err := s.run.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, page[:]); err != nil {
+	if err := s.loadPage(pageIndex); err != nil {
 		return nil, err
 	}
-	s.cache[pageIndex].Store(page)
 	return s.cache.findBucket(bucketIndex), nil
+}
+
+func (s searchedRun) loadPage(pageIndex uint64) error {
+	page := new([pageBytes]byte)
+	if _, err := s.run.readBuckets(pageIndex*bucketsPerPage, bucketsPerPage, page[:]); err != nil {
+		return err
+	}
+	s.cache[pageIndex].Store(page)
+	return nil
+}
+
+// FillCache loads about maxBytes of the buckets that belong in the cache, and reports whether it is now complete.
+func (x *Index) FillCache(maxBytes int) (isComplete bool, err error) {
+	x.mutex.Lock()
+	runs := x.searchedRuns
+	x.mutex.Unlock()
+	for _, s := range runs {
+		if s.run.RunInfo != s.run.infoCopy {
+			return false, errDamagedIndex
+		}
+		for pageIndex := range s.cache {
+			if s.cache[pageIndex].Load() != nil {
+				continue
+			}
+			if maxBytes <= 0 {
+				return false, nil
+			}
+			if err := s.loadPage(uint64(pageIndex)); err != nil {
+				return false, err
+			}
+			maxBytes -= pageBytes
+		}
+	}
+	return true, nil
 }

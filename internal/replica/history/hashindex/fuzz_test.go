@@ -42,7 +42,7 @@ func FuzzRun(f *testing.F) {
 		fileSystem := simulation.NewDisk(1).Mount()
 		testkit.RequireNoError(t, fileSystem.MakeDirectories(testDirectory))
 		var infos []RunInfo
-		for number := range uint64(smallRunMergeRatio + 1) {
+		for number := range uint64(mergedRunCount) {
 			info := RunInfo{
 				Number: number, EntryCount: entryCount, BucketCount: bucketCount, IsPacked: packingBound > 0,
 				EntryBytes: int64(len(entries)), Packing: Bounds{MaxSequence: packingBound, MaxDay: packingBound},

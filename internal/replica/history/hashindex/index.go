@@ -20,13 +20,13 @@ import (
 )
 
 // maxCachedBucketBytes covers the newest 160 million entries. Each older run costs one read per hash.
-// The cache fills on demand, so it is empty on a replica that answers no queries.
+// Followers fill the cache too, because loading it on demand delays the look-ups of a new leader by up to 0.4 s.
 const maxCachedBucketBytes = 256 << 20
 
 var errDamagedIndex = fmt.Errorf("%w: the history's index does not match its checksum", platform.ErrDamagedMemory)
 
 // Index has two roles, which may run concurrently with each other but not with themselves: writing (Add,
-// GetUnflushedCount, Commit) and maintenance (Merge, Scrub). Any goroutine may call Find.
+// GetUnflushedCount, Commit) and maintenance (Merge, FillCache, Scrub). Any goroutine may call Find.
 type Index struct {
 	fileSystem platform.FileSystem
 	directory  string
@@ -158,7 +158,11 @@ func (x *Index) createRun(maxEntryCount uint64, packing Bounds) (*runWriter, err
 	x.lastRunNumber++
 	number := x.lastRunNumber
 	x.mutex.Unlock()
-	return newRunWriter(x.fileSystem, x.directory, number, maxEntryCount, packing)
+	writer, err := newRunWriter(x.fileSystem, x.directory, number, maxEntryCount, packing)
+	if err == nil {
+		writer.run.cache = make(bucketCache, min(writer.run.getPageCount(), x.maxCachedBytes/pageBytes))
+	}
+	return writer, err
 }
 
 // assignCacheLocked gives the budget to the newest runs, which are the smallest.

@@ -15,7 +15,10 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-const testDirectory = "/index"
+const (
+	testDirectory  = "/index"
+	mergedRunCount = 4
+)
 
 type fixture struct {
 	*testing.T
@@ -299,4 +302,26 @@ func BenchmarkFindAbsent(b *testing.B) {
 	b.ReportMetric(float64(writeTime)/entryCount, "write-ns/entry")
 	b.ReportMetric(float64(storedBytes)/entryCount, "stored-B/entry")
 	b.ReportMetric(float64(len(index.runs)), "runs")
+}
+
+func TestCacheIsCompleteAfterWritesAndIsRefilledAfterOpen(t *testing.T) {
+	f := newFixture(t, 1)
+	requireStepCount := func(expected int) {
+		t.Helper()
+		for step := 1; step <= expected; step++ {
+			if isComplete, err := f.index.FillCache(1); err != nil || isComplete != (step == expected) {
+				t.Fatalf("step %d of %d returned %v and %v", step, expected, isComplete, err)
+			}
+		}
+	}
+	for range 2 {
+		f.addHashes(bucketsPerPage*entriesPerBucket, f.random.Uint64)
+		f.checkError(f.commitRuns())
+		f.finishMerges(0)
+		requireStepCount(1)
+	}
+	f.checkError(f.commitRuns())
+	f.openIndex()
+	requireStepCount(3)
+	f.checkMatches()
 }

@@ -7,13 +7,6 @@ import (
 	"sort"
 )
 
-const (
-	// A run is merged with all newer runs once they have smallRunMergeRatio times as many entries. A run
-	// of largeRunEntryCount or more soon costs a read per query, so it is merged once they have as many.
-	smallRunMergeRatio = 3
-	largeRunEntryCount = 64 << 20
-)
-
 // merge combines consecutive runs. Index.merges is a stack in which each merge has newer inputs than
 // those below it, so that small runs do not accumulate during a long merge.
 type merge struct {
@@ -80,9 +73,9 @@ func (x *Index) startMerge() error {
 		return nil
 	}
 	started := &merge{inputs: inputs}
-	packing, wasSearched := emptyBounds, false
+	packing := emptyBounds
 	for _, input := range inputs {
-		packing, wasSearched = packing.includeBounds(input.getContents()), wasSearched || input.wasSearched.Load()
+		packing = packing.includeBounds(input.getContents())
 		c := &cursor{run: input}
 		if err := c.readNextPage(); err != nil {
 			return err
@@ -96,23 +89,16 @@ func (x *Index) startMerge() error {
 	if err != nil {
 		return err
 	}
-	if wasSearched { // Otherwise every hash would cost a read after the merge.
-		output := started.output.run
-		output.cache = make(bucketCache, min(output.getPageCount(), x.maxCachedBytes/pageBytes))
-	}
 	x.merges = append(x.merges, started)
 	return nil
 }
 
-// selectMergeInputs returns the longest suffix of runs that is due for a merge.
+// selectMergeInputs returns the longest suffix of runs whose first run has no more entries than the others
+// together. Every run costs each look-up a cache miss, which outweighs the rewrites that waiting longer would save.
 func selectMergeInputs(runs []*sortedRun) (inputs []*sortedRun, entryCount uint64) {
 	var newerCount uint64
 	for index, r := range slices.Backward(runs) {
-		threshold := r.EntryCount
-		if r.EntryCount < largeRunEntryCount {
-			threshold *= smallRunMergeRatio
-		}
-		if index < len(runs)-1 && newerCount >= threshold {
+		if index < len(runs)-1 && newerCount >= r.EntryCount {
 			inputs, entryCount = runs[index:], newerCount+r.EntryCount
 		}
 		newerCount += r.EntryCount

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -71,8 +70,7 @@ type sortedRun struct {
 	bucketFile platform.File
 	entryFile  platform.File
 	// cache is guarded by Index.mutex.
-	cache       bucketCache
-	wasSearched atomic.Bool
+	cache bucketCache
 }
 
 func getPathPrefix(directory string, number uint64) string {
