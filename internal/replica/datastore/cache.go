@@ -13,6 +13,8 @@ const (
 	maxSweepCount = 64
 	// maxFreeCount bounds the obsolete slots that one insertion or write frees. Each creates at most one.
 	maxFreeCount = 8
+	// maxChunkCount limits the cache to 8 GiB, or to that many large values. Sealing a batch copies the list of chunks.
+	maxChunkCount = 1 << 17
 	// handlesPerPage is the size of the parts of a handleList.
 	handlesPerPage = 4096
 )
@@ -132,7 +134,10 @@ func (c *cache) updateResidency(cached *item) {
 	}
 }
 
-func (c *cache) isFull() bool { return c.items.GetSizeBytes()-c.residentBytes > c.maxBytes }
+func (c *cache) isFull() bool {
+	sizeBytes := c.items.GetSizeBytes() - c.residentBytes
+	return sizeBytes > c.maxBytes || (sizeBytes > 0 && c.items.GetChunkCount() > maxChunkCount)
+}
 
 func (c *cache) freeObsoleteSlots() {
 	for count := 0; count < maxFreeCount && len(c.freeableSlots) > 0; count++ {

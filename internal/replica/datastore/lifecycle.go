@@ -66,7 +66,8 @@ func allocateDirectory(config Config) (string, error) {
 			continue
 		}
 		lastNumber = max(lastNumber, number)
-		if err := config.Engine.Remove(filepath.Join(config.Directory, entry.Name)); err != nil && !errors.Is(err, kv.ErrInUse) {
+		err = config.Engine.Remove(filepath.Join(config.Directory, entry.Name))
+		if err != nil && !errors.Is(err, kv.ErrInUse) {
 			return "", err
 		}
 	}

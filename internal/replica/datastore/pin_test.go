@@ -22,7 +22,7 @@ func listAddresses(count int) (addresses [][]byte) {
 func (f *fixture) checkCached(store *Store, count int) {
 	f.Helper()
 	database := store.database
-	store.database = &observedDatabase{Database: database, beforeRead: func() { f.Fatal("the store reads the database") }}
+	store.database = &observedDatabase{Database: database, beforeRead: func() { f.Fatal("the database is read") }}
 	for number := range count {
 		if value := store.View(getAddress(number)); string(value) != f.model[number] {
 			f.Fatalf("address %d has value %q, expected %q", number, value, f.model[number])
@@ -92,7 +92,9 @@ func TestRunWhenCachedStopsAtItsLimit(t *testing.T) {
 	f := newFixture(t, 1, false)
 	f.putValues(500)
 	var readError error
-	f.machine.Call(func() { f.store.RunWhenCached(listAddresses(addressCount), 20, func(err error) { readError = err }) })
+	f.machine.Call(func() {
+		f.store.RunWhenCached(listAddresses(addressCount), 20, func(err error) { readError = err })
+	})
 	f.world.RunFor(time.Second)
 	if !errors.Is(readError, ErrTooLarge) {
 		t.Fatalf("RunWhenCached ends with %v, expected ErrTooLarge", readError)

@@ -12,7 +12,9 @@ import (
 const (
 	// scanRetryDelay is the interval at which a scan checks whether its batch has been written.
 	scanRetryDelay = 5 * time.Millisecond
-	// scanWriteTimeout ends that wait on a full or stalled disk.
+	// minScanWriteInterval keeps frequent scans from adding tables to the database faster than it compacts them.
+	minScanWriteInterval = 250 * time.Millisecond
+	// scanWriteTimeout ends the wait for the batch on a full or stalled disk.
 	scanWriteTimeout = 8 * time.Second
 )
 
@@ -39,27 +41,41 @@ func (s *Store) checkReadable() error {
 type Scan struct {
 	store  *Store
 	prefix []byte
-	// unwritten is the last batch with changes from before BeginScan, until the database has it.
-	unwritten *batch
-	startTime time.Duration
+	// batchNumber is that of the last batch with changes from before BeginScan.
+	batchNumber uint32
+	startTime   time.Duration
 }
 
 // Item is a stored address and its value.
 type Item struct{ Address, Value []byte }
 
-// BeginScan starts to write the cached changes to the database. prefix must end where a UTF-8 text begins.
+// BeginScan returns a Scan. prefix must end where a UTF-8 text begins.
 func (s *Store) BeginScan(prefix []byte) *Scan {
-	scan := &Scan{store: s, prefix: prefix, unwritten: s.writeback.open, startTime: s.config.Loop.Now()}
-	s.sealBatch()
+	scan := &Scan{store: s, prefix: prefix, batchNumber: s.writeback.open.number, startTime: s.config.Loop.Now()}
+	if s.writeback.open.itemCount == 0 {
+		scan.batchNumber--
+	}
+	scan.requestWrite()
 	return scan
+}
+
+// requestWrite starts to write the changes that the scan waits for, unless another scan has just done that.
+func (scan *Scan) requestWrite() {
+	w, now := &scan.store.writeback, scan.store.config.Loop.Now()
+	if scan.batchNumber == w.open.number && now >= w.nextScanTime {
+		w.nextScanTime = now + minScanWriteInterval
+		scan.store.sealBatch()
+	}
 }
 
 // ReadShards reads whole shards, firstShard and every stride-th after it, until it has read maxShardCount shards
 // or maxItemCount items. nextShard is the one that would have followed.
-func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int, done func(items []Item, nextShard int, err error)) {
+func (scan *Scan) ReadShards(
+	firstShard, stride, maxShardCount, maxItemCount int, done func(items []Item, nextShard int, err error),
+) {
 	s := scan.store
 	fail := func(err error) { s.config.Loop.After(0, func() { done(nil, 0, err) }) }
-	switch isUnwritten := slices.Contains(s.writeback.sealed, scan.unwritten); {
+	switch isUnwritten := scan.batchNumber > s.cache.writtenBatchNumber; {
 	case s.checkReadable() != nil:
 		fail(s.checkReadable())
 		return
@@ -67,10 +83,12 @@ func (scan *Scan) ReadShards(firstShard, stride, maxShardCount, maxItemCount int
 		fail(fmt.Errorf("the disk has not taken the cached changes within %v", scanWriteTimeout))
 		return
 	case isUnwritten:
-		s.config.Loop.After(scanRetryDelay, func() { scan.ReadShards(firstShard, stride, maxShardCount, maxItemCount, done) })
+		scan.requestWrite()
+		s.config.Loop.After(scanRetryDelay, func() {
+			scan.ReadShards(firstShard, stride, maxShardCount, maxItemCount, done)
+		})
 		return
 	}
-	scan.unwritten = nil
 	s.config.Loop.Submit(platform.QueueData, func() func() {
 		var items []Item
 		var buffer []byte

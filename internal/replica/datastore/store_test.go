@@ -49,7 +49,8 @@ func newFixture(t testing.TB, seed uint64, usesPebble bool) *fixture {
 	}
 	f.machine = f.world.GetMachine(platform.NodeID{})
 	f.checkError(f.machine.Start(func(loop platform.Loop, _ platform.Network) (simulation.Process, error) {
-		f.config = Config{Loop: loop, FileSystem: f.machine.GetFileSystem(), Directory: f.root + "/data", CacheBytes: 1 << 10}
+		f.config = Config{Loop: loop, FileSystem: f.machine.GetFileSystem(), Directory: f.root + "/data"}
+		f.config.CacheBytes = 1 << 10
 		f.config.Engine = memorykv.NewEngine(f.config.FileSystem)
 		if usesPebble {
 			f.config.FileSystem, f.config.Engine = disk.OS{}, pebblekv.NewEngine(nil)
@@ -126,7 +127,9 @@ type checkpoint struct {
 func (f *fixture) startCheckpoint(name string) *checkpoint {
 	started := &checkpoint{directory: f.root + "/" + name, model: maps.Clone(f.model), hash: f.store.GetHash()}
 	f.machine.Call(func() {
-		f.store.Checkpoint(started.directory, func(err error) { started.doneCount, started.err = started.doneCount+1, err })
+		f.store.Checkpoint(started.directory, func(err error) {
+			started.doneCount, started.err = started.doneCount+1, err
+		})
 	})
 	return started
 }

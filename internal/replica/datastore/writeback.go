@@ -43,6 +43,8 @@ type writeback struct {
 	open        *batch
 	sealed      []*batch
 	sealedBytes int
+	// nextScanTime is the earliest time at which a scan may seal a batch.
+	nextScanTime time.Duration
 	// isBusy is set while a job or a retry timer is pending.
 	isBusy   bool
 	isClosed bool
@@ -70,9 +72,11 @@ func (s *Store) WriteCheckpoint(directory string) error {
 	return s.database.Checkpoint(directory)
 }
 
-// GetBacklogBytes returns by how much the changes that wait for the disk exceed their half of CacheBytes. It is nearly
-// zero unless the disk is full or stalled; the caller bounds it by admission control.
-func (s *Store) GetBacklogBytes() int { return max(0, s.writeback.sealedBytes-s.config.CacheBytes/2) }
+// GetBacklogBytes returns by how much the changes that wait for the disk exceed one full batch. It is nearly zero
+// unless the disk is full or stalled; the caller bounds it by admission control.
+func (s *Store) GetBacklogBytes() int { return max(0, s.writeback.sealedBytes-s.getBatchLimitBytes()) }
+
+func (s *Store) getBatchLimitBytes() int { return min(s.config.CacheBytes/2, maxBatchBytes) }
 
 // setValue changes an item without modifying a slot of a sealed batch.
 func (s *Store) setValue(cached *item, value []byte) {
@@ -92,7 +96,7 @@ func (s *Store) markDirty(cached *item) {
 	open.items.addHandle(cached.Handle)
 	open.itemCount++
 	open.sizeBytes += cached.GetSizeBytes()
-	if open.sizeBytes >= min(s.config.CacheBytes/2, maxBatchBytes) {
+	if open.sizeBytes >= s.getBatchLimitBytes() {
 		s.sealBatch()
 	}
 }

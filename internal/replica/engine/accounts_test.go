@@ -87,7 +87,8 @@ func TestPreparedQueueFindsTheEarliestPrepare(t *testing.T) {
 			t.Fatalf("findPrepared(%d) returns %d and %t for the prepares %v", limit, transaction, exists, expected)
 		}
 		if len(a.prepared.items) > 2*len(expected) || (len(expected) == 0) != (a.prepared.hash == 0) {
-			t.Fatalf("%d prepares take %d items with the hash %x", len(expected), len(a.prepared.items), a.prepared.hash)
+			t.Fatalf("%d prepares take %d items with the hash %x",
+				len(expected), len(a.prepared.items), a.prepared.hash)
 		}
 	}
 }

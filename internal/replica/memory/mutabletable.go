@@ -156,6 +156,11 @@ func (t *MutableTable[M]) Free(h Handle) {
 // GetSizeBytes returns the memory of all records, and of the slots that wait for Free.
 func (t *MutableTable[M]) GetSizeBytes() int { return t.table.liveBytes }
 
+// GetChunkCount returns the number of allocations, each of 64 KiB or for one record above 4 KiB.
+func (t *MutableTable[M]) GetChunkCount() int {
+	return len(t.table.records.chunks) - len(t.table.records.unusedChunks)
+}
+
 // Sweep returns the metadata and the handle of the next slot in a cyclic order, which includes the slots that wait for
 // Free and depends only on the preceding calls. GetSizeBytes must not be zero.
 func (t *MutableTable[M]) Sweep() (*M, Handle) {

@@ -66,7 +66,9 @@ func (w *waitingSessions) enqueueIfBlocked(session *readSession, kind waitKind, 
 		queue = &waitQueue{key: waitKey{kind, string(address)}, address: slices.Clone(address), blockingGroup: group}
 		w.byKey[queue.key], w.queues = queue, append(w.queues, queue)
 	}
-	index := sort.Search(len(queue.sessions), func(i int) bool { return queue.sessions[i].timestamp > session.timestamp })
+	index := sort.Search(len(queue.sessions), func(i int) bool {
+		return queue.sessions[i].timestamp > session.timestamp
+	})
 	queue.sessions, session.queue = slices.Insert(queue.sessions, index, session), queue
 	return true
 }

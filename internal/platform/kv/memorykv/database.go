@@ -164,7 +164,8 @@ func (d *database) flushLocked() error {
 	if len(d.unflushed) == 0 {
 		return nil
 	}
-	if err := disk.WriteChecksummedFile(d.fileSystem, getSegmentPath(d.directory, d.segmentCount), segmentVersion, d.unflushed); err != nil {
+	path := getSegmentPath(d.directory, d.segmentCount)
+	if err := disk.WriteChecksummedFile(d.fileSystem, path, segmentVersion, d.unflushed); err != nil {
 		return err
 	}
 	d.segmentCount++
@@ -185,7 +186,8 @@ func (d *database) Checkpoint(directory string) error {
 	if err := createNewDirectory(d.fileSystem, directory); err != nil {
 		return err
 	}
-	if err := disk.WriteChecksummedFile(d.fileSystem, getSegmentPath(directory, 0), segmentVersion, segment); err != nil {
+	path := getSegmentPath(directory, 0)
+	if err := disk.WriteChecksummedFile(d.fileSystem, path, segmentVersion, segment); err != nil {
 		return errors.Join(err, d.fileSystem.RemoveAll(directory))
 	}
 	return nil

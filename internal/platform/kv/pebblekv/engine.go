@@ -71,7 +71,8 @@ func (e *engine) cloneFiles(sourceDirectory, targetDirectory string) error {
 		if strings.HasSuffix(name, tableSuffix) {
 			cloneFile = vfs.LinkOrCopy
 		}
-		if err := cloneFile(e.fileSystem, filepath.Join(sourceDirectory, name), filepath.Join(targetDirectory, name)); err != nil {
+		err := cloneFile(e.fileSystem, filepath.Join(sourceDirectory, name), filepath.Join(targetDirectory, name))
+		if err != nil {
 			return err
 		}
 	}
