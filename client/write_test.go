@@ -251,3 +251,14 @@ func TestResultsMatchEffectsUnderFaults(t *testing.T) {
 	}
 	t.Logf("results by code: %v", countsByCode)
 }
+
+func TestWriteDoesNotWaitForTheAnswersToLargerBatches(t *testing.T) {
+	cluster, connection := startCluster(t, servertest.Config{GroupCount: 1})
+	callCount, release := blockSubmits(cluster.Groups[0])
+	defer release()
+	// From the fourth write on, too few are queued for the number in flight, and only the delay's end sends them.
+	for index := range 6 {
+		enqueueStart(t, t.Context(), connection, newStart(fmt.Sprint("c-", index)))
+		testkit.WaitUntil(t, "the write is in flight", func() bool { return int(callCount.Load()) == index+1 })
+	}
+}

@@ -31,7 +31,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, options *generator.Options) {
 	flags.StringVar(&options.Prefix, "prefix", "", "prefix of every ID and account, for a cluster that has been used before")
 	flags.IntVar(&options.Shippers, "shippers", options.Shippers, "shipper accounts, drawn by a Zipf distribution")
 	flags.IntVar(&options.Carriers, "carriers", options.Carriers, "carrier accounts, drawn by a Zipf distribution")
-	flags.BoolVar(&options.HasUniformAccounts, "uniform-accounts", false, "draw shippers and carriers uniformly instead")
+	flags.BoolVar(&options.HasUniformAccounts, "uniform-accounts", false, "draw shippers and carriers uniformly")
 	flags.IntVar(&options.HotReadRate, "hot-read-rate", 0,
 		"further reads per second, each of the two hottest shippers and the two hottest carriers")
 	flags.IntVar(&options.DocumentBytes, "document-bytes", 0, "length of the cargo manifest in each contract and proof")

@@ -43,7 +43,8 @@ func FromMessageRequest(kind request.WriteKind, message *reprisev1.MessageReques
 }
 
 // FromSubmitRequest returns the writes of batch, in the order of their kinds.
-func FromSubmitRequest(batch *reprisev1.SubmitRequest) (writes []request.Write) {
+func FromSubmitRequest(batch *reprisev1.SubmitRequest) []request.Write {
+	writes := make([]request.Write, 0, len(batch.Starts)+len(batch.Sends)+len(batch.Publications))
 	for _, start := range batch.Starts {
 		writes = append(writes, FromStartRequest(start))
 	}

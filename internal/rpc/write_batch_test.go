@@ -91,3 +91,26 @@ func FuzzWriteBatchDecodesLikeSubmitRequest(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkDecodeContracts decodes the starts and proofs of 100 contracts, directly and through the API's message.
+func BenchmarkDecodeContracts(b *testing.B) {
+	const id = "c-0b9e7a52-6c1d-4f08-9a3e-5d27c41f8b60"
+	encoded := encodeWrites(b, slices.Repeat(WriteBatch{
+		{Kind: request.Start, ID: id, Name: "settle", DurationMs: 1e8, Payload: payload.Parts{CBOR: make([]byte, 95)}},
+		{Kind: request.Send, ID: id, Name: "proofs", Key: []string{id}, Sender: "carrier-7"},
+	}, 100))
+	b.Run("WriteBatch", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			_ = new(WriteBatch).UnmarshalVT(encoded)
+		}
+	})
+	b.Run("SubmitRequest", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			message := new(reprisev1.SubmitRequest)
+			_ = message.UnmarshalVT(encoded)
+			FromSubmitRequest(message)
+		}
+	})
+}

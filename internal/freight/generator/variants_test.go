@@ -39,7 +39,8 @@ func TestHotReadsHaveTheirOwnRate(t *testing.T) {
 		index := generateIndex(t, options)
 		first, middle := index.Reads.Get(0), index.Reads.Get(readRate)
 		if index.Reads.Len() != 2*readRate || middle.At-first.At != trace.Second {
-			t.Errorf("rate %d gave %d reads in 2 s, half of them in %v", readRate, index.Reads.Len(), middle.At-first.At)
+			t.Errorf("rate %d gave %d reads in 2 s, half of them in %v",
+				readRate, index.Reads.Len(), middle.At-first.At)
 		}
 		var names []string
 		for _, account := range index.GetReadAccounts(readRate) {

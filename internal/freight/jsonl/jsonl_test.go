@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -52,14 +53,20 @@ func TestScanKeepsOrderAndNamesFirstBadLine(t *testing.T) {
 	}
 }
 
-func TestWriteConcurrentlyWritesWholeLines(t *testing.T) {
+func TestConcurrentCallsWriteWholeLines(t *testing.T) {
 	const partCount, partLength = 8, 40_000
 	var output bytes.Buffer
-	err := WriteConcurrently(&output, partCount, func(part int, encoder *Encoder) {
-		for index := range partLength {
-			encoder.Encode(part*partLength + index)
+	writer := NewWriter[int](&output)
+	var parts sync.WaitGroup
+	for part := range partCount {
+		lines := make([]int, partLength)
+		for index := range lines {
+			lines[index] = part*partLength + index
 		}
-	})
+		parts.Go(func() { writer.WriteLines(lines) })
+	}
+	parts.Wait()
+	err := writer.GetError()
 	numbers, scanErr := scanNumbers(output.String())
 	slices.Sort(numbers)
 	if err != nil || scanErr != nil || len(slices.Compact(numbers)) != partCount*partLength {

@@ -15,7 +15,7 @@ const (
 	// MaxLineBytes limits the length of one line.
 	MaxLineBytes = 16 << 20
 	chunkBytes   = 128 << 10
-	// maxParallelism limits the chunks that are parsed or encoded at once.
+	// maxParallelism limits the chunks that are parsed at once.
 	maxParallelism = 16
 )
 

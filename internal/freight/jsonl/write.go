@@ -8,7 +8,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/sync/errgroup"
 )
 
 // Encoder buffers lines and passes only whole lines to its writer. After an error it discards lines,
@@ -46,22 +45,6 @@ func (e *Encoder) Flush() error {
 		_, e.err = e.buffer.WriteTo(e.writer)
 	}
 	return e.err
-}
-
-// WriteConcurrently calls encodePart for each part below partCount on several goroutines. The lines
-// of different parts reach writer in any order.
-func WriteConcurrently(writer io.Writer, partCount int, encodePart func(part int, encoder *Encoder)) error {
-	shared := &lockedWriter{writer: writer}
-	var group errgroup.Group
-	group.SetLimit(getParallelism())
-	for part := range partCount {
-		group.Go(func() error {
-			encoder := NewEncoder(shared)
-			encodePart(part, encoder)
-			return encoder.Flush()
-		})
-	}
-	return group.Wait()
 }
 
 type lockedWriter struct {

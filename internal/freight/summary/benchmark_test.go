@@ -73,12 +73,14 @@ func addAccountLines(check *checker.Checker, index *trace.Index) {
 		}
 	}
 	for account := range balances {
-		check.AddBalance(&observation.BalanceLine{Account: index.AccountNames.Get(account), Balance: &balances[account]})
+		name := index.AccountNames.Get(account)
+		check.AddBalance(&observation.BalanceLine{Account: name, Balance: &balances[account]})
 	}
 	readAt := index.EndAt + second
 	for readIndex := range index.Reads.Len() {
 		line := observation.ReadLine{
-			Index: readIndex, SentAt: readAt, ReceivedAt: readAt, Timestamp: int64(readAt), Balances: map[string]int64{},
+			Index: readIndex, SentAt: readAt, ReceivedAt: readAt, Timestamp: int64(readAt),
+			Balances: map[string]int64{},
 		}
 		for _, account := range index.GetReadAccounts(readIndex) {
 			line.Balances[index.AccountNames.Get(int(account))] = balances[account]

@@ -29,7 +29,8 @@ func TestReadAheadKeepsOrderAndReturnsTheFirstError(t *testing.T) {
 			return nil
 		})
 		if err != expectedErr || consumedCount != min(limit, eventCount) || isSourceRunning {
-			t.Errorf("limit %d: error %v after %d events; source running: %v", limit, err, consumedCount, isSourceRunning)
+			t.Errorf("limit %d: error %v after %d events; source running: %v",
+				limit, err, consumedCount, isSourceRunning)
 		}
 	}
 }

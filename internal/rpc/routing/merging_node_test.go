@@ -81,7 +81,8 @@ func TestMergedWritesGetTheirOwnResults(t *testing.T) {
 	runWithMergingNode(t, func(t *testing.T, node *mergingNode, remote *blockingNode) {
 		startTime, failures := time.Now(), submitSingleWrites(t.Context(), node, request.Write{}, 14)
 		close(remote.release)
-		if _, sizes := remote.takeRequests(); !slices.Equal(sizes, []int{1, 1, 1, 2, 3, 4, 2}) || time.Since(startTime) > 0 {
+		_, sizes := remote.takeRequests()
+		if !slices.Equal(sizes, []int{1, 1, 1, 2, 3, 4, 2}) || time.Since(startTime) > 0 {
 			t.Errorf("the requests have %v writes after %v", sizes, time.Since(startTime))
 		}
 		for index, err := range failures {

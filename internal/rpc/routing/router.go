@@ -20,7 +20,8 @@ type Config struct {
 	// Topology must have at least one group, and each group at least one address.
 	Topology  *reprisev1.Topology
 	Transport *rpc.Transport
-	// Local, if not nil, is called directly in place of the node LocalID. Single writes for other nodes are then merged.
+	// Local, if not nil, is called directly in place of the node LocalID. Single writes for other nodes are then
+	// merged into batches.
 	Local   Node
 	LocalID platform.NodeID
 	// LocalOnly limits each call to one attempt on Local. Other groups fail with NOT_LEADER.
