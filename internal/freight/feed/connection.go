@@ -19,8 +19,8 @@ const (
 	// PipelineDepth is the number of pipelined quote requests that fit into connectionBufferBytes.
 	PipelineDepth         = 64
 	connectionBufferBytes = 20 << 10
-	// socketLoopCount suffices for about 130,000 requests per second.
-	socketLoopCount = 5
+	// socketLoopCount suffices for about 130,000 requests per second with TLS.
+	socketLoopCount = 7
 )
 
 // Serve accepts TCP connections until ctx ends, and then closes them and listener.

@@ -18,8 +18,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// socketLoopCount suffices for 100,000 requests per second. More loops have smaller rounds, and so more wake-ups.
-const socketLoopCount = 3
+// socketLoopCount suffices for 100,000 requests per second with TLS. More loops would cause more wake-ups.
+const socketLoopCount = 4
 
 // Config describes a Client.
 type Config struct {
