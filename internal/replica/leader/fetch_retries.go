@@ -53,7 +53,7 @@ func (f *fetchScheduler) getProgress(key stateview.FetchKey) (progress FetchProg
 		return progress
 	}
 	queue := job.queue
-	progress.InFlightCount, progress.QueuedCount = queue.usedSlotCount, queue.fresh.Len()+queue.backlog.Len()
+	progress.InFlightCount, progress.QueuedCount = queue.getStartedCount(), queue.fresh.Len()+queue.backlog.Len()
 	if job.retry != nil {
 		progress.Failure = job.retry.failure
 	}

@@ -50,8 +50,9 @@ type fetchScheduler struct {
 	fetchConfig
 	gate      *attestation.FetchGate[*fetchJob]
 	endpoints []*endpointQueue
-	// claims holds the job of each proposed claim, in the order of the log. Each occupies a slot.
-	claims     fifo.Queue[*fetchJob]
+	// claims is in the order of the log.
+	claims     fifo.Queue[proposedClaim]
+	newClaims  allocator.Values[enginepb.FetchClaim]
 	newReplies allocator.Values[enginepb.FetchReply]
 	newChoices allocator.Values[programpb.Choice]
 	records    allocator.Bytes
@@ -81,10 +82,19 @@ type endpointQueue struct {
 	backlogIsNext  bool
 	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
 	backlogCredit int
-	usedSlotCount int
-	faults        [EndpointFaultCount]faultSeries
+	// claimed holds the jobs whose claim is granted and that wait for a slot. They precede all others.
+	claimed            fifo.Queue[*fetchJob]
+	claimWindow        claimWindow
+	proposedClaimCount int
+	usedSlotCount      int
+	faults             [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
+}
+
+// getStartedCount counts the jobs that have left fresh and backlog for a claim or a slot.
+func (q *endpointQueue) getStartedCount() int {
+	return q.proposedClaimCount + q.claimed.Len() + q.usedSlotCount
 }
 
 // fetchJob is one pending fetch. It is in the gate, or in exactly one queue, timer, claim or attempt.
@@ -246,27 +256,6 @@ func (f *fetchScheduler) handleApplied(entry *enginepb.Entry, applied *stateview
 	f.gate.ReviewBufferedAttestations()
 }
 
-// startClaimedFetches handles the claims of an applied entry. claimed lists those that Apply has granted, in order.
-func (f *fetchScheduler) startClaimedFetches(claims []*enginepb.FetchClaim, claimed []stateview.FetchKey) {
-	for _, claim := range claims {
-		job, key := f.claims.Pop(), stateview.FetchKey{Transaction: claim.Transaction, Operation: claim.Operation}
-		if key != job.GetKey() {
-			panic(fmt.Sprintf("leader: the claim %+v is applied, expected %+v", key, job.GetKey()))
-		}
-		job.queue.usedSlotCount--
-		if len(claimed) == 0 || claimed[0] != key {
-			f.endJob(job)
-			continue
-		}
-		job.ownsClaim, claimed = job.IsClaimed, claimed[1:]
-		if job.ownsClaim {
-			f.ownedClaimCount++
-		}
-		endpoint := f.getEndpoint(job.queue.name)
-		f.startFetch(job, &endpoint)
-	}
-}
-
 // renewCredit is called for each applied entry, and for each tick without entries.
 func (f *fetchScheduler) renewCredit() {
 	for _, queue := range f.endpoints {
@@ -280,7 +269,7 @@ func (f *fetchScheduler) hasBacklog() bool {
 
 func (f *fetchScheduler) startQueuedFetches() {
 	for _, queue := range f.endpoints {
-		if queue.fresh.Len()+queue.backlog.Len() > 0 && f.lease.IsValid() {
+		if queue.claimed.Len()+queue.fresh.Len()+queue.backlog.Len() > 0 && f.lease.IsValid() {
 			f.startJobs(queue)
 		}
 	}
@@ -288,7 +277,9 @@ func (f *fetchScheduler) startQueuedFetches() {
 
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	endpoint := f.getEndpoint(queue.name)
-	for queue.usedSlotCount < endpoint.MaxConcurrency || endpoint.Problem != "" {
+	f.startClaimedJobs(queue, &endpoint)
+	maxStartedCount := endpoint.MaxConcurrency + queue.claimWindow.getSize(&endpoint)
+	for queue.getStartedCount() < maxStartedCount || endpoint.Problem != "" {
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {
 		case queue.backlog.Len() > 0 && queue.backlogCredit > 0 && (queue.backlogIsNext || queue.fresh.Len() == 0):
@@ -354,26 +345,6 @@ func (f *fetchScheduler) mayForgetKey(job *fetchJob, endpoint *platform.Endpoint
 	now := f.clock.GetTime()
 	age := max(now, f.clock.GetLatestTime(now)) - job.firstSendTime
 	return age > (endpoint.KeyRetention - endpoint.Timeout).Microseconds()
-}
-
-func (f *fetchScheduler) proposeClaim(job *fetchJob) {
-	if f.isDraining {
-		f.endJob(job) // The next leader claims it.
-		return
-	}
-	job.queue.usedSlotCount++
-	f.claims.Push(job)
-	entry := f.proposals.reserveEntry(0)
-	claim := &enginepb.FetchClaim{Transaction: job.Transaction.Number, Operation: job.Operation}
-	entry.FetchClaims = append(entry.FetchClaims, claim)
-}
-
-func (f *fetchScheduler) disownClaim(job *fetchJob) {
-	if job.ownsClaim {
-		job.ownsClaim = false
-		f.ownedClaimCount--
-		f.lastClaimEndTime = f.loop.Now()
-	}
 }
 
 func (f *fetchScheduler) endJob(job *fetchJob) {
