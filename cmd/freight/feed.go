@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/freight/trace"
 )
 
-const noDeduplicationFlag = "no-deduplication"
+const (
+	noDeduplicationFlag = "no-deduplication"
+	// feedGCPercent is low because the feed's heap is mostly its log, which is large and has no pointers to mark.
+	feedGCPercent = 25
+)
 
 // addFeedBehaviorFlags adds the flags for the behavior that no trace event changes.
 func addFeedBehaviorFlags(flags *pflag.FlagSet, prefix string) *feed.Behavior {
@@ -50,6 +55,7 @@ func newFeedCommand() *cobra.Command {
 			seed = make([]byte, feed.SeedBytes)
 			rand.Read(seed)
 		}
+		debug.SetGCPercent(feedGCPercent)
 		behavior.Latency = trace.NewTime(latency)
 		server, err := feed.NewServer(seed, *behavior)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -256,4 +257,19 @@ func BenchmarkQuotes(b *testing.B) {
 		}
 	})
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "requests/s")
+}
+
+// BenchmarkLedger reports the memory per key. Run it with -benchtime=60000000x.
+func BenchmarkLedger(b *testing.B) {
+	var quotes ledger
+	var key []byte
+	for index := int64(0); b.Loop(); index++ {
+		key = strconv.AppendInt(key[:0], index, 10)
+		quotes.ensureQuote(key, &Behavior{})
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	runtime.KeepAlive(&quotes)
+	b.ReportMetric(float64(memory.HeapAlloc)/float64(b.N), "bytes/key")
 }
