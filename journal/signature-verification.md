@@ -43,3 +43,14 @@ correct results at the single cost or more.
 The interval saves 6-9 µs per fetch for 0.8 ms, and the budget for latency is 100 ms. A reply that finds the
 verifier idle is not delayed. A full batch is verified by the goroutine that filled it, so verification spreads over
 cores without a pool.
+
+## Tables for the key, and batches without a timer
+
+Both points of the equation are fixed, so commit 9c14c6d computed `[s]B - [k]A` from two precomputed tables and compared its
+encoding with R. I expected 6 µs at any batch size. It took 15-17 µs in profiles, a quarter of it cache misses. In a cluster at
+30,000/s on an idle machine, nodes and workers cost 276, 251 and 262 µs per contract with the tables, and 282, 252 and 249 µs with
+the library's equation and the interval above. That does not justify curve arithmetic of our own, and e52cd25 removed it.
+
+The interval is gone too. One collector verifies whatever arrived during its previous batch, and a full batch gets its own
+goroutine, so that no [socket loop](socket-loops.md) waits. At 60,000/s on a very busy machine, `BenchmarkFetch` cost 66-68 µs
+without the interval and 62-65 µs with it, while the unchanged feed moved by 2-3 µs in the same direction. The difference is within that noise.

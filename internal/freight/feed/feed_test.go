@@ -219,7 +219,7 @@ func TestLogKeepsRandomIDsInFiftyBytesPerRequest(t *testing.T) {
 		byteCount += len(block)
 	}
 	if !slices.Equal(actual, expected) || byteCount > 50*len(expected) {
-		t.Errorf("the log has %d lines in %d bytes; expected the %d appended ones", len(actual), byteCount, len(expected))
+		t.Errorf("the log has %d lines in %d bytes; expected %d", len(actual), byteCount, len(expected))
 	}
 }
 

@@ -32,7 +32,8 @@ func (s *Server) EnableHTTPS(listener net.Listener) (serve func(context.Context)
 		return nil, err
 	}
 	template := &x509.Certificate{
-		IPAddresses: []net.IP{address.IP}, NotBefore: time.Now().AddDate(0, 0, -1), NotAfter: time.Now().AddDate(1, 0, 0),
+		IPAddresses: []net.IP{address.IP},
+		NotBefore:   time.Now().AddDate(0, 0, -1), NotAfter: time.Now().AddDate(1, 0, 0),
 	}
 	template.Subject.CommonName = "freight feed"
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)

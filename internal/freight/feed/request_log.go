@@ -27,8 +27,8 @@ const (
 // The options are valid, so the constructors return no error. Keys and IDs are random hexadecimal digits, which only
 // entropy coding shortens.
 var (
-	blockEncoder, _ = zstd.NewWriter(nil,
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
+	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderConcurrency(1))
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
 )
 
@@ -76,7 +76,8 @@ func (l *requestLog) sealBlockLocked() {
 		return bytes.Clone(records[recordBytes:])
 	})
 	go getCompressed()
-	l.blocks, l.openRecords = append(l.blocks, logBlock{l.latestTime, getCompressed}), (*recordBuffers.Get().(*[]byte))[:0]
+	l.blocks = append(l.blocks, logBlock{l.latestTime, getCompressed})
+	l.openRecords = (*recordBuffers.Get().(*[]byte))[:0]
 }
 
 // findBlocks returns the blocks that hold all requests from since until now, and possibly some earlier ones.

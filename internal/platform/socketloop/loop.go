@@ -1,6 +1,6 @@
 // Package socketloop runs the code of many connections as coroutines on a few threads. That code blocks on a net.Conn
 // as usual, so TLS and HTTP libraries work unchanged. But a ready socket costs a coroutine switch, where a goroutine
-// would cost a failed read, a pass through Go's scheduler and often the wake-up of a thread (journal/fetch-client.md).
+// would cost a failed read, a pass through Go's scheduler and often the wake-up of a thread (journal/socket-loops.md).
 package socketloop
 
 import (
@@ -33,8 +33,8 @@ type loop struct {
 	needsWakeUp bool
 }
 
-// postCallback runs callback on the loop. It may be called from any goroutine, and does not block. The callback of a task
-// follows the other ready tasks of its round, so it can process their results as a batch.
+// postCallback runs callback on the loop. It may be called from any goroutine, and does not block. A callback that a
+// task posts follows the other tasks of its round.
 func (l *loop) postCallback(callback func()) {
 	l.mutex.Lock()
 	l.posted = append(l.posted, callback)

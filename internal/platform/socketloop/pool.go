@@ -41,7 +41,7 @@ func (p *Pool) StartTask(body func(*Task)) {
 }
 
 // Close ends every sleep, makes every socket operation fail with net.ErrClosed, and waits until all tasks have
-// returned and all callbacks have run. It does not resume suspended tasks.
+// returned and all batches are processed. It does not resume suspended tasks.
 func (p *Pool) Close() {
 	for _, loop := range p.loops {
 		loop.postCallback(loop.stopWaits)

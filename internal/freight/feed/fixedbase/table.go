@@ -1,4 +1,4 @@
-// Package fixedbase multiplies fixed points of edwards25519 with large precomputed tables, which need no doublings.
+// Package fixedbase multiplies a fixed point of edwards25519 with a large precomputed table, and no doublings.
 // Its running time and its memory accesses depend on the scalars, so it must not be used with a confidential one.
 package fixedbase
 
