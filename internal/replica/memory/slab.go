@@ -12,16 +12,18 @@ import (
 
 const (
 	chunkBytes = 64 << 10
-	// Slot sizes are multiples of sizeClassBytes up to maxSmallSlotBytes, and of largeClassBytes above.
+	// Slot sizes are multiples of sizeClassBytes up to maxSmallSlotBytes. Each further doubling has
+	// 1<<largeClassBits sizes.
 	sizeClassBytes    = 8
 	maxSmallSlotBytes = 4 << 10
-	largeClassBytes   = 256
+	largeClassBits    = 3
 	// maxSlotBytes is the largest record that shares a chunk with others.
 	maxSlotBytes = 64 << 10
 	// minChunkSlots takes precedence over chunkBytes.
-	minChunkSlots = 16
-	classCount    = maxSmallSlotBytes/sizeClassBytes + maxSlotBytes/largeClassBytes + 1
-	slotBits      = 12
+	minChunkSlots  = 16
+	classCount     = maxSmallSlotBytes/sizeClassBytes + maxSlotBytes/largeUnitBytes + 1
+	largeUnitBytes = maxSmallSlotBytes >> largeClassBits
+	slotBits       = 12
 )
 
 // handle locates a record: the chunk's index above slotBits, and the slot below.
@@ -83,8 +85,9 @@ func (s *slab) allocateRecord(size int) (handle, []byte) {
 
 func getSizeClass(size int) (class, slotSize int) {
 	if size > maxSmallSlotBytes {
-		unitCount := (size + largeClassBytes - 1) / largeClassBytes
-		return maxSmallSlotBytes/sizeClassBytes + unitCount, unitCount * largeClassBytes
+		shift := bits.Len(uint(size-1)) - 1 - largeClassBits
+		slotSize = ((size-1)>>shift + 1) << shift
+		return maxSmallSlotBytes/sizeClassBytes + slotSize/largeUnitBytes, slotSize
 	}
 	class = (max(size, chunkBytes>>slotBits) + sizeClassBytes - 1) / sizeClassBytes
 	return class, class * sizeClassBytes
@@ -164,8 +167,8 @@ func (s *slab) reclaimSlots(maxCount int) {
 			c.listed = true
 			*open = append(*open, chunkIndex)
 		}
-		// A few empty chunks of small slots are kept, because short-lived records would allocate them again at once.
-		if c.freeCount*c.slotSize == len(c.bytes) && (len(*open) > 16 || c.slotSize > maxSmallSlotBytes) {
+		// A few empty chunks are kept, because short-lived records would allocate them again at once.
+		if c.freeCount*c.slotSize == len(c.bytes) && len(*open)*max(chunkBytes, len(c.bytes)) > 16*chunkBytes {
 			s.releaseChunk(chunkIndex)
 		}
 	}
