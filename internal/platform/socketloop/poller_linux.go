@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -43,8 +44,23 @@ func newPoller() (*poller, error) {
 		p.closePoller()
 		return nil, err
 	}
+	growDescriptorTable()
 	return p, nil
 }
+
+// growDescriptorTable makes room for the connections of a burst, in the background. Linux doubles the table on demand,
+// and then blocks the callers for an RCU grace period, which is tens of milliseconds.
+var growDescriptorTable = sync.OnceFunc(func() {
+	const descriptorCount = 1 << 14
+	go func() {
+		var limit unix.Rlimit
+		_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+		highest := int(min(descriptorCount, limit.Cur)) - 1
+		if descriptor, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, highest); err == nil {
+			unix.Close(descriptor)
+		}
+	}()
+})
 
 func (p *poller) watchEvents(descriptor int, mask uint32) error {
 	event := unix.EpollEvent{Events: mask | unix.EPOLLET, Fd: int32(descriptor)}
