@@ -196,8 +196,10 @@ func TestDescribeExplainsEachKindOfWait(t *testing.T) {
 }
 
 func TestInspectionNamesAnUnreachableGroup(t *testing.T) {
-	h := startInspectedCluster(t, localcluster.Config{GroupCount: 2})
-	key, waiter, deposit, remote := h.findName("key", 1), h.findName("waiter", 0), h.findName("deposit", 0), h.findName("remote", 1)
+	h := startInspectedCluster(t, localcluster.Config{GroupCount: 3})
+	key, waiter, remote := h.findName("key", 1), h.findName("waiter", 0), h.findName("remote", 1)
+	// A transaction prepares only outside of its home group.
+	deposit := h.findName("deposit", 2)
 	h.startTransaction(waiter, "await", key)
 	h.startTransaction(remote, "sleep", nil)
 	h.depositFunds(h.findName("source", 0), 1)

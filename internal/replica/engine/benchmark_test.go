@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"runtime/metrics"
 	"testing"
 	"time"
@@ -222,6 +223,7 @@ func BenchmarkSnapshot(b *testing.B) {
 		loaded := New(0, 1)
 		loaded.AttachData(state.data)
 		dump.Grow(state.GetUsage().RecordBytes)
+		runtime.GC() // The buffer would otherwise start a collection during the first phase.
 		measurePhase("freeze-ms", func() { snapshot = state.Freeze() })
 		measurePhase("dump-ms", func() { testkit.RequireNoError(b, snapshot.Dump(&dump)) })
 		snapshot.Release()
