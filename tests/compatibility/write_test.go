@@ -22,7 +22,6 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/client"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
-	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -139,17 +138,23 @@ func (c *runningCluster) listSnapshotIndexes(group int) (indexes [platform.Group
 func (c *runningCluster) forceSnapshots(group int) {
 	appliedIndex, messageCount := c.listReplicaStates(group)[0].AppliedIndex, 0
 	key, payload := findKey("filler", group, keyspace.Channel, "proofs"), ""
-	for len(payload) < limits.MaxPayloadBytes/2 {
-		payload += rand.Text() // The log is compressed.
+	// The log compresses each entry by itself and cannot shorten the payload. The archive stores it only once.
+	for len(payload) < 4<<10 {
+		payload += rand.Text()
 	}
 	c.pollUntilNoError(func() error {
 		indexes := c.listSnapshotIndexes(group)
 		if slices.Min(indexes[:]) > appliedIndex {
 			return nil
 		}
-		messageCount++
-		_, err := c.client.Send(c.ctx, client.Message{ID: strconv.Itoa(messageCount), Name: "proofs", Key: []string{key}, Sender: "filler", Payload: payload, TTL: time.Millisecond})
-		c.requireNoError(err)
+		for range 16 {
+			messageCount++
+			_, err := c.client.Send(c.ctx, client.Message{
+				ID: strconv.Itoa(messageCount), Name: "proofs", Key: []string{key}, Sender: "filler",
+				Payload: payload, TTL: time.Millisecond,
+			})
+			c.requireNoError(err)
+		}
 		return fmt.Errorf("group %d has snapshots at %v, expected all above %d", group, indexes, appliedIndex)
 	})
 }
