@@ -55,7 +55,8 @@ A cluster has moved from the second row's left column to the first row's right o
 
 The remaining figures are from a shared machine with a load average of 25 to 60. In a cluster of one group at 25,000/s, with 20 s of steal time,
 decoding and `Apply` took 16 µs. With 3 million suspended, the benchmark took 15.7 µs, of which prefetch instructions were 2.7.
-A cell has 315 bytes, and 101 in a compressed dump. Writing that dump took 0.9 s.
+A cell has 315 bytes, and 101 in a compressed dump. In `BenchmarkSnapshot` the pause takes 0.8-0.9 ms, writing 1.2 s, and loading 4.5-4.6 s
+(5.2-5.6 s without prefetching for the rebuild). Prefetching during the pause gained nothing and was removed.
 
 Later steps, two runs each side by side, 300,000 suspended, 6 s of steal time:
 

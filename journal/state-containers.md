@@ -27,3 +27,6 @@ Immutable records have a second use: a decoded record may point into the table u
 
 Timers are a set with real deletion. A heap with lazy deletion would keep every two-hour deadline of a settled
 contract: 216 million items at 30,000 contracts/s.
+
+Transactions, holds, waiters and deadlines have since moved to other containers; see
+[one-record-per-transaction.md](one-record-per-transaction.md).

@@ -191,7 +191,6 @@ func (s *slab) copyLiveChunks() []chunk {
 	copies := make([]chunk, 0, len(s.chunks))
 	for i := range s.chunks {
 		c := &s.chunks[i]
-		PrefetchSlice(s.chunks[min(i+16, len(s.chunks)-1)].live)
 		words = append(words, c.live...)
 		copies = append(copies, chunk{bytes: c.bytes, slotSize: c.slotSize, live: words[len(words)-len(c.live):]})
 	}
