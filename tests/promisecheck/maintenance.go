@@ -103,17 +103,20 @@ func upgradeCluster(j *injector) {
 	}
 	earlySlots := j.getSlots()[1:2]
 	startEarly := func() { j.applyToSlots(earlySlots, kill, setBinary(present), start) }
-	j.recordFault(record.Silence, earlySlots, startEarly, sleepFor(faultDuration))
-	j.crashNodes(earlySlots, time.Second, setBinary(previous))
-	j.waitForEndpoint(j.cluster.Groups[j.group][earlySlots[0]], "/readyz")
+	j.recordFault(record.Other, earlySlots, startEarly, func() {
+		time.Sleep(faultDuration)
+		j.applyToSlots(earlySlots, kill, setBinary(previous), start)
+		j.waitForEndpoint(j.cluster.Groups[j.group][earlySlots[0]], "/readyz")
+	})
 
 	crashClusterWhile(j, sleepFor(time.Second))
 	j.recordCommand(record.RaiseVersion, "start the present release", record.Success, func() error {
 		j.applyToNodes(j.cluster.GetNodes(), setBinary(present), start)
 		return j.waitForRecovery(context.Background())
 	})
+	// The outage is no maintenance without aborts: the starts that it has delayed then contend for the same locks.
+	time.Sleep(faultDuration)
 	j.recordMaintenance(func() {
-		time.Sleep(time.Second)
 		deployment, err := j.workload.AddDeployment(j.programPath)
 		j.err = errors.Join(j.err, err)
 		j.runDeploymentCommand(record.Activate, deployment, "deploy", j.programPath)
