@@ -1,5 +1,7 @@
 # The layout of the history
 
+[history-format.md](history-format.md) has since replaced the databases, and packed the entries of the index.
+
 ## Problem
 
 Every replica stores one outcome, one audit and one message receipt per contract, and the leader looks up one
