@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -55,6 +56,8 @@ type inFlightRequest struct {
 	request platform.FetchRequest
 	result  platform.FetchResult
 	done    func(platform.FetchResult)
+	// deadline ends the attempt, including its wait for a worker.
+	deadline time.Time
 	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
 	pendingVerifier *signing.Verifier
 }

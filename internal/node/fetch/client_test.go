@@ -91,6 +91,7 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 				defer connection.closeSocket()
 				for range cap(results) {
 					calls := []*inFlightRequest{{request: platform.FetchRequest{IdempotencyKey: "key"}}}
+					calls[0].deadline = time.Now().Add(endpoint.Timeout)
 					result, isSent := endpoint.sendRequests(connection, calls)
 					if isSent {
 						result = connection.readReply()

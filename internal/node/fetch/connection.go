@@ -47,6 +47,9 @@ type connection struct {
 
 // ensureOpen makes the connection ready for one exchange that ends by deadline. It sends no request.
 func (c *connection) ensureOpen(ctx context.Context, deadline time.Time) error {
+	if time.Until(deadline) <= 0 {
+		return os.ErrDeadlineExceeded
+	}
 	if c.socket == nil || !c.isReusable() {
 		c.closeSocket()
 		var err error

@@ -23,6 +23,10 @@ const (
 	// for a server that itself waits until its replies are read.
 	maxPipelineBytes = 32 << 10
 	warningInterval  = 10 * time.Second
+	// handshakeInterval paces new TLS connections beyond a burst of handshakeBurstCount. Otherwise their handshakes
+	// take the CPU from the existing connections, so that each further request opens another one.
+	handshakeInterval   = 250 * time.Microsecond
+	handshakeBurstCount = 128
 )
 
 // worker is a task that owns at most one connection and has at most one pipeline in flight: up to pipelineDepth
@@ -52,9 +56,14 @@ type endpoint struct {
 	// openPipeline holds the calls that no worker has yet. They count as in flight.
 	openPipeline      []*inFlightRequest
 	openPipelineBytes int
-	inFlightCount     int
-	lastWarningTime   time.Time
-	isClosed          bool
+	// waitingPipelines is empty unless idleWorkers is. While it is not empty, a call of startWorkers is scheduled.
+	waitingPipelines [][]*inFlightRequest
+	isStartScheduled bool
+	// nextStartTime is the earliest time at which another worker may start.
+	nextStartTime   time.Time
+	inFlightCount   int
+	lastWarningTime time.Time
+	isClosed        bool
 }
 
 // newEndpoint returns an endpoint with a Problem if settings are unusable. Those of a validated file never are.
@@ -104,7 +113,7 @@ func (e *endpoint) dispatchCall(dispatched *inFlightRequest) error {
 		return fmt.Errorf("max_concurrency of %d requests is reached", e.MaxConcurrency)
 	}
 	e.inFlightCount++
-	dispatched.pendingVerifier = e.verifier
+	dispatched.pendingVerifier, dispatched.deadline = e.verifier, time.Now().Add(e.Timeout)
 	requestBytes := len(e.target.requestPrefix) + len(dispatched.request.IdempotencyKey) + len(dispatched.request.Body)
 	if e.openPipelineBytes+requestBytes > maxPipelineBytes {
 		e.sendPipelineLocked()
@@ -127,7 +136,7 @@ func (e *endpoint) sendPipeline() {
 	e.sendPipelineLocked()
 }
 
-// sendPipelineLocked passes the open pipeline, if any, to an idle or a new worker.
+// sendPipelineLocked passes the open pipeline, if any, to an idle worker, or to the next free or new one.
 func (e *endpoint) sendPipelineLocked() {
 	if len(e.openPipeline) == 0 {
 		return
@@ -138,14 +147,43 @@ func (e *endpoint) sendPipelineLocked() {
 		idle.pipeline, e.openPipeline = e.openPipeline, idle.pipeline
 		idle.task.Resume()
 	} else {
-		started := &worker{pipeline: e.openPipeline}
-		e.openPipeline = nil
-		e.client.loops.StartTask(func(task *socketloop.Task) {
-			started.task = task
-			e.runWorker(started)
-		})
+		e.waitingPipelines, e.openPipeline = append(e.waitingPipelines, e.openPipeline), nil
+		e.startWorkersLocked()
 	}
 	e.openPipelineBytes = 0
+}
+
+func (e *endpoint) takeWaitingPipelineLocked() []*inFlightRequest {
+	pipeline := e.waitingPipelines[0]
+	e.waitingPipelines[0], e.waitingPipelines = nil, e.waitingPipelines[1:]
+	return pipeline
+}
+
+func (e *endpoint) startWorkers() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isStartScheduled = false
+	e.startWorkersLocked()
+}
+
+// startWorkersLocked gives the waiting pipelines new workers, as far as handshakeInterval permits. A closed endpoint
+// leaves none waiting, because the loops may end next.
+func (e *endpoint) startWorkersLocked() {
+	now := time.Now()
+	if burstStart := now.Add(-handshakeBurstCount * handshakeInterval); e.nextStartTime.Before(burstStart) {
+		e.nextStartTime = burstStart
+	}
+	for len(e.waitingPipelines) > 0 && (e.isClosed || !e.nextStartTime.After(now)) {
+		if e.target.tlsConfig != nil {
+			e.nextStartTime = e.nextStartTime.Add(handshakeInterval)
+		}
+		pipeline := e.takeWaitingPipelineLocked()
+		e.client.loops.StartTask(func(task *socketloop.Task) { e.runWorker(&worker{task, pipeline}) })
+	}
+	if len(e.waitingPipelines) > 0 && !e.isStartScheduled {
+		e.isStartScheduled = true
+		time.AfterFunc(e.nextStartTime.Sub(now), e.startWorkers)
+	}
 }
 
 func (e *endpoint) runWorker(w *worker) {
@@ -173,7 +211,7 @@ func (e *endpoint) runWorker(w *worker) {
 func (e *endpoint) sendRequests(
 	connection *connection, calls []*inFlightRequest,
 ) (failure platform.FetchResult, ok bool) {
-	if err := connection.ensureOpen(e.client.ctx, time.Now().Add(e.Timeout)); err != nil {
+	if err := connection.ensureOpen(e.client.ctx, calls[0].deadline); err != nil {
 		e.logConnectFailure(err)
 		failure.Status, failure.Detail = platform.FetchNotSent, "connecting failed: "+describeError(err)
 		return failure, false
@@ -199,7 +237,10 @@ func (e *endpoint) releaseRequest(w *worker, isLast bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.inFlightCount--
-	if isLast {
+	if isLast && len(e.waitingPipelines) > 0 {
+		w.pipeline = e.takeWaitingPipelineLocked()
+		w.task.Resume()
+	} else if isLast {
 		clear(w.pipeline)
 		w.pipeline, e.idleWorkers = w.pipeline[:0], append(e.idleWorkers, w)
 	}

@@ -1,0 +1,44 @@
+package fetch
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func TestRequestWaitsForAConnectionWhileNoHandshakeIsDue(t *testing.T) {
+	addresses, release := make(chan string, 3), make(chan struct{}, 3)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		addresses <- request.RemoteAddr
+		<-release
+	}))
+	defer server.Close()
+	defer close(release)
+	settings := topology.Endpoint{URL: server.URL, CAFile: writeCAFile(t, encodeCertificate(server))}
+	client := newClient(t, Config{}, settings)
+	endpoint := client.getEndpoints()[endpointName]
+	first := startFetch(client, "first")
+	firstAddress := testkit.Receive(t, addresses)
+	endpoint.mutex.Lock()
+	endpoint.nextStartTime = time.Now().Add(time.Hour)
+	endpoint.mutex.Unlock()
+	expired, second, last := startFetch(client, "expired"), startFetch(client, "second"), startFetch(client, "last")
+	endpoint.mutex.Lock()
+	endpoint.waitingPipelines[0][0].deadline = time.Now()
+	endpoint.mutex.Unlock()
+
+	release <- struct{}{}
+	expectStatus(t, first, platform.FetchReplied)
+	expectStatus(t, expired, platform.FetchNotSent)
+	if address := testkit.Receive(t, addresses); address != firstAddress {
+		t.Errorf("the second request came from %s, expected %s", address, firstAddress)
+	}
+	client.Close()
+	expectStatus(t, second, platform.FetchLost)
+	testkit.Receive(t, last) // Its connection may be opened before Close aborts it.
+}
