@@ -14,3 +14,20 @@ and the same code serves maps.
 
 The price: a change of leader between the phases restarts the read. And a duplicated opening message can create a second session with a later sample,
 so a session refuses a T below its own clock.
+
+## Many reads of hot accounts
+
+Each change was copied to every session of its key, and each entry checked every waiting session. Slow commits thus made
+entries more expensive.
+
+- The sessions of a key now share one log of changes, sorted by timestamp and with running totals. A result is the sample plus the difference of two totals.
+- Waiting sessions are queued per key by timestamp, so an entry checks only the first of each queue.
+- A read of one group completes at that group's clock, without a second request.
+
+`BenchmarkEntryWithOpenReads` applies 100 changes while 1, 100 and 10,000 reads wait. One run on shared cores took 79, 26 and 42 µs,
+without a trend. A local profile of two groups with 5,000 reads/s had 26 µs per read in package `read` and its callees, summed over
+the coordinator and both leaders. The three changes were not measured separately.
+
+The first wait could be replaced by asking the homes of the prepared transactions for their clocks, because a home's clock is at least the
+timestamp of each commit that it has decided. That was not built: it involves more groups in each read, and on two groups the
+median read (28 ms) was already faster than the median commit (37 ms).
