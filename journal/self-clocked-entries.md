@@ -19,7 +19,7 @@ Three alternating runs of 5 s on 32 otherwise idle cores, with 100,000 suspended
 | CPU per contract | 339, 291, 286 µs | 293, 286, 288 µs |
 | Steal time | 1.15, 0.09, 0.21 s | 0.07, 0.05, 0.06 s |
 
-The gain is small there, because most entries are full in both variants: about 250 per second. The slowest 3% of those proofs spent 47-72 ms in the fetch in five of the six runs, which
+The gain is small there, because full entries leave early in both variants, which have about 250 entries per second. The slowest 3% of those proofs spent 47-72 ms in the fetch in five of the six runs, whose traces
 cover the time in which the connections to the feed are opened. Three groups at 65,000/s saturated the machine in both variants, at 342, 366 and 768 µs against 344-352 µs.
 
 With smaller entries the gain is larger, and costs CPU. One local run each at 15,000/s, on the old engine and a busy host:
@@ -32,7 +32,7 @@ With smaller entries the gain is larger, and costs CPU. One local run each at 15
 
 ## Where a proof's time goes
 
-Means in ms, from timestamps on the leader for one proof in 16. The client and the outcome stream add 3-5 ms.
+Means in ms, from timestamps on the leader for one proof in 16. The client and the outcome stream add about 2-5 ms.
 
 | Until | 2 groups, 12,000/s, local | 1 group, 30,000/s, 32 cores |
 |---|---|---|
@@ -57,5 +57,5 @@ At 30,000/s most of the time is the service of whole entries in series: `Apply` 
 | Batches of 48 tasks on up to four workers | A step took 0.1-0.5 ms less, nothing else improved, and CPU rose from 335 to 376 µs (22,000/s, one local run). |
 | Followers send each entry's replays without waiting for the previous batch | That wait is only 0.2 ms, and became 0.1 ms. |
 | Replay results on the followers' scheduling stage | Not built: they wait 0.2-0.3 ms for `Apply`. |
-| The prepare leaves when the second entry is proposed | Not built. On two groups, the client's median was 4.2 ms above the leader's mean until the decision, and on one group 2-5 ms. So the prepare round ends at most about 2 ms after the decision, which does not pay for a protocol that cancels orphaned prepares. It was not measured on more groups. |
+| The prepare leaves when the second entry is proposed | Not built. On two groups, the client's median was 4.2 ms above the leader's mean until the decision, and on one group mostly 2-5 ms. By that rough estimate the prepare round ends about 2 ms after the decision, which does not pay for a protocol that cancels orphaned prepares. It was not measured on more groups. |
 | Executing ahead of an arrival | Not built. An arrival takes 8-14 ms longer than a proof, one entry and one step, and arrivals are 5% of the contracts, so they set the p99. The choice contains the publication's sequence, which `Apply` assigns, so the record cannot be predicted. A sequence that the leader assigns would allow it, and is the largest remaining gain for the p99. |
