@@ -1,5 +1,7 @@
 # When the client sends a batch
 
+[api-batches.md](api-batches.md) has since replaced the token bucket.
+
 ## Problem
 
 The starting design allows the server 7 µs of CPU per contract for its start, message and outcome, and an earlier

@@ -2,7 +2,7 @@ package routing
 
 import "time"
 
-// The rule by which the Go client and a forwarding node send batches of writes. journal/client-batching.md explains
+// The rule by which the Go client and a forwarding node send batches of writes. journal/api-batches.md explains
 // the values.
 const (
 	// FullBatchSize writes leave regardless of those in flight.
