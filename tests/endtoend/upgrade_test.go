@@ -86,8 +86,9 @@ func (h upgradeHarness) raiseGroupVersion(group int) error {
 	h.Helper()
 	leader, err := h.cluster.FindLeader(h.ctx, group)
 	h.requireNoError(err)
-	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), "http://"+h.cluster.GetTopology().GetNode(leader).Client)
-	_, err = service.RaiseFormatVersion(h.ctx, &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest + 1})
+	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), h.cluster.GetBaseURL(leader))
+	request := &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest + 1}
+	_, err = service.RaiseFormatVersion(h.ctx, request)
 	return err
 }
 
@@ -105,8 +106,10 @@ func (h upgradeHarness) createBackupWith(executable string) string {
 // requireRefusal runs executable on the data of a stopped node, and requires that it exits by itself.
 func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, expectedText string) {
 	h.Helper()
-	output, err := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(), fmt.Sprint("--group=", id.Group), fmt.Sprint("--slot=", id.Slot),
-		"--data-dir", h.cluster.GetPaths(id).DataDirectory, "--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
+	output, err := exec.CommandContext(h.ctx, executable, "node", "--topology", h.cluster.GetTopologyPath(),
+		fmt.Sprint("--group=", id.Group), fmt.Sprint("--slot=", id.Slot),
+		"--data-dir", h.cluster.GetPaths(id).DataDirectory,
+		"--runtime-dir", h.cluster.GetPaths(id).RuntimeDirectory).CombinedOutput()
 	lastLine := string(output[bytes.LastIndexByte(bytes.TrimSpace(output), '\n')+1:])
 	if err == nil || h.ctx.Err() != nil || !strings.Contains(lastLine, expectedText) {
 		h.Fatalf("the previous release ends with %v, expected a refusal that names %q:\n%s", err, expectedText, output)
@@ -160,7 +163,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// An interrupted command leaves the groups at different versions.
 	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0) == nil })
 	load.waitForCommits(100)
-	h.requireCommand(false, fmt.Sprint("supports at most ", latest), "cluster", "upgrade", fmt.Sprint("--to=", latest+1))
+	h.requireCommand(false, fmt.Sprint("supports at most ", latest),
+		"cluster", "upgrade", fmt.Sprint("--to=", latest+1))
 	h.requireCommand(true, fmt.Sprintf("Format version %d is active", latest), "cluster", "upgrade", toLatest)
 	h.requireCommand(true, fmt.Sprint(`"available_format_version": `, latest), "cluster", "upgrade", toLatest, "--json")
 	h.requireCommand(false, "cannot be lowered", "cluster", "upgrade", fmt.Sprint("--to=", version))

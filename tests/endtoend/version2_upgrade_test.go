@@ -46,7 +46,8 @@ type version2Cluster struct {
 
 func startVersion2Cluster(t *testing.T, snapshotLogBytes int64) *version2Cluster {
 	c := &version2Cluster{
-		feed: startCountedFeed(t), previous: buildPreviousRelease(t), current: filepath.Join(binaryDirectory, "reprise"),
+		feed: startCountedFeed(t), previous: buildPreviousRelease(t),
+		current: filepath.Join(binaryDirectory, "reprise"),
 	}
 	program, err := os.ReadFile(buildPreviousPackage(t, "tests/endtoend/testdata/program"))
 	testkit.RequireNoError(t, err)
@@ -95,7 +96,6 @@ func (h *harness) requireCommits(contracts []client.StartRequest, acknowledged a
 func TestUpgradeFromVersion2UnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startVersion2Cluster(t, 64<<10)
-	// The lagging node and the erased one need a snapshot of version 2, or the first one of version 3.
 	lagging, erased := platform.NodeID{Slot: 3}, platform.NodeID{Group: 1, Slot: 4}
 	c.killNodes(lagging)
 	for range 2 {
@@ -110,7 +110,13 @@ func TestUpgradeFromVersion2UnderLoad(t *testing.T) {
 		c.requireNoError(os.RemoveAll(c.cluster.GetPaths(id).RuntimeDirectory))
 	}
 
-	c.restartWith(c.current, c.nodes...)
+	// Group 0 waits for group 1, so its lagging node gets a snapshot of version 2, and has a gap in its history.
+	c.startWith(c.current, c.nodes[:platform.GroupSize]...)
+	c.waitForLogText(lagging, "installed snapshot")
+	c.restartWith(c.current, c.nodes[platform.GroupSize:]...)
+	for _, id := range c.nodes {
+		c.requireNoError(c.cluster.WaitUntilCaughtUp(c.ctx, id, true))
+	}
 	c.load.waitForCommits(100)
 	c.requireCommand(true, "Format version 3 is active", "cluster", "upgrade")
 	c.waitForNewSnapshots(c.nodes...)

@@ -10,7 +10,7 @@ import (
 // A hello is: magic "RPRS" (4) | version (2) | fields of helloFields (10) | cluster ID | generation (8)
 const (
 	protocolMagic = "RPRS"
-	// protocolVersion is 1 or 2 in the releases of format version 2, whose nodes cannot share a cluster with later ones.
+	// protocolVersion is 1 or 2 in the releases of format version 2, which cannot share a cluster with this one.
 	protocolVersion = 3
 )
 

@@ -8,7 +8,8 @@ import (
 // A deadline, timeout or TTL that is set while the log time may lag has two timers, and ends with the first:
 //
 //   - The ordinary timer includes the entry's margin. It is exact if the log time lags by the whole margin.
-//   - The monotonic timer runs on Root.monotonic_time, which no wall clock affects. It is exact while the group has a leader.
+//   - The monotonic timer runs on Root.monotonic_time, which no wall clock affects. It is exact while the group has a
+//     leader.
 //
 // Neither is early. A monotonic timer is two items of State.timers behind all ordinary ones, and both have the
 // ordinary timer's Rank plus monotonicRankFlag. These values are part of the snapshot format.

@@ -170,7 +170,8 @@ func (p *participation) visitPreparedItems(visit func(memory.Item)) {
 func (s *State) handleCommit(transaction reference, timestamp int64) {
 	p := s.participations.findRecord(transaction)
 	if p == nil || p.prepareTimestamp == 0 {
-		panic(fmt.Sprintf("version2: transaction reference %#x commits at %d without having prepared", transaction, timestamp))
+		panic(fmt.Sprintf("version2: transaction reference %#x commits at %d without having prepared",
+			transaction, timestamp))
 	}
 	s.root.Clock = max(s.root.Clock, timestamp)
 	for _, e := range p.effects {

@@ -210,7 +210,8 @@ func (s *State) issueOperation(t *openTransaction, issued *operation) {
 		seed := sha256.Sum256(fmt.Appendf(slices.Clone(s.randomSeed), "/%d/%d", t.Number, pending.Id))
 		s.recordChoice(t, pending, &programpb.Choice{Operation: pending.Id, Value: seed[:]})
 	default:
-		s.abortTransaction(t, abortcode.InvalidArgument, fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
+		s.abortTransaction(t, abortcode.InvalidArgument,
+			fmt.Sprintf("operation %d has the unknown kind %d", issued.id, issued.kind))
 	}
 }
 
