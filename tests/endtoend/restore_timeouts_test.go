@@ -63,12 +63,7 @@ func (h orderingHarness) checkOverdueTimeouts(restoreExecutable string) {
 		"past their deadline: 1,", "past a timeout or sleep: 6,", `"blocked"`, `"undelivered"`, "past their TTL: 1.")
 	h.requireCommand(false, "6 transactions are past a timeout", "restore", "resume", "--source-stopped")
 	h.programs.sendAll(proofs[:2]...)
-	holdArguments := []string{"restore", "resume", "--source-stopped", "--hold-timers"}
-	if restoreExecutable != getNodeExecutable() {
-		h.requireCommand(false, "run 'reprise cluster upgrade --to 3'", holdArguments...)
-		h.requireCommand(true, "", "cluster", "upgrade", "--to", "3")
-	}
-	h.requireCommand(true, "timers_held", holdArguments...)
+	h.requireCommand(true, "timers_held", "restore", "resume", "--source-stopped", "--hold-timers")
 	repetition, err := h.client.Send(h.ctx, buffered)
 	if err != nil || !repetition.Duplicate {
 		t.Errorf("repeating a message that is held beyond its TTL gives %+v, %v, expected a duplicate", repetition, err)

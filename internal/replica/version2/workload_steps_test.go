@@ -114,7 +114,8 @@ func (w *workload) drawEffects(p *program, t *enginepb.Transaction) (effects []*
 		})
 	}
 	if w.drawChance(0.2) {
-		addEffect(&programpb.Effect{Kind: effectStart, Id: w.newName(), Program: "program"})
+		p.childID = w.newName()
+		addEffect(&programpb.Effect{Kind: effectStart, Id: p.childID, Program: "program"})
 	}
 	return effects
 }

@@ -54,6 +54,8 @@ type program struct {
 	nextLockIndex int
 	// homeAddresses are those on which the finished transaction is prepared in its home group under version 2.
 	homeAddresses [][]byte
+	// childID is the ID of the last start effect that was drawn, if any.
+	childID string
 }
 
 func drawElement[T any](w *workload, elements ...T) T { return elements[w.IntN(len(elements))] }
@@ -239,5 +241,11 @@ func (w *workload) advanceProgram(p *program) {
 				{Transaction: number, Deployment: t.Deployment, RecordHash: hashRecord(t), Progress: progress},
 			}}
 		})
+		if p.childID != "" {
+			// Version 3 answers this PREPARE one entry later, so no other request may follow it in its chunk.
+			for _, c := range w.listClusters() {
+				c.deliverChunks(c.getHome(p.id), c.getHome(p.childID))
+			}
+		}
 	}
 }
