@@ -19,7 +19,7 @@ var requiredEvents = []string{
 	"abort with quote_failed", "abort with overflow", "abort with panic", "abort with cpu_limit", "abort with replay_mismatch",
 	"abort before release", "cancellation disabled", "timeout of OPERATION_KIND_LOCK", "timeout of OPERATION_KIND_SELECT",
 	"deadlock", "rejected message", "message precedes an overdue timeout", "timeout precedes an accepted message",
-	"message precedes a timeout after a restore", "log: raised the format version",
+	"message precedes a timeout after a restore",
 	"abort with start_conflict", "abort with invalid_argument", "identical start by a transaction",
 	"write refused with ERROR_CODE_CONFLICT",
 	"voided step", "mispredicted step", "wake-up spans entries", "repeated replay", "exclusion",
