@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	noDeduplicationFlag = "no-deduplication"
 	// feedGCPercent is low because the feed's heap is mostly its log, which is large and has no pointers to mark.
 	feedGCPercent = 25
+	// feedBallastBytes count as heap but are never touched, so they use no memory. Without them, a burst of new
+	// connections would cause continuous collections while the log is still small.
+	feedBallastBytes = 1 << 30
 )
 
 // addFeedBehaviorFlags adds the flags for the behavior that no trace event changes.
@@ -56,6 +60,7 @@ func newFeedCommand() *cobra.Command {
 			rand.Read(seed)
 		}
 		debug.SetGCPercent(feedGCPercent)
+		defer runtime.KeepAlive(make([]byte, feedBallastBytes))
 		behavior.Latency = trace.NewTime(latency)
 		server, err := feed.NewServer(seed, *behavior)
 		if err != nil {
