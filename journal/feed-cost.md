@@ -25,3 +25,7 @@ That is 3.6 GB for 60 million requests. Deriving the price from the key would ne
 whether a key has been answered, because only other keys get injected errors.
 
 The player downloads the compressed blocks and selects its lines itself, so the feed encodes no JSON.
+
+To keep the heap near that size, the feed collects at 25% growth. Alone, that was a mistake: while the heap was small, the garbage of TLS
+handshakes caused continuous collections. A cold start at 30,000/s had a p99 of 583-676 ms, and 63-135 ms with `GOGC=1000`
+(two runs each, shared machine). An untouched ballast of 1 GiB now leaves at least 256 MiB between collections.

@@ -1,6 +1,6 @@
 # Sending a request at most once
 
-This entry was written afterwards, from the commits and the entries that it names. Nothing was measured for it.
+This entry was written afterwards, from the commits and the entries that it names. Only its last section has measurements.
 
 ## Problem
 
@@ -27,3 +27,18 @@ The simulator catches both ways to break the second rule: the planted bugs `fetc
 | A claimed request that could not be sent, or got 401 or 429, was lost at a change of leader or failed. | The claim is released between attempts ([fetch-certainty.md](fetch-certainty.md)). |
 | A paused leader sent its claimed requests after its successor had reported them as unknown. | A [lease](leader-lease.md) is checked before each write. |
 | A backup lacks the claims that its source cluster logged later. | The operator chooses a policy ([restore-pause.md](restore-pause.md)). |
+
+## Claims ahead of their slots
+
+A claim occupied one of the `max_concurrency` slots for its whole log round. The leader now has further claims for the attempts that
+end within such a round, by moving averages of both durations, and at most `max_concurrency` of them. A slow service gets none,
+so a change of leader or a drain loses no more than before. For a fast one, up to twice as many requests get an unknown outcome.
+
+One group, 6,000/s for 3 s, `--feed-no-deduplication --fetch-concurrency 64`, three alternating runs on a shared machine:
+
+| | p50, ms | p99, ms | Steal time, s |
+|---|---|---|---|
+| Before | 149, 33, 30 | 373, 96, 76 | 6.9, 2.4, 0.5 |
+| After | 30, 28, 25 | 49, 51, 71 | 4.7, 2.2, 0.3 |
+
+The claim's log round itself remains. A claim in the entry of its step would save it, but would precede the request's attestation.

@@ -25,7 +25,7 @@ const (
 	warningInterval  = 10 * time.Second
 	// handshakeInterval paces new TLS connections beyond a burst of handshakeBurstCount. Otherwise their handshakes
 	// take the CPU from the existing connections, so that each further request opens another one.
-	handshakeInterval   = 250 * time.Microsecond
+	handshakeInterval   = 500 * time.Microsecond
 	handshakeBurstCount = 128
 )
 
