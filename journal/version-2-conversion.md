@@ -65,3 +65,10 @@ node keeps little headroom for the collector, which scanned 12 million entries i
 The limit of a minute holds, and the aim of 15 s is missed. Loading and replaying take about 19 s on the third-fastest
 replica, and the conversion 7 to 10 s. The profile is flat: cache misses, first touches of memory and allocation. A further
 large gain needs an import on several threads, which a replica's deterministic stages do not offer.
+
+## Under the first release's player
+
+That release's `freight bench` ran 2,000 contracts/s on two groups with 300,000 suspended, while all nodes were stopped and
+started on this release. The longest gap between commits was 3.0 s, and its check of every contract, feed request, read and
+balance passed. Repeated IDs and cancellations were switched off: in two earlier runs that player stopped at the new errors for
+a conflicting start and for cancelling a commit, which the changelog lists.
