@@ -33,5 +33,6 @@ One group on 16 cores then loaded 3 million contracts and ran 20,000/s for 40 s,
 separate probe took more than 40 ms, and the p99 of each five seconds was 46-68 ms (one run, 4 s of steal time). An earlier run with 111 s of steal time had 27 of the leader's 13,202 log syncs above 100 ms; I did not find their cause.
 
 The interval, the pacing and the stepwise deletion therefore stay. The interval and the pacing now count compressed bytes.
+A follower that was restarted behind 3 million contracts at 20,000/s caught up in 17.7 s (one run, default interval).
 
 `O_DIRECT` with `O_DSYNC` for the log saved 0-80 µs of CPU and 0.07-0.4 ms per overwriting sync in a probe on a busy disk. It needs a second path for file systems without it and for 4 KiB sectors, and was not built.
