@@ -60,3 +60,26 @@ In a cluster (one group, 30,000/s for 4 s, 50,000 suspended, idle machine, three
 Fewer loops are cheaper, but two saturated at 50,000/s. The counts are sized for 100,000/s with TLS: four and seven.
 The pause between rounds was not adopted: it adds up to 1 ms to a round trip, and makes the feed's latency inexact.
 A number of loops that follows the load would gain the 10 µs of the third row. It needs tasks that migrate, and was not built.
+
+With those counts, and verification off the loops, the gain is smaller than in the first table. One run each on 16 cores of a
+shared machine, steal time 5 s in all:
+
+| | Rate | Node, µs | Feed, µs | p50, ms |
+|---|---|---|---|---|
+| Goroutines | 60,000/s; 100,000/s | 82; 63 | 66; 53 | 7.1; 7.4 |
+| Loops | | 60; 52 | 59; 52 | 6.4; 7.1 |
+| Loops with TLS | | 68; 54 | 73; 60 | 6.8; 167, so it fell behind |
+
+## Opening many connections
+
+- Linux doubles a process's table of descriptors at 256, 512 and so on, and a probe measured 30-34 ms for each. The pool now grows the table at its start.
+- With TLS, a step to 30,000/s opened all 2,048 connections at once, where plain HTTP needed about 800. Handshakes are now
+  500 µs apart after the first 128, and a waiting request takes the first free connection.
+
+One group at 30,000/s for 3 s, two alternating runs on 16 cores, steal time at most 0.4 s. The host's speed changed between runs.
+
+| | p99, ms | Nodes and workers, µs | Feed, µs |
+|---|---|---|---|
+| `--secure`, unpaced | 233, 114 | 283, 317 | 81, 71 |
+| `--secure`, paced | 75, 109 | 265, 334 | 63, 69 |
+| Plain | 100, 136 | 314, 311 | 58, 61 |
