@@ -22,7 +22,9 @@ func listSoakArguments(outputDirectory string, arguments ...string) []string {
 
 func TestSoakSettlesSuspendedContractsOnNextVersion(t *testing.T) {
 	directory := t.TempDir()
-	output := runFreight(t, 0, "", listSoakArguments(directory, "--duration=12s", "--fault-gap=500ms")...)
+	// A history of this size reaches the disk only with a snapshot.
+	output := runFreight(t, 0, "",
+		listSoakArguments(directory, "--duration=12s", "--fault-gap=500ms", "--setting=snapshot_log_bytes=65536")...)
 	assertContains(t, output, "fault: ", "middle third", "200 contracts that were still suspended committed",
 		`"refund":`, "check passed: 600 contracts in 6 intervals")
 	assertContains(t, readFile(t, directory, "progress.log"), "i0005: check passed: true", "check passed: 600 contracts")
@@ -37,8 +39,10 @@ func TestSoakSettlesSuspendedContractsOnNextVersion(t *testing.T) {
 	if !report.Passed || report.Recheck.Outcomes != 800 {
 		t.Errorf("the report is %+v; expected a pass with 800 outcomes", report)
 	}
-	// No snapshot exists yet at this rate.
-	for _, resource := range []string{"node_resident_bytes", "worker_resident_bytes", "state_bytes", "open_transactions", "goroutines", "open_files", "log_bytes", "history_bytes"} {
+	for _, resource := range []string{
+		"node_resident_bytes", "worker_resident_bytes", "state_bytes", "open_transactions", "goroutines", "open_files",
+		"log_bytes", "snapshot_bytes", "history_bytes",
+	} {
 		var highest float64
 		for _, interval := range report.Intervals {
 			highest = max(highest, interval.AllNodes[resource].Max)
