@@ -30,6 +30,12 @@ B-tree of prepares: timestamps ascend, so insertion appends and removal is a bin
 A miss in `Apply` still reads the disk, so an omission costs time and no result. The simulator fails on such a read, and gives the
 replicas of each group caches of 1 byte, 512 bytes and 48 MiB.
 
+## Measurement
+
+One local run on 16 cores had a million uniform accounts and `data_cache_bytes=20000000`, which holds a third of them. One
+group at 8,000/s had a p99 of 46 ms and took 825 µs per contract, with 4 s of steal time. An earlier probe of the first release had 645 ms.
+The run includes the other changes to the data path, so it is not the gain of the loading alone.
+
 ## What failed
 
 - The first list of addresses lacked the first steps inside starts, where every contract reserves.
