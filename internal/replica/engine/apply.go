@@ -104,11 +104,12 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.ResolvedScheduledStarts, s.removeScheduledStart)
 	applyEach(s, entry.StartChecks, s.applyStartCheck)
 
-	// Messages, chunks and fetch replies extend choice records. They precede the steps, because the leader executes a
-	// step on the predicted record, and a step is void unless that is the present record.
+	// Messages, chunks, wake-ups and fetch replies extend choice records. They precede the steps, because the leader
+	// executes a step on the predicted record, and a step is void unless that is the present record.
 	applyPrefetched(s, entry.Messages, s.PrefetchMatches, s.acceptClientMessage)
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
+	s.continueWakeUps(int(entry.WakeBudget))
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	// A migration before the steps would void a step that ran on the source deployment.
@@ -124,7 +125,6 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// Wake-ups precede timers, so that an accepted message reaches a waiter before its timeout. Both have budgets and
 	// can lag by many entries, so no rule may rest on their position: commands check deadlines and TTLs themselves,
 	// and timeout.go orders messages and timeouts.
-	s.continueWakeUps(int(entry.WakeBudget))
 	s.fireTimers(int(entry.TimerBudget))
 
 	// The output hash is last, because a full audit hashes the sealed chunks and the new history position.

@@ -48,6 +48,8 @@ type scratch struct {
 	messageBatch  [PrefetchBatchSize]*groupMessage
 	audit         historypb.Audit
 	audits        []byte
+	// startedNumbers has the transaction for each Step.StartPosition of the entry, or zero.
+	startedNumbers []uint64
 	// predictedRecord is the last result of predictRecord.
 	predictedRecord    []byte
 	emptyParticipation participation

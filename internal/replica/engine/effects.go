@@ -104,7 +104,7 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 			s.acceptMessage(&enginepb.MessageContent{
 				Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
 				Attributes: details.Attributes,
-			}, details.Duration, details.Consumers)
+			}, details.Duration, details.Consumers, 0)
 		case effectStart:
 			if !hasCheckedStarts {
 				s.scheduleStart(decodeStart(e.encoded), mayHaveRunInSource)

@@ -29,6 +29,11 @@ func (m *storedMessage) decodeCell(content []byte) { decodeMessage(content, m) }
 
 func (m *storedMessage) isCopy() bool { return m.OriginSequence != 0 }
 
+// getSequence returns the position of m among the messages of its owner. The choice of a publication records it.
+func (m *storedMessage) getSequence() uint64 {
+	return cmp.Or(m.OriginSequence, m.Number+m.SequenceOffset)
+}
+
 func (s *State) hasExpired(m *storedMessage) bool {
 	return !m.HasDefaultTtl && (s.getExpiryTime() >= m.ExpiryTime || s.isMonotonicTimerDue(timerMessage, m.Number))
 }
@@ -43,17 +48,20 @@ func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase
 func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
 	receipt.Digest, receipt.ExpiryTime = message.Digest,
-		s.acceptMessage(message.Content, message.Ttl, message.Consumers)
+		s.acceptMessage(message.Content, message.Ttl, message.Consumers, message.PublicationSequence)
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 }
 
-// acceptMessage stores a message for a key that this group owns, and returns its expiry time.
-func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32) int64 {
+// acceptMessage stores a message for a key that this group owns, and returns its expiry time. A publication gets
+// at least minSequence.
+func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32, minSequence uint64) int64 {
 	m := s.messages.createRecord(s.takeSequence())
 	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
 	m.Content, m.AcceptTime, m.HasDefaultTtl = content, s.getAcceptTime(), ttl <= 0
 	if isTopic(content.Address) {
+		s.root.PublicationSequence = max(s.root.PublicationSequence+1, m.Number, minSequence)
+		m.SequenceOffset = s.root.PublicationSequence - m.Number
 		s.setListed(m, true)
 		s.forwardPublication(m)
 	} else {

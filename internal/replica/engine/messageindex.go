@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"cmp"
-
-	"github.com/gendry-freight/reprise/internal/replica/memory"
-)
+import "github.com/gendry-freight/reprise/internal/replica/memory"
 
 // messageIndex finds the listed messages of an address in their order. Its items are (key, sequence at the owner,
 // sequence in this group). The copies from two owners can have equal ranks.
@@ -22,7 +18,7 @@ func (x *messageIndex) removeMessage(m *storedMessage) { x.updateItems(m, (*memo
 
 func (x *messageIndex) updateItems(m *storedMessage, update func(*memory.Multimap, memory.Item)) {
 	addressHash := x.hasher.hashAddress(m.Content.Address)
-	item := memory.Item{Key: addressHash, Rank: cmp.Or(m.OriginSequence, m.Number), Value: m.Number}
+	item := memory.Item{Key: addressHash, Rank: m.getSequence(), Value: m.Number}
 	if isTopic(m.Content.Address) && !m.isCopy() {
 		update(&x.originals, item)
 		return

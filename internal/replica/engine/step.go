@@ -9,6 +9,7 @@ import (
 )
 
 func (s *State) applyStarts(starts []*enginepb.Start) {
+	s.scratch.startedNumbers = append(s.scratch.startedNumbers[:0], 0)
 	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
 		for i, start := range batch {
 			s.indexes.transactionNumbers.Prefetch(hashID(start.Id))
@@ -17,15 +18,17 @@ func (s *State) applyStarts(starts []*enginepb.Start) {
 		}
 		s.prefetchRecords()
 		for i, start := range batch {
-			s.startTransaction(start, &s.scratch.steps[i])
+			number := s.startTransaction(start, &s.scratch.steps[i])
+			s.scratch.startedNumbers = append(s.scratch.startedNumbers, number)
 			s.finishCommand()
 		}
 	}
 }
 
-func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) {
+// startTransaction returns the number of the new transaction, or zero if start is void.
+func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint64 {
 	if _, isOpen := s.FindTransactionNumber(start.Id); isOpen {
-		return
+		return 0
 	}
 	t := s.createTransaction(s.takeSequence())
 	t.Id, t.Program, t.Deployment, t.Input = start.Id, start.Program, start.Deployment, start.Input
@@ -39,10 +42,11 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed
-			return
+			return t.Number
 		}
 	}
 	s.advanceTransaction(t, start.Step.Failure, step)
+	return t.Number
 }
 
 func (s *State) cancelTransaction(id string) {
@@ -61,6 +65,9 @@ func (s *State) cancelTransaction(id string) {
 func (s *State) applySteps(steps []*enginepb.Step) {
 	for batch := range slices.Chunk(steps, PrefetchBatchSize) {
 		for i, step := range batch {
+			if started := s.scratch.startedNumbers; step.Transaction == 0 && int(step.StartPosition) < len(started) {
+				step.Transaction = started[step.StartPosition]
+			}
 			s.transactions.addPrefetch(step.Transaction)
 			s.scratch.steps[i].decodeFields(step.Progress)
 			s.addStepPrefetch(&s.scratch.steps[i])

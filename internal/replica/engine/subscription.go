@@ -160,9 +160,9 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 	s.sendMessage(int(subscriber.Group), &groupMessage{
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
-			Generation: subscriber.Generation, Content: m.Content, Sequence: m.Number, ExpiryTime: m.ExpiryTime,
-			RemainingTtl: s.getRemainingTTL(m),
-			AcceptTime:   m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
+			Generation: subscriber.Generation, Content: m.Content, Sequence: m.getSequence(),
+			ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
+			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
 		},
 	})
 }

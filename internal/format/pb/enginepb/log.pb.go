@@ -981,8 +981,10 @@ type Message struct {
 	Digest    []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Identifies the payload, attributes and consumers. From format version 3.
 	ContentDigest uint64 `protobuf:"fixed64,5,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sequence that the leader predicts for a publication. Apply uses it if it is above every earlier one.
+	PublicationSequence uint64 `protobuf:"varint,6,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -1046,6 +1048,13 @@ func (x *Message) GetDigest() []byte {
 func (x *Message) GetContentDigest() uint64 {
 	if x != nil {
 		return x.ContentDigest
+	}
+	return 0
+}
+
+func (x *Message) GetPublicationSequence() uint64 {
+	if x != nil {
+		return x.PublicationSequence
 	}
 	return 0
 }
@@ -1837,7 +1846,9 @@ type Step struct {
 	// Set instead of progress if the step could not be executed.
 	Failure *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Unless it is zero: the hash of the ID, the program and the input on which the step ran.
-	InputHash     uint32 `protobuf:"fixed32,6,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	InputHash uint32 `protobuf:"fixed32,6,opt,name=input_hash,json=inputHash,proto3" json:"input_hash,omitempty"`
+	// Set instead of transaction if the same entry starts it: the position in Entry.starts, counted from 1.
+	StartPosition uint32 `protobuf:"varint,7,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1910,6 +1921,13 @@ func (x *Step) GetFailure() *Failure {
 func (x *Step) GetInputHash() uint32 {
 	if x != nil {
 		return x.InputHash
+	}
+	return 0
+}
+
+func (x *Step) GetStartPosition() uint32 {
+	if x != nil {
+		return x.StartPosition
 	}
 	return 0
 }
@@ -2073,13 +2091,14 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"deployment\x18\x05 \x01(\rR\n" +
 	"deployment\x12+\n" +
 	"\x04step\x18\x06 \x01(\v2\x17.reprise.engine.v1.StepR\x04step\x122\n" +
-	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\"\xb5\x01\n" +
+	"\x16may_have_run_in_source\x18\a \x01(\bR\x12mayHaveRunInSource\"\xe8\x01\n" +
 	"\aMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x1c\n" +
 	"\tconsumers\x18\x03 \x01(\rR\tconsumers\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12%\n" +
-	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\"\xab\x01\n" +
+	"\x0econtent_digest\x18\x05 \x01(\x06R\rcontentDigest\x121\n" +
+	"\x14publication_sequence\x18\x06 \x01(\x04R\x13publicationSequence\"\xab\x01\n" +
 	"\x0eMessageContent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2143,7 +2162,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"FetchClaim\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
-	"\toperation\x18\x02 \x01(\rR\toperation\"\xda\x01\n" +
+	"\toperation\x18\x02 \x01(\rR\toperation\"\x81\x02\n" +
 	"\x04Step\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1e\n" +
 	"\n" +
@@ -2154,7 +2173,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\bprogress\x18\x04 \x01(\fR\bprogress\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x12\x1d\n" +
 	"\n" +
-	"input_hash\x18\x06 \x01(\aR\tinputHash\"\xa8\x01\n" +
+	"input_hash\x18\x06 \x01(\aR\tinputHash\x12%\n" +
+	"\x0estart_position\x18\a \x01(\rR\rstartPosition\"\xa8\x01\n" +
 	"\bDecision\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x1c\n" +
 	"\tattesters\x18\x02 \x01(\rR\tattesters\x12\x1a\n" +

@@ -871,6 +871,11 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PublicationSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicationSequence))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ContentDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContentDigest))
@@ -1681,6 +1686,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartPosition))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.InputHash != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.InputHash))
@@ -2217,6 +2227,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.ContentDigest != 0 {
 		n += 9
 	}
+	if m.PublicationSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublicationSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2546,6 +2559,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.InputHash != 0 {
 		n += 5
+	}
+	if m.StartPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4888,6 +4904,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContentDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationSequence", wireType)
+			}
+			m.PublicationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6813,6 +6848,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InputHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartPosition", wireType)
+			}
+			m.StartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartPosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9294,6 +9348,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ContentDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationSequence", wireType)
+			}
+			m.PublicationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11227,6 +11300,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InputHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartPosition", wireType)
+			}
+			m.StartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartPosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,14 +11,12 @@
 package enginepb
 
 import (
+	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 const (
@@ -122,8 +120,10 @@ type Root struct {
 	OutputHash uint64 `protobuf:"fixed64,20,opt,name=output_hash,json=outputHash,proto3" json:"output_hash,omitempty"`
 	// The value of history_sequence when the format version reached 3.
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// The sequence of the last publication that this group has accepted under format version 3.
+	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -292,6 +292,13 @@ func (x *Root) GetOutputHash() uint64 {
 func (x *Root) GetLastVersion2HistorySequence() uint64 {
 	if x != nil {
 		return x.LastVersion2HistorySequence
+	}
+	return 0
+}
+
+func (x *Root) GetPublicationSequence() uint64 {
+	if x != nil {
+		return x.PublicationSequence
 	}
 	return 0
 }
@@ -1374,8 +1381,10 @@ type StoredMessage struct {
 	// From format version 3. The lowest position of a waiter that has not taken a message of this key because of this
 	// message's wake-up, or zero.
 	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For a publication at its owner: its sequence minus its number.
+	SequenceOffset uint64 `protobuf:"varint,11,opt,name=sequence_offset,json=sequenceOffset,proto3" json:"sequence_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
@@ -1474,6 +1483,13 @@ func (x *StoredMessage) GetHasDefaultTtl() bool {
 func (x *StoredMessage) GetFirstDeferredPosition() uint64 {
 	if x != nil {
 		return x.FirstDeferredPosition
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetSequenceOffset() uint64 {
+	if x != nil {
+		return x.SequenceOffset
 	}
 	return 0
 }
@@ -1650,7 +1666,7 @@ var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xd2\a\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\x85\b\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1673,7 +1689,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x16last_version2_sequence\x18\x13 \x01(\x04R\x14lastVersion2Sequence\x12\x1f\n" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12C\n" +
-	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\"\xd7\x02\n" +
+	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\"\xd7\x02\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1778,7 +1795,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
-	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\"\x8f\x03\n" +
+	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\"\xb8\x03\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -1793,7 +1810,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"acceptTime\x12&\n" +
 	"\x0fhas_default_ttl\x18\t \x01(\bR\rhasDefaultTtl\x126\n" +
 	"\x17first_deferred_position\x18\n" +
-	" \x01(\x04R\x15firstDeferredPosition\"}\n" +
+	" \x01(\x04R\x15firstDeferredPosition\x12'\n" +
+	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\"}\n" +
 	"\fSubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -7,15 +7,13 @@ package enginepb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	sync "sync"
-	unsafe "unsafe"
-
+	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	io "io"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -68,6 +66,13 @@ func (m *Root) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.PublicationSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicationSequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LastVersion2HistorySequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion2HistorySequence))
@@ -1241,6 +1246,11 @@ func (m *StoredMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SequenceOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequenceOffset))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FirstDeferredPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstDeferredPosition))
 		i--
@@ -1590,6 +1600,9 @@ func (m *Root) SizeVT() (n int) {
 	}
 	if m.LastVersion2HistorySequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastVersion2HistorySequence))
+	}
+	if m.PublicationSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PublicationSequence))
 	}
 	if m.MonotonicTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MonotonicTime))
@@ -2045,6 +2058,9 @@ func (m *StoredMessage) SizeVT() (n int) {
 	}
 	if m.FirstDeferredPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstDeferredPosition))
+	}
+	if m.SequenceOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SequenceOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2568,6 +2584,25 @@ func (m *Root) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVersion2HistorySequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationSequence", wireType)
+			}
+			m.PublicationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5526,6 +5561,25 @@ func (m *StoredMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceOffset", wireType)
+			}
+			m.SequenceOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequenceOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6313,6 +6367,25 @@ func (m *Root) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastVersion2HistorySequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicationSequence", wireType)
+			}
+			m.PublicationSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PublicationSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9269,6 +9342,25 @@ func (m *StoredMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstDeferredPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceOffset", wireType)
+			}
+			m.SequenceOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequenceOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
