@@ -48,10 +48,16 @@ The heap has 584 MiB, or 61 bytes per counter. The map was accounted at about 16
 The options were not measured separately, nor was ingestion against writes through the memtable. Of the 1.7 µs, writing the
 batch takes about 0.7 (sorting 0.17, Pebble's table writer 0.25) and compaction 0.4.
 
-**Ten million accounts**, drawn uniformly: one group kept up with 25,000/s for 40 s, with a million suspended. The host withheld
-128 s of CPU time in 200 s, and the p99 of 5 s intervals was 150-320 ms. The run was stopped during its final check and has no
-run of the standard profile beside it, so it gives no ratio of the rates. In a profile of 12 s that had no checkpoint, account work
-was about a fifth of `Apply`, as with a million uniform accounts.
+**Ten million accounts**: `freight bench --groups 1 --rate 20000 --duration 25s --suspended 300000`, one run each, with
+the whole new data path. Both checks passed. The highest rates were not searched.
+
+| Accounts | p50 | p99 | µs per contract | Peak memory of the cluster | Steal time |
+|---|---|---|---|---|---|
+| Standard profile | 33 ms | 58 ms | 344 | 7.0 GB | 2.3 s |
+| `--uniform-accounts --shippers 9000000 --carriers 1000000` | 34 ms | 71 ms | 368 | 10.3 GB | 0.7 s |
+
+An earlier run at 25,000/s kept up for 40 s, but the host withheld 128 s of CPU time in 200 s, and the p99 of its 5 s intervals was
+150-320 ms. It was stopped during its final check. In a profile of 12 s without a checkpoint, account work was about a fifth of `Apply`.
 
 ## What remains
 
