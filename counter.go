@@ -27,6 +27,11 @@ func (c Counter) GetName() string { return c.name }
 // Reserve holds amount of the value at key until the transaction ends. It returns
 // [ErrInsufficientFunds] if the committed value minus all reservations is less than amount.
 func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error) {
+	// The compiler inlines this method, so the reservation can be on the caller's stack.
+	return c.reserveInto(&Reservation{}, tx, key, amount)
+}
+
+func (c Counter) reserveInto(reservation *Reservation, tx *Tx, key string, amount int64) (*Reservation, error) {
 	address := c.buildAddress(tx, key)
 	if err := c.checkAmount(amount); err != nil {
 		return nil, err
@@ -39,7 +44,8 @@ func (c Counter) Reserve(tx *Tx, key string, amount int64) (*Reservation, error)
 			return nil, fmt.Errorf("%s: cannot reserve %d at key %q: %w", c.name, amount, key, ErrInsufficientFunds)
 		}
 	}
-	return &Reservation{tx: tx, counter: c, address: address, remaining: amount}, nil
+	*reservation = Reservation{tx: tx, counter: c, address: address, remaining: amount}
+	return reservation, nil
 }
 
 // Add increases the value at key by amount at commit. It returns [ErrNegativeAmount] or [ErrOverflow].
@@ -67,9 +73,8 @@ func (c Counter) Get(tx *Tx, key string) int64 {
 }
 
 func (c Counter) buildAddress(tx *Tx, key string) []byte {
-	address, err := execution.BuildAddress(keyspace.Counter, c.name, key)
-	tx.execution.RequireNoError(err)
-	return address
+	tx.execution.RequireNoError(execution.CheckKey(c.name, key))
+	return tx.execution.BuildAddress(keyspace.Counter, c.name, key)
 }
 
 func (c Counter) checkAmount(amount int64) error {

@@ -21,12 +21,17 @@ type Endpoint[Request, Reply any] struct {
 	name string
 	// timeout is zero without a limit.
 	timeout time.Duration
+
+	requestCodec payload.Codec[Request]
+	replyCodec   execution.Codec[Reply]
 }
 
 // NewEndpoint declares an endpoint. Call it in the initializer of a package-level variable.
 func NewEndpoint[Request, Reply any](name string) Endpoint[Request, Reply] {
 	execution.DeclareName(execution.EndpointKind, name)
-	return Endpoint[Request, Reply]{name: name}
+	return Endpoint[Request, Reply]{
+		name: name, requestCodec: payload.NewCodec[Request](), replyCodec: execution.NewCodec[Reply](),
+	}
 }
 
 // GetName returns the name under which the operator configures the endpoint.
@@ -51,7 +56,8 @@ func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Re
 // Only [ErrFetchFailed] means that the request had no effect.
 func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) {
 	e := tx.execution
-	body, err := payload.MarshalJSON(request)
+	var storage [128]byte
+	body, err := p.requestCodec.EncodeJSON(storage[:], &request)
 	if err != nil {
 		e.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}
@@ -67,7 +73,8 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {
 		return zero, fmt.Errorf("%s: %w", p.name, convertFetchFailure(choice))
 	}
-	reply, err := decodeReply[Reply](choice)
+	var reply Reply
+	err = p.decodeReply(e, choice, &reply)
 	execution.RecordReading(e, execution.ReplyValue, p.name, choice.Value, reply, err)
 	if err != nil {
 		return zero, fmt.Errorf("%s: %w: %w", p.name, ErrUndecodableReply, err)
@@ -76,18 +83,18 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 }
 
 // decodeReply keeps the rules of worker protocol 1 for a reply that was recorded under it.
-func decodeReply[Reply any](choice *programpb.Choice) (zero Reply, err error) {
+func (p *Endpoint[Request, Reply]) decodeReply(e *execution.Execution, choice *programpb.Choice, reply *Reply) error {
 	body := choice.Value
 	switch replyType := reflect.TypeFor[Reply](); {
 	case !choice.StrictBody:
 	case replyType.Kind() == reflect.Struct && replyType.NumField() == 0:
 		body = nil
 	case len(body) == 0:
-		return zero, errors.New("the body is empty; only the reply type struct{} accepts that")
+		return errors.New("the body is empty; only the reply type struct{} accepts that")
 	case string(bytes.TrimSpace(body)) == "null" && !slices.Contains(nullableKinds, replyType.Kind()):
-		return zero, fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
+		return fmt.Errorf("the body is null, which %v cannot represent", replyType.Kind())
 	}
-	return execution.Decode[Reply](body, payload.UnmarshalJSON)
+	return p.replyCodec.Decode(body, payload.JSONText, reply, e.GetStringArena())
 }
 
 var nullableKinds = []reflect.Kind{reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice}

@@ -26,12 +26,13 @@ type MapKey interface {
 type Map[Key MapKey, Value any] struct {
 	name        string
 	lockTimeout time.Duration
+	codec       execution.Codec[Value]
 }
 
 // NewMap declares a map. Call it in the initializer of a package-level variable.
 func NewMap[Key MapKey, Value any](name string) Map[Key, Value] {
 	execution.DeclareName(keyspace.Map, name)
-	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout}
+	return Map[Key, Value]{name: name, lockTimeout: DefaultLockTimeout, codec: execution.NewCodec[Value]()}
 }
 
 // GetName returns the name under which clients read the map.
@@ -70,7 +71,7 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 // It returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if value changes an element of a
 // slice that has such fields, because they might belong to no element of value.
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
-	data := execution.EncodeDecodablePayload(tx.execution, "map value", value)
+	data := m.codec.EncodeDecodablePayload(tx.execution, "map value", &value)
 	stored, err := m.lockEntry(tx, key, true)
 	if err != nil {
 		return err
@@ -117,8 +118,7 @@ func (m Map[Key, Value]) decodeValue(tx *Tx, key Key, data []byte) (value Value,
 	if len(data) == 0 {
 		return value, false, nil
 	}
-	var decoded Value
-	err = payload.Unmarshal(data, &decoded)
+	decoded, err := m.codec.DecodeUnvalidated(data, tx.execution.GetStringArena())
 	execution.RecordReading(tx.execution, execution.MapValue, m.name, data, decoded, err)
 	if err != nil {
 		return value, false, m.newUndecodableError(key, err)
@@ -131,9 +131,9 @@ func (m Map[Key, Value]) newUndecodableError(key Key, cause error) error {
 }
 
 func (m Map[Key, Value]) buildAddress(tx *Tx, key Key) []byte {
-	address, err := execution.BuildAddress(keyspace.Map, m.name, formatMapKey(key))
-	tx.execution.RequireNoError(err)
-	return address
+	text := formatMapKey(key)
+	tx.execution.RequireNoError(execution.CheckKey(m.name, text))
+	return tx.execution.BuildAddress(keyspace.Map, m.name, text)
 }
 
 // formatMapKey ignores a String method of the key, so that adding one does not move stored entries.

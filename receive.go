@@ -25,7 +25,7 @@ type Message[T any] struct {
 // order in which they began to wait. It is buffered until its TTL, so it may precede its receiver.
 // If the receiving transaction aborts, the message becomes available again.
 type Channel[T any] struct {
-	source messageSource[T]
+	source *messageSource[T]
 }
 
 // NewChannel declares a channel. Call it in the initializer of a package-level variable.
@@ -34,7 +34,7 @@ func NewChannel[T any](name string) Channel[T] {
 }
 
 // GetName returns the name under which clients send to the channel.
-func (c Channel[T]) GetName() string { return c.source.name }
+func (c Channel[T]) GetName() string { return c.source.getName() }
 
 // Key selects the messages of one key, which has up to 8 parts.
 func (c Channel[T]) Key(parts ...string) ChannelKey[T] {
@@ -50,7 +50,7 @@ type ChannelKey[T any] struct {
 // later ones until its TTL. A transaction receives the publications of a key in order: after one, it
 // sees only later ones, even with another filter.
 type Topic[T any] struct {
-	source messageSource[T]
+	source *messageSource[T]
 }
 
 // NewTopic declares a topic. Call it in the initializer of a package-level variable.
@@ -59,7 +59,7 @@ func NewTopic[T any](name string) Topic[T] {
 }
 
 // GetName returns the name under which clients publish on the topic.
-func (t Topic[T]) GetName() string { return t.source.name }
+func (t Topic[T]) GetName() string { return t.source.getName() }
 
 // Key selects the publications of one key, which has up to 8 parts.
 func (t Topic[T]) Key(parts ...string) TopicKey[T] {
@@ -73,24 +73,35 @@ type TopicKey[T any] struct {
 
 // messageSource is what channels and topics have in common.
 type messageSource[T any] struct {
-	kind keyspace.Kind
-	name string
+	kind  keyspace.Kind
+	name  string
+	codec execution.Codec[T]
 	// checkValue is created once per declaration, because a generic function value is an allocation.
 	checkValue func(*execution.Execution, *programpb.Choice) error
 }
 
-func declareSource[T any](kind keyspace.Kind, name string) messageSource[T] {
+func declareSource[T any](kind keyspace.Kind, name string) *messageSource[T] {
 	execution.DeclareMessageType[T](kind, name)
-	checkValue := func(_ *execution.Execution, choice *programpb.Choice) error {
-		_, err := execution.DecodeMessage[T](choice.Value)
+	codec := execution.NewCodec[T]()
+	checkValue := func(e *execution.Execution, choice *programpb.Choice) error {
+		_, err := codec.DecodeMessage(choice.Value, e.GetStringArena())
 		return err
 	}
-	return messageSource[T]{kind: kind, name: name, checkValue: checkValue}
+	return &messageSource[T]{kind: kind, name: name, codec: codec, checkValue: checkValue}
 }
 
-func (s messageSource[T]) newReceiver(keyParts []string) Receiver[T] {
-	address, err := execution.BuildAddress(s.kind, s.name, keyParts...)
-	return Receiver[T]{pattern: execution.Case{Address: address, Err: err, Accept: s.checkValue}}
+// getName accepts the nil source of a zero Channel or Topic, as newReceiver does.
+func (s *messageSource[T]) getName() string { return cmp.Or(s, &messageSource[T]{}).name }
+
+func (s *messageSource[T]) newReceiver(keyParts []string) Receiver[T] {
+	if s == nil {
+		s = &messageSource[T]{}
+	}
+	r := Receiver[T]{source: s, key: keyspace.JoinKey(keyParts)}
+	if err := execution.CheckKey(s.name, keyParts...); err != nil || len(keyParts) == 0 {
+		r.details = &receiverDetails{err: err, hasNoKey: true}
+	}
+	return r
 }
 
 // Receiver is a key of a channel or topic together with filters. It is immutable. As a [Case], it
@@ -100,22 +111,45 @@ func (s messageSource[T]) newReceiver(keyParts []string) Receiver[T] {
 // other transactions, and the wait continues until its original timeout. After a migration, the transaction is
 // offered the channel messages that it has rejected again.
 type Receiver[T any] struct {
-	pattern execution.Case
+	// Each conversion to Case allocates a copy, so the struct is small.
+	source      *messageSource[T]
+	key, sender string
+	details     *receiverDetails
+}
+
+// receiverDetails is the immutable part of a Receiver that is usually zero, and then nil.
+type receiverDetails struct {
+	// err is the first invalid argument.
+	err        error
+	attributes []*programpb.Attribute
+	// hasNoKey distinguishes a key without parts from one empty part.
+	hasNoKey bool
+}
+
+// cloneWithError returns a copy of d, which may be nil. It has err unless d has an error.
+func (d *receiverDetails) cloneWithError(err error) *receiverDetails {
+	if d == nil {
+		return &receiverDetails{err: err}
+	}
+	return &receiverDetails{cmp.Or(d.err, err), d.attributes, d.hasNoKey}
 }
 
 // From restricts the receiver to messages that name sender, which must not be empty. Without it, every
 // client that may send to the key can wake the transaction. See [Message] for how senders are authenticated.
 func (r Receiver[T]) From(sender string) Receiver[T] {
-	r.pattern.Sender = sender
-	r.pattern.Err = cmp.Or(r.pattern.Err, execution.CheckRequiredText("sender", sender))
+	r.sender = sender
+	if err := execution.CheckRequiredText("sender", sender); err != nil {
+		r.details = r.details.cloneWithError(err)
+	}
 	return r
 }
 
 // Where restricts the receiver to messages whose attribute name has the given value. It replaces an
 // earlier filter on that name.
 func (r Receiver[T]) Where(name, value string) Receiver[T] {
-	attributes, err := setAttribute(r.pattern.Attributes, name, value)
-	r.pattern.Attributes, r.pattern.Err = attributes, cmp.Or(r.pattern.Err, err)
+	r.details = r.details.cloneWithError(nil)
+	attributes, err := setAttribute(r.details.attributes, name, value)
+	r.details.attributes, r.details.err = attributes, cmp.Or(r.details.err, err)
 	return r
 }
 
@@ -127,28 +161,56 @@ func (r Receiver[T]) Receive(tx *Tx) Message[T] {
 }
 
 // Into returns a case that stores the message in target if it is chosen.
-func (r Receiver[T]) Into(target *Message[T]) Case {
-	address := r.pattern.Address
-	r.pattern.Accept = func(e *execution.Execution, choice *programpb.Choice) error {
-		value, err := execution.DecodeMessage[T](choice.Value)
-		if err != nil {
-			return err
-		}
-		execution.RecordMessageReading(e, address, choice.Value, value)
-		// The strings of a choice alias a buffer that the worker reuses.
-		*target = Message[T]{Value: value, ID: strings.Clone(choice.MessageId), Sender: strings.Clone(choice.Sender)}
-		if len(choice.Attributes) > 0 {
-			target.Attributes = make(map[string]string, len(choice.Attributes))
-		}
-		for _, attribute := range choice.Attributes {
-			target.Attributes[strings.Clone(attribute.Name)] = strings.Clone(attribute.Value)
-		}
-		return nil
-	}
-	return untypedCase(r.pattern)
+func (r Receiver[T]) Into(target *Message[T]) Case { return &storingReceiver[T]{r, target} }
+
+func (r Receiver[T]) getCodec() execution.Codec[T] {
+	return cmp.Or(r.source, &messageSource[T]{}).codec
 }
 
-func (r Receiver[T]) getCase() execution.Case { return r.pattern }
+func (r Receiver[T]) buildCase(e *execution.Execution) (built execution.Case) {
+	built.Sender = r.sender
+	keyParts := []string{r.key}
+	if r.details != nil {
+		built.Err, built.Attributes = r.details.err, r.details.attributes
+		if r.details.hasNoKey {
+			keyParts = nil
+		}
+	}
+	if r.source != nil {
+		built.Address, built.Accept = e.BuildAddress(r.source.kind, r.source.name, keyParts...), r.source.checkValue
+	}
+	return built
+}
+
+// storingReceiver is the result of [Receiver.Into].
+type storingReceiver[T any] struct {
+	receiver Receiver[T]
+	target   *Message[T]
+}
+
+func (s *storingReceiver[T]) buildCase(e *execution.Execution) execution.Case {
+	built := s.receiver.buildCase(e)
+	built.Accept = s.storeMessage
+	return built
+}
+
+func (s *storingReceiver[T]) storeMessage(e *execution.Execution, choice *programpb.Choice) error {
+	source, target, arena := s.receiver.source, s.target, e.GetStringArena()
+	value, err := source.codec.DecodeMessage(choice.Value, arena)
+	if err != nil {
+		return err
+	}
+	execution.RecordReading(e, execution.MessageValue, source.name, choice.Value, value, nil)
+	// The strings of a choice alias a buffer that the worker reuses.
+	*target = Message[T]{Value: value, ID: arena.CopyString(choice.MessageId), Sender: arena.CopyString(choice.Sender)}
+	if len(choice.Attributes) > 0 {
+		target.Attributes = make(map[string]string, len(choice.Attributes))
+	}
+	for _, attribute := range choice.Attributes {
+		target.Attributes[arena.CopyString(attribute.Name)] = arena.CopyString(attribute.Value)
+	}
+	return nil
+}
 
 // setAttribute returns a copy of attributes, which are sorted by name, in which name has value.
 func setAttribute(attributes []*programpb.Attribute, name, value string) ([]*programpb.Attribute, error) {

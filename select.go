@@ -9,7 +9,8 @@ import (
 // Case is an alternative of [Tx.Select]: a [ChannelKey], a [TopicKey], a [Receiver], a
 // [*PrivateChannel], or the result of [After] or of an Into method.
 type Case interface {
-	getCase() execution.Case
+	// buildCase returns the case for a Select of e.
+	buildCase(e *execution.Execution) execution.Case
 }
 
 // Select waits until one of cases is ready and returns its index. Only that case receives anything;
@@ -18,7 +19,7 @@ func (tx *Tx) Select(cases ...Case) int {
 	var storage [2]execution.Case
 	converted := storage[:0]
 	for _, c := range cases {
-		converted = append(converted, c.getCase())
+		converted = append(converted, c.buildCase(tx.execution))
 	}
 	return tx.execution.Select(converted)
 }
@@ -26,7 +27,7 @@ func (tx *Tx) Select(cases ...Case) int {
 // untypedCase is a Case without further methods.
 type untypedCase execution.Case
 
-func (c untypedCase) getCase() execution.Case { return execution.Case(c) }
+func (c untypedCase) buildCase(*execution.Execution) execution.Case { return execution.Case(c) }
 
 // After returns a case that is ready once timeout has passed since the start of the Select. A message wins against it
 // if and only if the group that owns its key has accepted it before that time. While such a group is unreachable,
@@ -65,4 +66,6 @@ func (c *PrivateChannel[T]) Into(target *T) Case {
 	}}
 }
 
-func (c *PrivateChannel[T]) getCase() execution.Case { return execution.Case{Private: c.channel} }
+func (c *PrivateChannel[T]) buildCase(*execution.Execution) execution.Case {
+	return execution.Case{Private: c.channel}
+}

@@ -12,20 +12,21 @@ import (
 
 // Send sends value to the key when tx commits. Messages to one key keep their order.
 func (k ChannelKey[T]) Send(tx *Tx, value T, options ...MessageOption) {
-	emitMessage(tx, k.pattern, value, options)
+	emitMessage(tx, k.Receiver, value, options)
 }
 
 // Publish publishes value on the key when tx commits. Publications on one key keep their order.
 func (k TopicKey[T]) Publish(tx *Tx, value T, options ...MessageOption) {
-	emitMessage(tx, k.pattern, value, options)
+	emitMessage(tx, k.Receiver, value, options)
 }
 
-func emitMessage[T any](tx *Tx, key execution.Case, value T, options []MessageOption) {
+func emitMessage[T any](tx *Tx, receiver Receiver[T], value T, options []MessageOption) {
 	e := tx.execution
+	key := receiver.buildCase(e)
 	e.RequireNoError(key.Err)
 	effect := &programpb.Effect{
 		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address,
-		Value: execution.EncodeDecodablePayload(e, "message", value),
+		Value: receiver.getCodec().EncodeDecodablePayload(e, "message", &value),
 	}
 	for _, option := range options {
 		e.RequireNoError(option.apply(effect))

@@ -71,7 +71,7 @@ func (tx *Tx) Start(request StartRequest) {
 	e.RequireNoError(execution.CheckName(request.Program))
 	effect := &programpb.Effect{Kind: programpb.EffectKind_EFFECT_KIND_START, Id: request.ID, Program: request.Program}
 	if request.Input != nil {
-		effect.Value = e.EncodePayload("input", request.Input)
+		effect.Value = execution.Codec[any]{}.EncodePayload(e, "input", &request.Input)
 	}
 	if request.Timeout != 0 {
 		effect.Duration = tx.convertDuration("timeout", request.Timeout)

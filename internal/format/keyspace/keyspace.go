@@ -29,16 +29,29 @@ const (
 // NewAddress returns the kind, the name, and each key part preceded by a separator byte.
 // The name and the parts must be valid UTF-8.
 func NewAddress(kind Kind, name string, keyParts ...string) []byte {
+	return AppendAddress(make([]byte, 0, GetAddressSize(name, keyParts...)), kind, name, keyParts...)
+}
+
+// GetAddressSize returns the length of the result of NewAddress.
+func GetAddressSize(name string, keyParts ...string) int {
 	size := 1 + len(name) + len(keyParts)
 	for _, part := range keyParts {
 		size += len(part)
 	}
-	address := append(append(make([]byte, 0, size), byte(kind)), name...)
+	return size
+}
+
+// AppendAddress appends the result of NewAddress to buffer.
+func AppendAddress(buffer []byte, kind Kind, name string, keyParts ...string) []byte {
+	address := append(append(buffer, byte(kind)), name...)
 	for _, part := range keyParts {
 		address = append(append(address, separator...), part...)
 	}
 	return address
 }
+
+// JoinKey returns the single key part that gives the same address as keyParts, which must not be empty.
+func JoinKey(keyParts []string) string { return strings.Join(keyParts, separator) }
 
 // GetKind returns the kind of an address, or 0 if address is empty.
 func GetKind(address []byte) Kind {

@@ -1,7 +1,6 @@
 package payload
 
 import (
-	"bytes"
 	"encoding"
 	"encoding/json"
 	"reflect"
@@ -9,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -28,14 +26,6 @@ type flatStruct struct {
 	fields, sortedFields []flatField
 }
 
-type flatField struct {
-	name      string
-	index     int
-	kind      reflect.Kind // The result of getFlatKind.
-	omitEmpty bool
-	cborKey   []byte
-}
-
 var (
 	// flatStructs maps a reflect.Type to its *flatStruct, which is nil if the type is not flat.
 	flatStructs sync.Map
@@ -43,16 +33,25 @@ var (
 )
 
 // findFlatStruct returns the struct that value is or points to, and its description or nil.
-func findFlatStruct(value any) (reflect.Value, *flatStruct) {
-	target := reflect.Indirect(reflect.ValueOf(value))
-	if target.Kind() != reflect.Struct {
-		return target, nil
+func findFlatStruct(value any) (structPointer, *flatStruct) {
+	if target := reflect.Indirect(reflect.ValueOf(value)); target.IsValid() {
+		if flat := getFlatStruct(target.Type()); flat != nil {
+			return getStructPointer(target), flat
+		}
 	}
-	cached, found := flatStructs.Load(target.Type())
+	return structPointer{}, nil
+}
+
+// getFlatStruct returns the description of valueType, or nil if it is not a flat struct.
+func getFlatStruct(valueType reflect.Type) *flatStruct {
+	if valueType.Kind() != reflect.Struct {
+		return nil
+	}
+	cached, found := flatStructs.Load(valueType)
 	if !found {
-		cached, _ = flatStructs.LoadOrStore(target.Type(), newFlatStruct(target.Type()))
+		cached, _ = flatStructs.LoadOrStore(valueType, newFlatStruct(valueType))
 	}
-	return target, cached.(*flatStruct)
+	return cached.(*flatStruct)
 }
 
 func newFlatStruct(structType reflect.Type) *flatStruct {
@@ -66,7 +65,11 @@ func newFlatStruct(structType reflect.Type) *flatStruct {
 		if name == "" {
 			name = declared.Name
 		}
-		field := flatField{name, index, getFlatKind(declared.Type), options == "omitempty", appendString(nil, majorText, name)}
+		field := flatField{
+			name: name, offset: declared.Offset, size: declared.Type.Size(), kind: getFlatKind(declared.Type),
+			omitEmpty: options == "omitempty",
+			cborKey:   string(appendString(nil, majorText, name)), jsonKey: `"` + name + `":`,
+		}
 		isScalar := field.kind != reflect.Invalid
 		isDuplicate := slices.ContainsFunc(flat.fields, func(other flatField) bool { return other.name == name })
 		_, hasCBORTag := declared.Tag.Lookup("cbor")
@@ -75,7 +78,9 @@ func newFlatStruct(structType reflect.Type) *flatStruct {
 		}
 		flat.fields = append(flat.fields, field)
 	}
-	flat.sortedFields = slices.SortedFunc(slices.Values(flat.fields), func(a, b flatField) int { return bytes.Compare(a.cborKey, b.cborKey) })
+	flat.sortedFields = slices.SortedFunc(slices.Values(flat.fields), func(a, b flatField) int {
+		return strings.Compare(a.cborKey, b.cborKey)
+	})
 	return flat
 }
 
@@ -105,95 +110,14 @@ func hasMarshalingMethod(valueType reflect.Type) bool {
 	return false
 }
 
-// findField returns the field with exactly that name, or nil.
-func (f *flatStruct) findField(name string) *flatField {
-	for index := range f.fields {
-		if f.fields[index].name == name {
-			return &f.fields[index]
-		}
+func (f *flatStruct) decodeData(data []byte, syntax Syntax, target structPointer, arena *StringArena) bool {
+	if syntax == JSONText {
+		return f.decodeJSON(data, target, arena)
 	}
-	return nil
+	parts := Split(data)
+	return len(parts.JSON) == 0 && f.decodeCBOR(parts.CBOR, target, arena)
 }
 
-func (f *flatStruct) encodePayload(source reflect.Value) ([]byte, bool) {
-	var storage [256]byte
-	body, fieldCount := storage[:0], uint64(0)
-	for index := range f.sortedFields {
-		field := &f.sortedFields[index]
-		value := source.Field(field.index)
-		if field.omitEmpty && value.IsZero() {
-			continue
-		}
-		body, fieldCount = append(body, field.cborKey...), fieldCount+1
-		switch {
-		case field.kind == reflect.String && !utf8.ValidString(value.String()):
-			return nil, false
-		case field.kind == reflect.String:
-			body = appendString(body, majorText, value.String())
-		case field.kind == reflect.Bool && value.Bool():
-			body = appendHead(body, majorSimple, infoTrue)
-		case field.kind == reflect.Bool:
-			body = appendHead(body, majorSimple, infoFalse)
-		case field.kind == reflect.Uint:
-			body = appendHead(body, majorUnsigned, value.Uint())
-		case value.Int() < 0:
-			body = appendHead(body, majorNegative, uint64(^value.Int()))
-		default:
-			body = appendHead(body, majorUnsigned, uint64(value.Int()))
-		}
-	}
-	return append(appendHead(newHeader(EncodingJSON, len(body)+2), majorMap, fieldCount), body...), true
-}
-
-// decodeCBOR makes one copy of data, which all decoded strings share.
-func (f *flatStruct) decodeCBOR(data []byte, target reflect.Value) bool {
-	text := string(data)
-	// cutItem reads a head of definite length and, after that of a text string, its content.
-	cutItem := func() (next head, content string, ok bool) {
-		if len(data) == 0 {
-			return next, "", false
-		}
-		if info := data[0] & 31; info > infoFloat64 || info >= infoOneByte && len(data) <= 1<<(info-infoOneByte) {
-			return next, "", false
-		}
-		next, data = readHead(data)
-		if next.major != majorText {
-			return next, "", true
-		}
-		if next.argument > uint64(len(data)) {
-			return next, "", false
-		}
-		content, data = text[len(text)-len(data):][:next.argument], data[next.argument:]
-		return next, content, true
-	}
-	root, _, ok := cutItem()
-	if !ok || root.major != majorMap {
-		return false
-	}
-	var seenFields uint64
-	for range root.argument {
-		_, name, _ := cutItem() // Anything but a text string has the empty name, which no field has.
-		field := f.findField(name)
-		next, content, ok := cutItem()
-		if !ok || field == nil || seenFields&(1<<field.index) != 0 {
-			return false
-		}
-		seenFields |= 1 << field.index
-		value, number := target.Field(field.index), int64(next.argument)
-		switch {
-		case field.kind == reflect.String && next.major == majorText && utf8.ValidString(content):
-			value.SetString(content)
-		case field.kind == reflect.Bool && next.major == majorSimple && (next.info == infoTrue || next.info == infoFalse):
-			value.SetBool(next.info == infoTrue)
-		case field.kind == reflect.Uint && next.major == majorUnsigned && !value.OverflowUint(next.argument):
-			value.SetUint(next.argument)
-		case field.kind != reflect.Int || next.major > majorNegative || number < 0 || value.OverflowInt(number):
-			return false
-		case next.major == majorNegative:
-			value.SetInt(^number)
-		default:
-			value.SetInt(number)
-		}
-	}
-	return len(data) == 0
+func hasPrefix(data []byte, prefix string) bool {
+	return len(data) >= len(prefix) && string(data[:len(prefix)]) == prefix
 }

@@ -1,62 +1,62 @@
 package payload
 
 import (
+	"bytes"
 	"encoding/json"
 	"reflect"
 	"strconv"
-	"strings"
 )
+
+const typicalJSONBytes = 64
 
 // MarshalJSON returns what json.Marshal returns, faster for a flat struct.
 func MarshalJSON(value any) ([]byte, error) {
 	if source, flat := findFlatStruct(value); flat != nil {
-		if data, ok := flat.encodeJSON(source); ok {
+		if data, ok := flat.appendJSON(make([]byte, 0, typicalJSONBytes), source); ok {
 			return data, nil
 		}
 	}
 	return json.Marshal(value)
 }
 
-// UnmarshalJSON does what json.Unmarshal does, faster for a flat struct without spaces or escapes. After
-// an error, target may be partly modified.
-func UnmarshalJSON(data []byte, target any) error {
-	if value, flat := findFlatStruct(target); flat != nil && value.CanSet() && flat.decodeJSON(string(data), value) {
-		return nil
+// isPlainByte is true for printable ASCII that encoding/json does not escape.
+var isPlainByte = func() (table [256]bool) {
+	for c := ' '; c <= '~'; c++ {
+		table[c] = c != '"' && c != '\\' && c != '<' && c != '>' && c != '&'
 	}
-	return json.Unmarshal(data, target)
-}
+	return table
+}()
 
-// isPlainText reports whether text is printable ASCII that encoding/json does not escape.
-func isPlainText(text string) bool {
+func isPlainText[Text string | []byte](text Text) bool {
 	for index := range len(text) {
-		if c := text[index]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&' {
+		if !isPlainByte[text[index]] {
 			return false
 		}
 	}
 	return true
 }
 
-func (f *flatStruct) encodeJSON(source reflect.Value) ([]byte, bool) {
-	const typicalBytes = 64
-	data := append(make([]byte, 0, typicalBytes), '{')
+func (f *flatStruct) appendJSON(data []byte, source structPointer) ([]byte, bool) {
+	data = append(data, '{')
+	membersOffset := len(data)
 	for index := range f.fields {
-		field, value := &f.fields[index], source.Field(index)
-		if field.omitEmpty && value.IsZero() {
+		field := &f.fields[index]
+		if field.omitEmpty && field.isZero(source) {
 			continue
 		}
-		if len(data) > 1 {
+		if len(data) > membersOffset {
 			data = append(data, ',')
 		}
-		data = append(append(append(data, '"'), field.name...), `":`...)
+		data = append(data, field.jsonKey...)
 		switch {
 		case field.kind == reflect.Int:
-			data = strconv.AppendInt(data, value.Int(), 10)
+			data = strconv.AppendInt(data, field.getSigned(source), 10)
 		case field.kind == reflect.Uint:
-			data = strconv.AppendUint(data, value.Uint(), 10)
+			data = strconv.AppendUint(data, field.getBits(source), 10)
 		case field.kind == reflect.Bool:
-			data = strconv.AppendBool(data, value.Bool())
-		case isPlainText(value.String()):
-			data = append(append(append(data, '"'), value.String()...), '"')
+			data = strconv.AppendBool(data, field.getBits(source) != 0)
+		case isPlainText(field.getString(source)):
+			data = append(append(append(data, '"'), field.getString(source)...), '"')
 		default:
 			return nil, false
 		}
@@ -64,61 +64,72 @@ func (f *flatStruct) encodeJSON(source reflect.Value) ([]byte, bool) {
 	return append(data, '}'), true
 }
 
-func (f *flatStruct) decodeJSON(text string, target reflect.Value) bool {
-	for separator := `{"`; ; separator = `,"` {
-		rest, hasSeparator := strings.CutPrefix(text, separator)
-		if !hasSeparator {
-			return separator == `,"` && (text == "}" || text == "}\n")
+// decodeJSON accepts only text without spaces or escapes.
+func (f *flatStruct) decodeJSON(text []byte, target structPointer, arena *StringArena) bool {
+	for separator := byte('{'); ; separator = ',' {
+		if len(text) == 0 || text[0] != separator {
+			return separator == ',' && (string(text) == "}" || string(text) == "}\n")
 		}
-		name, rest, _ := strings.Cut(rest, `":`)
-		field := f.findField(name)
+		field := f.findJSONKey(text[1:])
 		if field == nil {
 			return false
 		}
-		var ok bool
-		text, ok = field.cutJSONValue(rest, target.Field(field.index))
-		if !ok {
+		text = text[1+len(field.jsonKey):]
+		valueBytes := field.decodeJSONValue(text, target, arena)
+		if valueBytes == 0 {
 			return false
 		}
+		text = text[valueBytes:]
 	}
 }
 
-// cutJSONValue stores the value at the start of text in target, and returns the remainder.
-func (f *flatField) cutJSONValue(text string, target reflect.Value) (rest string, ok bool) {
+// findJSONKey returns the field whose key is at the start of text, or nil.
+func (f *flatStruct) findJSONKey(text []byte) *flatField {
+	for index := range f.fields {
+		if hasPrefix(text, f.fields[index].jsonKey) {
+			return &f.fields[index]
+		}
+	}
+	return nil
+}
+
+// decodeJSONValue stores the value at the start of text in the field. It returns the value's size, or 0 on failure.
+func (f *flatField) decodeJSONValue(text []byte, target structPointer, arena *StringArena) int {
 	if f.kind == reflect.String {
-		text, isOpened := strings.CutPrefix(text, `"`)
-		content, rest, isClosed := strings.Cut(text, `"`)
-		ok = isOpened && isClosed && isPlainText(content)
-		if ok {
-			target.SetString(content)
+		if !hasPrefix(text, `"`) {
+			return 0
 		}
-		return rest, ok
-	}
-	end := strings.IndexAny(text, ",}")
-	if end <= 0 {
-		return "", false
-	}
-	literal := text[:end]
-	if f.kind == reflect.Bool {
-		ok = literal == "true" || literal == "false"
-		if ok {
-			target.SetBool(literal == "true")
+		length := bytes.IndexByte(text[1:], '"')
+		if length < 0 || !isPlainText(text[1:][:length]) {
+			return 0
 		}
-		return text[end:], ok
+		f.setString(target, arena.CopyBytes(text[1:][:length]))
+		return length + len(`""`)
 	}
-	// Unlike JSON, strconv accepts leading zeros, and ParseInt a plus sign.
-	if f.kind == reflect.Uint {
-		number, err := strconv.ParseUint(literal, 10, 64)
-		ok = err == nil && (literal == "0" || literal[0] > '0') && !target.OverflowUint(number)
-		if ok {
-			target.SetUint(number)
-		}
-		return text[end:], ok
+	length := 0
+	for length < len(text) && text[length] != ',' && text[length] != '}' {
+		length++
 	}
-	number, err := strconv.ParseInt(literal, 10, 64)
-	ok = err == nil && (literal == "0" || strings.TrimPrefix(literal, "-")[0] > '0') && !target.OverflowInt(number)
-	if ok {
-		target.SetInt(number)
+	switch literal := text[:length]; {
+	case f.kind == reflect.Bool && string(literal) == "true":
+		f.setBits(target, 1)
+	case f.kind == reflect.Bool && string(literal) == "false":
+		f.setBits(target, 0)
+	case !f.decodeJSONInteger(literal, target):
+		return 0
 	}
-	return text[end:], ok
+	return length
+}
+
+func (f *flatField) decodeJSONInteger(literal []byte, target structPointer) bool {
+	digits, isNegative := bytes.CutPrefix(literal, []byte("-"))
+	argument, err := strconv.ParseUint(string(digits), 10, 64)
+	// Unlike JSON, strconv accepts leading zeros.
+	if err != nil || digits[0] == '0' && len(literal) > 1 {
+		return false
+	}
+	if isNegative {
+		argument--
+	}
+	return f.setInteger(target, argument, isNegative)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -54,10 +53,10 @@ func TestOnlyPlainStructsAreFlat(t *testing.T) {
 	}
 	sample := flatSample{"a", "b", -300, 5, true, math.MaxUint64, 80, time.Second}
 	source, flat := findFlatStruct(&sample)
-	encoded, _ := flat.encodePayload(source)
+	encoded, _ := flat.appendPayload(nil, source)
 	encodedCBOR := Split(encoded).CBOR
-	encodedJSON, _ := flat.encodeJSON(source)
-	if !flat.decodeCBOR(encodedCBOR, source) || !flat.decodeJSON(string(encodedJSON), source) {
+	encodedJSON, _ := flat.appendJSON(nil, source)
+	if !flat.decodeCBOR(encodedCBOR, source, &StringArena{}) || !flat.decodeJSON(encodedJSON, source, &StringArena{}) {
 		t.Errorf("%x or %s needs the library", encodedCBOR, encodedJSON)
 	}
 }
@@ -99,12 +98,14 @@ func FuzzFlatDecodingEqualsLibrary(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var actual, expected flatSample
-		if err := json.Unmarshal(data, &expected); (UnmarshalJSON(data, &actual) == nil) != (err == nil) || err == nil && actual != expected {
-			t.Errorf("JSON %q gives %+v; expected %+v, %v", data, actual, expected, err)
+		codec := NewCodec[flatSample]()
+		if codec.DecodeFlat(data, JSONText, &actual, &StringArena{}) {
+			if err := json.Unmarshal(data, &expected); err != nil || actual != expected {
+				t.Errorf("JSON %q gives %+v; expected %+v, %v", data, actual, expected, err)
+			}
 		}
 		actual, expected = flatSample{}, flatSample{}
-		_, flat := findFlatStruct(actual)
-		if flat.decodeCBOR(data, reflect.ValueOf(&actual).Elem()) {
+		if codec.flat.decodeCBOR(data, newStructPointer(&actual), &StringArena{}) {
 			if err := strictDecodeMode.Unmarshal(data, &expected); err != nil || actual != expected {
 				t.Errorf("CBOR %x gives %+v; expected %+v, %v", data, actual, expected, err)
 			}

@@ -75,7 +75,11 @@ func (p Parts) Join() []byte {
 }
 
 func newHeader(kind Encoding, contentBytes int) []byte {
-	return append(append(make([]byte, 0, headerBytes+contentBytes), headerStart...), headerBase+byte(kind))
+	return appendHeader(make([]byte, 0, headerBytes+contentBytes), kind)
+}
+
+func appendHeader(data []byte, kind Encoding) []byte {
+	return append(append(data, headerStart...), headerBase+byte(kind))
 }
 
 // Validate checks that each part is empty or one well-formed value, with text in valid UTF-8 and at most

@@ -20,8 +20,9 @@ const typicalCBORBytes = 128 - headerBytes
 // encodings, and the result passes Validate. The caller checks GetSize of the result.
 func Marshal(value any) ([]byte, error) {
 	if source, flat := findFlatStruct(value); flat != nil {
-		if data, ok := flat.encodePayload(source); ok {
-			return data, nil
+		var storage [256]byte
+		if data, ok := flat.appendPayload(storage[:0], source); ok {
+			return bytes.Clone(data), nil
 		}
 	}
 	if value == nil || getTraits(reflect.TypeOf(value)).isPlain {
@@ -94,13 +95,10 @@ func unmarshalValue(data []byte, target any, strict bool) error {
 		pointer.Elem().SetZero()
 		return nil
 	}
-	parts := Split(data)
-	if value, flat := findFlatStruct(target); flat != nil && len(parts.JSON) == 0 {
-		isDecoded := flat.decodeCBOR(parts.CBOR, value)
-		if isDecoded {
-			return nil
-		}
+	if value, flat := findFlatStruct(target); flat != nil && flat.decodeData(data, LenientPayload, value, &StringArena{}) {
+		return nil
 	}
+	parts := Split(data)
 	traits := getTraits(pointer.Type().Elem())
 	if parts.Encoding == EncodingProtocol1 || parts.Encoding == EncodingCBOR && traits.customizesCBOR {
 		return unmarshalCBOR(parts.CBOR, target, strict)

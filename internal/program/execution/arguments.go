@@ -2,7 +2,6 @@ package execution
 
 import (
 	"fmt"
-	"reflect"
 	"time"
 	"unicode/utf8"
 
@@ -25,7 +24,7 @@ func CheckText(field, text string) error {
 	if len(text) > limits.MaxIDBytes {
 		return CheckLimit("size of the "+field+" in bytes", len(text), "MaxIDBytes", limits.MaxIDBytes)
 	}
-	if !utf8.ValidString(text) {
+	if !payload.IsValidText(text) {
 		return Errorf(abortcode.InvalidArgument, "%s %q is not valid UTF-8", field, text)
 	}
 	return nil
@@ -48,17 +47,22 @@ func CheckPayloadSize(field string, data []byte) error {
 	return CheckLimit("size of the "+field+" in bytes", size, "MaxPayloadBytes", limits.MaxPayloadBytes)
 }
 
-// BuildAddress checks keyParts and returns their address.
-func BuildAddress(kind keyspace.Kind, name string, keyParts ...string) ([]byte, error) {
+// CheckKey checks the parts of a key of the counter, map, channel or topic with that name.
+func CheckKey(name string, keyParts ...string) error {
 	if err := CheckLimit("number of key parts", len(keyParts), "MaxKeyParts", limits.MaxKeyParts); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	for _, part := range keyParts {
 		if err := CheckText("key", part); err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return keyspace.NewAddress(kind, name, keyParts...), nil
+	return nil
+}
+
+// BuildAddress returns the address of a key that has passed CheckKey. It is valid until the end of e.
+func (e *Execution) BuildAddress(kind keyspace.Kind, name string, keyParts ...string) []byte {
+	return keyspace.AppendAddress(e.allocateBuffer(keyspace.GetAddressSize(name, keyParts...)), kind, name, keyParts...)
 }
 
 // ConvertDuration returns duration in microseconds, rounded up to at least 1, because the protocol
@@ -69,57 +73,3 @@ func ConvertDuration(field string, duration time.Duration) (int64, error) {
 	}
 	return max(1, (duration + time.Microsecond - 1).Microseconds()), nil
 }
-
-// EncodePayload returns the payload for value, or aborts the execution.
-func (e *Execution) EncodePayload(field string, value any) []byte {
-	data, err := payload.Marshal(value)
-	if err != nil {
-		e.RequireNoError(Errorf(abortcode.InvalidArgument, "cannot encode the %s: %w", field, err))
-	}
-	e.RequireNoError(CheckPayloadSize(field, data))
-	return data
-}
-
-// EncodeDecodablePayload is like EncodePayload, for a value that programs will decode as T. It also aborts the
-// execution if they could not.
-func EncodeDecodablePayload[T any](e *Execution, field string, value T) []byte {
-	data := e.EncodePayload(field, value)
-	if err := payload.Unmarshal(data, new(T)); err != nil {
-		e.RequireNoError(Errorf(abortcode.InvalidArgument, "the %s does not decode from its own encoding: %w", field, err))
-	}
-	return data
-}
-
-// Decode decodes data with unmarshal, then calls the value's Validate method if it has one.
-// Empty data stands for the zero value.
-func Decode[T any](data []byte, unmarshal func([]byte, any) error) (T, error) {
-	var value T
-	if len(data) > 0 {
-		if err := unmarshal(data, &value); err != nil {
-			return value, err
-		}
-	}
-	type validator interface{ Validate() error }
-	target, hasValidator := any(&value).(validator)
-	if !hasValidator && reflect.TypeFor[T]().Kind() == reflect.Pointer {
-		target, hasValidator = any(value).(validator)
-	}
-	if !hasValidator {
-		return value, nil
-	}
-	err := target.Validate()
-	return value, err
-}
-
-// DecodeMessage decodes and validates a message payload. A panic of user code becomes an error,
-// because no message may abort its receiver.
-func DecodeMessage[T any](data []byte) (value T, err error) {
-	defer func() {
-		if panicValue := recover(); panicValue != nil {
-			err = fmt.Errorf(decodingPanicFormat, panicValue)
-		}
-	}()
-	return Decode[T](data, payload.Unmarshal)
-}
-
-const decodingPanicFormat = "decoding or Validate panicked: %v"

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"strings"
 
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
@@ -67,7 +68,8 @@ func (w *workspace) stepLongExecution(program Program, task *programpb.Task) *Ex
 			}
 		}
 	}
-	e := &Execution{}
+	// With its own arena, a cached execution does not keep the strings of other tasks alive.
+	e := &Execution{strings: &payload.StringArena{}}
 	e.initializeState(w, strings.Clone(task.TransactionId))
 	entry := &cacheEntry{execution: e, programName: program.name, input: bytes.Clone(task.Input)}
 	e.coroutine = w.coroutines.acquireCoroutine(func() { e.runProgram(program, entry.input) })

@@ -51,6 +51,11 @@ func CheckLimit(subject string, value int, limitName string, limit int) error {
 	if value <= limit {
 		return nil
 	}
+	return newLimitError(subject, value, limitName, limit)
+}
+
+// newLimitError is separate so that the compiler inlines CheckLimit.
+func newLimitError(subject string, value int, limitName string, limit int) error {
 	return Errorf(abortcode.LimitExceeded, "%s is %d, above the limit %s = %d", subject, value, limitName, limit)
 }
 

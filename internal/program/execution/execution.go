@@ -9,9 +9,9 @@ package execution
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 )
 
 type executionState uint8
@@ -45,6 +45,12 @@ type Execution struct {
 	// transactionID may alias the task until ownsTransactionID is set.
 	transactionID     string
 	ownsTransactionID bool
+
+	// strings holds the strings that the program gets, and may retain.
+	strings *payload.StringArena
+	// freeBuffer is the unused part of the memory for addresses and encoded values, which the next task overwrites.
+	// The program never gets those bytes.
+	freeBuffer []byte
 
 	// record holds the encoded choices that have not been delivered.
 	record         []byte
@@ -95,6 +101,20 @@ func (e *Execution) initializeState(workspace *workspace, transactionID string) 
 	e.current = &e.main
 }
 
+// GetStringArena returns the arena for the values that a running execution decodes.
+func (e *Execution) GetStringArena() *payload.StringArena { return e.strings }
+
+// allocateBuffer returns an empty slice with that capacity, which is valid until the end of e.
+func (e *Execution) allocateBuffer(capacity int) []byte {
+	e.requireActive()
+	if capacity > len(e.freeBuffer) {
+		return make([]byte, 0, capacity)
+	}
+	buffer := e.freeBuffer[:0:capacity]
+	e.freeBuffer = e.freeBuffer[capacity:]
+	return buffer
+}
+
 // BindHandle makes *handle point to e until e is reused for another task. The program must have no
 // other pointer to e, so that a Tx that it has retained cannot affect another transaction.
 func (e *Execution) BindHandle(handle **Execution) { e.handle, *handle = handle, e }
@@ -111,7 +131,7 @@ func (e *Execution) resetState() {
 func (e *Execution) GetID() string {
 	if !e.ownsTransactionID {
 		e.requireActive()
-		e.transactionID, e.ownsTransactionID = strings.Clone(e.transactionID), true
+		e.transactionID, e.ownsTransactionID = e.strings.CopyString(e.transactionID), true
 	}
 	return e.transactionID
 }

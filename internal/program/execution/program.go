@@ -16,9 +16,10 @@ type Program struct {
 // NewProgram returns the program that calls function. It panics if name is invalid.
 func NewProgram[Input, Result any](name string, function func(*Execution, Input) (Result, error)) Program {
 	requireName(name)
+	inputCodec, resultCodec := NewCodec[Input](), NewCodec[Result]()
 	return Program{name: name, run: func(e *Execution, encodedInput []byte) {
-		input, err := Decode[Input](encodedInput, payload.UnmarshalStrict)
-		if err != nil {
+		var input Input
+		if err := inputCodec.Decode(encodedInput, payload.StrictPayload, &input, e.strings); err != nil {
 			e.rejectInput(err.Error())
 			return
 		}
@@ -26,7 +27,7 @@ func NewProgram[Input, Result any](name string, function func(*Execution, Input)
 		e.state = stateRunning
 		result, err := function(e, input)
 		e.RequireNoError(cmp.Or(err, e.main.childError))
-		e.commitResult(e.EncodePayload("result", result))
+		e.commitResult(resultCodec.EncodePayload(e, "result", &result))
 	}}
 }
 

@@ -3,7 +3,6 @@ package execution
 import (
 	"reflect"
 
-	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
@@ -40,7 +39,7 @@ type ValueKind string
 // The kinds of recorded values.
 const (
 	inputValue   ValueKind = "the input"
-	messageValue ValueKind = "a message on "
+	MessageValue ValueKind = "a message on "
 	MapValue     ValueKind = "a value of the map "
 	ReplyValue   ValueKind = "a reply of "
 )
@@ -51,14 +50,6 @@ func RecordReading[T any](e *Execution, kind ValueKind, name string, data []byte
 	if e.readingLog != nil {
 		recorded := payload.Recorded{Data: data, IsReply: kind == ReplyValue}
 		e.readingLog.addReading(string(kind)+name, recorded, new(value), err != nil)
-	}
-}
-
-// RecordMessageReading is RecordReading for a valid message on the channel key or topic key at address.
-func RecordMessageReading[T any](e *Execution, address, data []byte, value T) {
-	if e.readingLog != nil {
-		name, _ := keyspace.SplitAddress(address)
-		RecordReading(e, messageValue, name, data, value, nil)
 	}
 }
 

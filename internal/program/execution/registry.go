@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 )
 
 // EndpointKind stands for endpoints in declarations. Endpoints have no address.
@@ -20,7 +21,7 @@ type declarationKey struct {
 // messageType is one payload type with which a channel or topic was declared.
 type messageType struct {
 	goType   reflect.Type
-	validate func(data []byte) error
+	validate func(data []byte, arena *payload.StringArena) error
 }
 
 // registry holds the declarations of the whole process. The slices are append-only.
@@ -51,10 +52,12 @@ func DeclareMessageType[T any](kind keyspace.Kind, name string) {
 	if slices.ContainsFunc(declared, func(other messageType) bool { return other.goType == goType }) {
 		return
 	}
-	registry.declarations[key] = append(declared, messageType{goType, func(data []byte) error {
-		_, err := DecodeMessage[T](data)
+	codec := NewCodec[T]()
+	validate := func(data []byte, arena *payload.StringArena) error {
+		_, err := codec.DecodeMessage(data, arena)
 		return err
-	}})
+	}
+	registry.declarations[key] = append(declared, messageType{goType, validate})
 }
 
 func requireName(name string) {

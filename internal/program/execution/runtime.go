@@ -101,9 +101,9 @@ func (r *Runtime) executeTask(task *programpb.Task, emit func(*programpb.TaskRes
 	case programpb.TaskKind_TASK_KIND_STEP, programpb.TaskKind_TASK_KIND_REPLAY:
 		r.executeStep(task, result)
 	case programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE:
-		validateMessage(keyspace.Channel, "channel", task, result)
+		r.validateMessage(keyspace.Channel, "channel", task, result)
 	case programpb.TaskKind_TASK_KIND_VALIDATE_PUBLICATION:
-		validateMessage(keyspace.Topic, "topic", task, result)
+		r.validateMessage(keyspace.Topic, "topic", task, result)
 	default:
 		result.Rejection = fmt.Sprintf("kind: task kind %d is unknown", task.Kind)
 	}
@@ -121,6 +121,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 	}
 	e := &r.workspace.shortExecution
 	e.initializeState(r.workspace, task.TransactionId)
+	e.strings, e.freeBuffer = &r.workspace.strings, r.workspace.shortBuffer[:]
 	e.beginStep(task, task.Record)
 	defer func() {
 		e.verifyStep(task)
@@ -130,7 +131,9 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 	e.runProgram(program, task.Input)
 }
 
-func validateMessage(kind keyspace.Kind, kindName string, task *programpb.Task, result *programpb.TaskResult) {
+func (r *Runtime) validateMessage(
+	kind keyspace.Kind, kindName string, task *programpb.Task, result *programpb.TaskResult,
+) {
 	messageTypes := getMessageTypes(kind, task.Name)
 	if len(messageTypes) == 0 {
 		result.Rejection = truncateMessage(fmt.Sprintf("name: the deployment declares no %s %q", kindName, task.Name))
@@ -138,7 +141,7 @@ func validateMessage(kind keyspace.Kind, kindName string, task *programpb.Task, 
 	}
 	result.Rejection = "payload: " + goexitDescription // It remains only if validate does not return.
 	for _, declared := range messageTypes {
-		if err := declared.validate(task.Input); err != nil {
+		if err := declared.validate(task.Input, &r.workspace.strings); err != nil {
 			result.Rejection = truncateMessage(fmt.Sprintf("payload: %v", err))
 			return
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/limits"
+	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
@@ -16,6 +17,9 @@ type workspace struct {
 	cache      executionCache
 	// shortExecution serves every task whose record is too short for the cache.
 	shortExecution Execution
+	// shortBuffer is its initial freeBuffer. strings serves it and the validation of messages.
+	shortBuffer [4096]byte
+	strings     payload.StringArena
 
 	// choice is the choice delivered last. Its waiter runs before another is delivered.
 	choice programpb.Choice
