@@ -7,7 +7,6 @@
 package workerpool
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +28,8 @@ type Pool struct {
 	config Config
 	// processes counts the workers whose process has not been reaped.
 	processes sync.WaitGroup
+	// frames holds the buffers of finished jobs, as *[]byte.
+	frames sync.Pool
 
 	// mutex guards the fields below, and every executable, worker, batch and job.
 	mutex       sync.Mutex
@@ -137,7 +138,11 @@ func (p *Pool) addBatch(path string, tasks []byte, b *batch) {
 		err = fmt.Errorf("a batch of %d bytes exceeds the limit of %d", len(tasks), protocol.MaxBodyBytes)
 	}
 	b.results, b.pendingCount = make([]*programpb.TaskResult, taskCount), taskCount
-	frame := protocol.FinishFrame(bytes.Join([][]byte{protocol.BeginFrame(nil, protocol.KindBatch), tasks}, nil))
+	var frame []byte
+	if reusable, exists := p.frames.Get().(*[]byte); exists {
+		frame = *reusable
+	}
+	frame = protocol.FinishFrame(append(protocol.BeginFrame(frame, protocol.KindBatch), tasks...))
 
 	p.mutex.Lock()
 	defer p.unlockOnLoop()

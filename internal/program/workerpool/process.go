@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,6 +45,8 @@ type process struct {
 	responses     *bufio.Reader
 	responseTimes timedReader
 	output        *outputMonitor
+	// pendingWriteCount counts the goroutines of writeFrame that still use their frame.
+	pendingWriteCount atomic.Int32
 	// exited is closed once the process has been reaped and its output has been read.
 	exited chan struct{}
 }
@@ -144,6 +147,10 @@ func (c *process) writeFrame(frame []byte) {
 		return true
 	})
 	if len(frame) > 0 {
-		go func() { _, _ = c.requests.Write(frame) }()
+		c.pendingWriteCount.Add(1)
+		go func() {
+			_, _ = c.requests.Write(frame)
+			c.pendingWriteCount.Add(-1)
+		}()
 	}
 }

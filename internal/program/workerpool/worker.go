@@ -195,6 +195,9 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 		return nil
 	}
 	w.job = nil
+	if w.process.pendingWriteCount.Load() == 0 {
+		p.frames.Put(new(j.frame))
+	}
 	if w.isolated {
 		p.removeWorkerLocked(w)
 		p.dispatchIsolatedLocked()
