@@ -67,16 +67,22 @@ func (e *Execution) Wait() error {
 	return err
 }
 
-// blockBranch returns once the current branch has been woken, or unwinds it.
+// blockBranch returns once the current branch has been woken, or unwinds it. The compiler inlines it, which leaves
+// the panic one frame less to walk.
 func (e *Execution) blockBranch() {
+	if !e.awaitWakeUp() {
+		panic(unwinding{})
+	}
+}
+
+// awaitWakeUp blocks the current branch, and reports whether it may continue.
+func (e *Execution) awaitWakeUp() bool {
 	if e.current == &e.main {
 		e.runScheduler()
 	} else {
 		e.current.coroutine.suspendJob()
 	}
-	if !e.isActive() {
-		panic(unwinding{})
-	}
+	return e.isActive()
 }
 
 // runScheduler runs other branches and delivers choices until main is runnable or the execution

@@ -169,8 +169,9 @@ func (e *Execution) isActive() bool { return e.state == stateRunning && !e.curre
 
 // runProgram executes program until the execution suspends or ends, and then unwinds every branch.
 func (e *Execution) runProgram(program Program, input []byte) {
-	defer e.cancelChildren(&e.main)
+	// With a second pending call in this frame, each recovery would allocate.
 	defer func() {
+		defer e.cancelChildren(&e.main)
 		// The program leaves stateRunning before it returns, so this is a panic or runtime.Goexit.
 		if value := recover(); e.state == stateDecoding || e.state == stateRunning {
 			e.recordPanic(value)
