@@ -53,10 +53,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	id := len(e.operations)
 	e.RequireNoError(CheckLimit("number of operations", id+1, "MaxOperations", limits.MaxOperations))
 	w := e.workspace
-	// The digest omits ContinuedOperation, which the records of worker protocol 1 do not have.
-	continuedOperation := request.ContinuedOperation
-	request.ContinuedOperation = 0
-	w.scratch = appendOperation(w.scratch[:0], request)
+	w.scratch = appendRequest(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)
 	e.operations = append(e.operations, operation{digest: digest, waiter: waiter, kind: request.Kind})
 	e.pendingCount++
@@ -69,7 +66,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	if id < e.knownOperationCount {
 		return
 	}
-	request.Id, request.Digest, request.ContinuedOperation = uint32(id), digest, continuedOperation
+	request.Id, request.Digest = uint32(id), digest
 	size := request.SizeVT()
 	// Beyond the limit only the size matters, because the step will not be returned.
 	w.operationBytes += size
