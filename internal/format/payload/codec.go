@@ -27,14 +27,14 @@ func (c Codec[T]) Marshal(buffer []byte, value *T) ([]byte, error) {
 	return Marshal(*value)
 }
 
-// EncodeJSON is like MarshalJSON for *value. The result may use the capacity of buffer.
+// EncodeJSON is like json.Marshal for *value. The result may use the capacity of buffer.
 func (c Codec[T]) EncodeJSON(buffer []byte, value *T) ([]byte, error) {
 	if c.flat != nil {
 		if data, ok := c.flat.appendJSON(buffer[:0], newStructPointer(value)); ok {
 			return data, nil
 		}
 	}
-	return MarshalJSON(*value)
+	return marshalJSON(*value)
 }
 
 // Syntax selects a decoding function.

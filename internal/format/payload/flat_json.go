@@ -9,8 +9,8 @@ import (
 
 const typicalJSONBytes = 64
 
-// MarshalJSON returns what json.Marshal returns, faster for a flat struct.
-func MarshalJSON(value any) ([]byte, error) {
+// marshalJSON returns what json.Marshal returns, faster for a flat struct.
+func marshalJSON(value any) ([]byte, error) {
 	if source, flat := findFlatStruct(value); flat != nil {
 		if data, ok := flat.appendJSON(make([]byte, 0, typicalJSONBytes), source); ok {
 			return data, nil

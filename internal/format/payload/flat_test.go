@@ -18,6 +18,10 @@ type flatSample struct {
 	Count   uint64
 	Port    uint16 `json:",omitempty"`
 	Delay   time.Duration
+	Offset  int32
+	Mask    uint32
+	Short   int16
+	Level   uint8
 }
 
 type selfMarshalingNumber int
@@ -51,7 +55,7 @@ func TestOnlyPlainStructsAreFlat(t *testing.T) {
 			t.Errorf("%T is flat", value)
 		}
 	}
-	sample := flatSample{"a", "b", -300, 5, true, math.MaxUint64, 80, time.Second}
+	sample := flatSample{"a", "b", -300, 5, true, math.MaxUint64, 80, time.Second, -1, 1 << 31, -2, 255}
 	source, flat := findFlatStruct(&sample)
 	encoded, _ := flat.appendPayload(nil, source)
 	encodedCBOR := Split(encoded).CBOR
@@ -71,14 +75,26 @@ func FuzzFlatEncodingEqualsLibrary(f *testing.F) {
 		sample := flatSample{
 			text, text[len(text)/2:], number, int8(number), number%2 == 0,
 			uint64(number), uint16(number), time.Duration(number),
+			int32(number >> 1), uint32(number >> 2), int16(number >> 3), uint8(number >> 4),
 		}
 		expected, _ := encodeMode.Marshal(sample)
 		actual, err := Marshal(sample)
 		if (err == nil) != (Validate(expected) == nil) || err == nil && !bytes.Equal(Split(actual).CBOR, expected) {
 			t.Errorf("CBOR is %x, %v; expected %x", actual, err, expected)
 		}
+		codec := NewCodec[flatSample]()
+		if typed, _ := codec.Marshal(make([]byte, 8), &sample); !bytes.Equal(typed, actual) {
+			t.Errorf("the codec's payload is %x; expected %x", typed, actual)
+		}
+		var decoded flatSample
+		if err == nil && (!codec.DecodeFlat(actual, StrictPayload, &decoded, &StringArena{}) || decoded != sample) {
+			t.Errorf("%x gives %+v; expected %+v", actual, decoded, sample)
+		}
 		expected, _ = json.Marshal(sample)
-		if actual, _ := MarshalJSON(&sample); !bytes.Equal(actual, expected) {
+		if actual, _ := codec.EncodeJSON(make([]byte, 8), &sample); !bytes.Equal(actual, expected) {
+			t.Errorf("the codec's JSON is %s; expected %s", actual, expected)
+		}
+		if actual, _ := marshalJSON(&sample); !bytes.Equal(actual, expected) {
 			t.Errorf("JSON is %s; expected %s", actual, expected)
 		}
 	})
@@ -89,6 +105,8 @@ func FuzzFlatDecodingEqualsLibrary(f *testing.F) {
 		`{"name":"a","n":"b","amount":-9223372036854775808,"Small":-128,"IsFinal":true}`, `{"Small":128}`, `{"amount":9223372036854775808}`,
 		`{"amount":01}`, `{"amount":+1}`, `{"amount":-}`, `{"amount":1.0}`, `{"amount":1,}`, `{"amount":1}x`, `{"NAME":"a"}`, `{"name":"\n"}`,
 		`{"Count":18446744073709551615,"Port":65535,"Delay":-1}`, `{"Port":65536}`, `{"Count":-1}`, `{"Count":01}`,
+		`{"Offset":-2147483648,"Mask":4294967295,"Short":32767,"Level":255}`, `{"Small":-129}`, `{"amount":-0}`,
+		`{"IsFinal":1}`, `{"name":1}`, `{"amount":"1"}`, `{"amount":true}`, "\xa1\x67IsFinal\xf8\x15",
 		`{"name":null}`, `{}`, `}`, "\xa2\x61n\x61a\x61n\x61b", "\xa1\x61n\x61\xff", "\xa1\x61n\x78", "\xbf\xff", "\xa0\x00",
 	} {
 		f.Add([]byte(text))

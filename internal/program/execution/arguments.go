@@ -62,7 +62,8 @@ func CheckKey(name string, keyParts ...string) error {
 
 // BuildAddress returns the address of a key that has passed CheckKey. It is valid until the end of e.
 func (e *Execution) BuildAddress(kind keyspace.Kind, name string, keyParts ...string) []byte {
-	return keyspace.AppendAddress(e.allocateBuffer(keyspace.GetAddressSize(name, keyParts...)), kind, name, keyParts...)
+	buffer := e.allocateBuffer(keyspace.GetAddressSize(name, keyParts...))
+	return keyspace.AppendAddress(buffer, kind, name, keyParts...)
 }
 
 // ConvertDuration returns duration in microseconds, rounded up to at least 1, because the protocol
