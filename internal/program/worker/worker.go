@@ -116,6 +116,8 @@ func (w *worker) serveBatches(requests io.Reader) error {
 		if err := w.executeBatch(batch, kind == protocol.KindUnbufferedBatch); err != nil {
 			return err
 		}
+		// The collector and the watchdog run now, while no task waits, instead of preempting the next batch.
+		runtime.Gosched()
 		buffer = batch
 		if cap(buffer) > maxReusedBatchBytes {
 			buffer = nil
