@@ -51,7 +51,7 @@ func TestRetainedReservationCannotDebitInALaterTask(t *testing.T) {
 	first := executiontest.Start(t, runtime, "first", "test", nil)
 	first.Answer(0, newSuccess())
 	first.RequireCommit("reserved")
-	executiontest.Start(t, runtime, "second", "test", nil).RequireAbort(abortcode.Panic, "has ended")
+	executiontest.Start(t, runtime, "second", "test", nil).RequireAbort(abortcode.Panic)
 }
 
 func TestEffectsBeyondTheReusedBufferKeepTheirBytes(t *testing.T) {

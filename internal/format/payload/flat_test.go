@@ -117,7 +117,7 @@ func FuzzFlatDecodingEqualsLibrary(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var actual, expected flatSample
 		codec := NewCodec[flatSample]()
-		if codec.DecodeFlat(data, JSONText, &actual, &StringArena{}) {
+		if codec.flat.decodeJSON(data, newStructPointer(&actual), &StringArena{}) {
 			if err := json.Unmarshal(data, &expected); err != nil || actual != expected {
 				t.Errorf("JSON %q gives %+v; expected %+v, %v", data, actual, expected, err)
 			}

@@ -95,7 +95,8 @@ func unmarshalValue(data []byte, target any, strict bool) error {
 		pointer.Elem().SetZero()
 		return nil
 	}
-	if value, flat := findFlatStruct(target); flat != nil && flat.decodeData(data, LenientPayload, value, &StringArena{}) {
+	value, flat := findFlatStruct(target)
+	if flat != nil && flat.decodeData(data, LenientPayload, value, &StringArena{}) {
 		return nil
 	}
 	parts := Split(data)

@@ -128,7 +128,8 @@ func (c Codec[T]) EncodePayload(e *Execution, field string, value *T) []byte {
 func (c Codec[T]) EncodeDecodablePayload(e *Execution, field string, value *T) []byte {
 	data := c.EncodePayload(e, field, value)
 	if _, err := c.DecodeUnvalidated(data, e.strings); err != nil {
-		e.RequireNoError(Errorf(abortcode.InvalidArgument, "the %s does not decode from its own encoding: %w", field, err))
+		e.RequireNoError(Errorf(abortcode.InvalidArgument,
+			"the %s does not decode from its own encoding: %w", field, err))
 	}
 	return data
 }
