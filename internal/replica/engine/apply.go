@@ -10,7 +10,8 @@ import (
 )
 
 // Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
-// the next Apply. A listed transaction may have moved on later in the same entry.
+// the next Apply. A listed transaction may have moved on later in the same entry. If it has suspended, the list has
+// its state as of that suspension.
 type Result struct {
 	// Cancellations has one status per cancellation of the entry.
 	Cancellations []CancelStatus
@@ -142,13 +143,28 @@ func applyEach[T any](s *State, commands []T, apply func(T)) {
 
 func (s *State) finishCommand() {
 	s.drainLocalQueue()
+	s.releaseRecords()
 	s.scratch.resetMessages()
 }
 
+// releaseRecords follows a command, and invalidates its records. The memory of a transaction is not reused before the
+// next entry, because the Result may point to it.
+func (s *State) releaseRecords() {
+	s.transactions.endCommand()
+	if len(s.participations.touched) > 0 {
+		s.participations.endCommand()
+		s.participations.reuseRecords()
+	}
+	if len(s.messages.touched) > 0 {
+		s.messages.endCommand()
+		s.messages.reuseRecords()
+	}
+}
+
 func (s *State) beginEntry() {
-	s.transactions.beginEntry()
-	s.participations.beginEntry()
-	s.messages.beginEntry()
+	s.transactions.reuseRecords()
+	s.participations.reuseRecords()
+	s.messages.reuseRecords()
 	for _, table := range s.listTables() {
 		table.ReclaimRecords()
 	}

@@ -215,6 +215,6 @@ func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
 	s.scratch.audits = wire.Append(s.scratch.audits, audit)
 	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, s.scratch.audits[auditStart:])
 	s.transactions.deleteRecord(t)
-	s.addEndedID(t)
+	s.ended.addTransaction(t)
 	return outcome
 }

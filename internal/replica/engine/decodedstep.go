@@ -116,6 +116,11 @@ func (d *decodedStep) decodeCompletion() (isWellFormed bool) {
 	return !reader.IsMalformed
 }
 
+// maySuspend reports whether the step probably makes its transaction cold.
+func (d *decodedStep) maySuspend() bool {
+	return len(d.operations) > 0 && d.operations[0].kind == operationSelect
+}
+
 // hasValidAddresses reports whether each reservation, lock and change addresses an object of its kind, and no counter
 // is changed twice. The invariants of counters depend on both.
 func (d *decodedStep) hasValidAddresses() bool {

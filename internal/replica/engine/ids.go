@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"hash/maphash"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -26,7 +27,7 @@ func (s *State) FindTransactionNumber(id string) (number uint64, isOpen bool) {
 	})
 }
 
-// getTransactionID does not decode the transaction. The result is valid until the next entry.
+// getTransactionID does not decode the transaction. The result is valid until the end of the command.
 func (s *State) getTransactionID(number uint64) string {
 	if t := s.transactions.cached.Get(number); t != nil {
 		return t.Id
@@ -34,22 +35,45 @@ func (s *State) getTransactionID(number uint64) string {
 	if content := s.transactions.cells.Get(number); content != nil {
 		return readTransactionID(content)
 	}
-	return ""
+	return s.ended.findID(number)
 }
 
-// endedID stands for a transaction that has got its outcome in the present entry.
-type endedID struct{ idHash, number uint64 }
+// endedIDs lists the transactions that have got their outcome in the present entry, and have no record any more.
+type endedIDs struct {
+	list []endedID
+	// byNumber has a prefix of list. It is filled on demand, because few entries need it.
+	byNumber map[uint64]string
+}
 
-func (s *State) addEndedID(t *Transaction) {
-	idHash := hashID(t.Id)
-	s.ended = append(s.ended, endedID{idHash, t.Number})
-	s.indexes.transactionNumbers.Prefetch(idHash)
+type endedID struct {
+	id             string
+	idHash, number uint64
+}
+
+func (e *endedIDs) addTransaction(t *Transaction) {
+	e.list = append(e.list, endedID{t.Id, hashID(t.Id), t.Number})
+}
+
+// findID returns "" unless the transaction with the given number is listed.
+func (e *endedIDs) findID(number uint64) string {
+	if e.byNumber == nil {
+		e.byNumber = map[uint64]string{}
+	}
+	for _, ended := range e.list[len(e.byNumber):] {
+		e.byNumber[ended.number] = ended.id
+	}
+	return e.byNumber[number]
 }
 
 // forgetEndedIDs removes the IDs of the entry's outcomes from the open ones.
 func (s *State) forgetEndedIDs() {
-	for _, ended := range s.ended {
-		s.indexes.transactionNumbers.Delete(ended.idHash, ended.number)
+	for batch := range slices.Chunk(s.ended.list, PrefetchBatchSize) {
+		for _, ended := range batch {
+			s.indexes.transactionNumbers.Prefetch(ended.idHash)
+		}
+		for _, ended := range batch {
+			s.indexes.transactionNumbers.Delete(ended.idHash, ended.number)
+		}
 	}
-	s.ended = truncateSlice(s.ended)
+	s.ended = endedIDs{list: truncateSlice(s.ended.list)}
 }

@@ -126,6 +126,7 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 		}
 		s.handleGroupMessage(source, message)
 		s.drainLocalQueue()
+		s.releaseRecords()
 	}
 }
 

@@ -64,7 +64,7 @@ func (p *participation) initializeLists(record *recordHeader) {
 
 func (p *participation) getReference() reference { return newReference(p.home, p.number) }
 
-// allocateHold returns a zero hold, which is valid until the next entry even if it is never inserted.
+// allocateHold returns a zero hold, which is valid until the end of the command even if it is never inserted.
 func (p *participation) allocateHold() *hold {
 	p.createdHoldCount++
 	if p.createdHoldCount <= len(p.holdStorage) {

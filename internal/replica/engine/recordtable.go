@@ -8,10 +8,10 @@ import (
 const (
 	// A decoded record is evicted once maxIdleEntries entries have not used it.
 	maxIdleEntries = 32
-	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has used.
+	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has added.
 	maxSweepCount = 256
 	// maxFreeRecords bounds the memory that a burst leaves behind.
-	maxFreeRecords = 2048
+	maxFreeRecords = 8192
 )
 
 // recordHeader is embedded in each record of a recordTable.
@@ -45,24 +45,27 @@ type decodedRecord[T any] interface {
 // entries in quick succession, so it is encoded only when it suspends, or for a full audit.
 //
 // Which records are decoded differs between replicas and must not affect any result. The cells and their hash are exact
-// after flushRecords. A record that findRecord returns is valid until the next entry starts.
+// after flushRecords. A record that findRecord returns is current until the next endCommand, and readable until the
+// reuseRecords after that.
 type recordTable[T any, P decodedRecord[T]] struct {
 	cells memory.CellTable
-	// cached has the decoded records, including those that the present entry has deleted.
+	// cached has the decoded records, including those that the present command has deleted.
 	cached memory.PointerMap[T]
 	// handleWrite, unless it is nil, is called when a cell is written or deleted.
 	handleWrite func(P)
 	// pool lists the cached records and the free ones. sweepIndex rotates through it.
 	pool       []P
 	sweepIndex int
-	// touched lists the records that were used since the end of the previous entry. Any other modified record is in
+	// touched lists the records that were used since the last endCommand. Any other modified record is in
 	// unflushed, so a flush takes time in proportion to the changes.
 	touched, unflushed []P
-	// released lists the records that become free when the next entry starts.
+	// released lists the records that become free at the next reuseRecords.
 	released, freeList []P
 	entryCount         uint32
-	copies             allocator.Bytes
-	buffer             []byte
+	// createdCount counts the records that have been created or decoded since the last endEntry.
+	createdCount int
+	copies       allocator.Bytes
+	buffer       []byte
 	// prefetchedKeys lists the announced numbers, and prefetched those of their records that are decoded.
 	prefetched     []P
 	prefetchedKeys []uint64
@@ -84,11 +87,12 @@ func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
 	*record.getHeader() = header
 	record.initializeFields()
 	t.cached.Insert(number, record)
+	t.createdCount++
 	t.touched = append(t.touched, record)
 	return record
 }
 
-// recreateRecord is createRecord for a number that may have been deleted in this entry.
+// recreateRecord is createRecord for a number that may have been deleted by this command.
 func (t *recordTable[T, P]) recreateRecord(number uint64) P {
 	if deleted := P(t.cached.Get(number)); deleted != nil {
 		t.releaseRecord(deleted)
@@ -170,7 +174,7 @@ func decodeRecord[T any, P decodedRecord[T]](storage P, number uint64, content [
 	return storage
 }
 
-// deleteRecord removes a record that this entry has found or created. It stays readable until the next entry starts.
+// deleteRecord removes a record that this command has found or created.
 func (t *recordTable[T, P]) deleteRecord(record P) {
 	header := record.getHeader()
 	header.deleted, header.modified = true, false
@@ -205,20 +209,20 @@ func (t *recordTable[T, P]) evictRecord(record P) {
 	t.releaseRecord(record)
 }
 
-// beginEntry invalidates every record that findRecord has returned.
-func (t *recordTable[T, P]) beginEntry() {
-	t.entryCount++
-	freeCount := min(len(t.released), maxFreeRecords-len(t.freeList))
-	t.freeList = append(t.freeList, t.released[:freeCount]...)
-	for _, record := range t.released[freeCount:] {
-		record.getHeader().isDiscarded = true
+// reuseRecords invalidates the records that have been evicted or deleted.
+func (t *recordTable[T, P]) reuseRecords() {
+	for i, record := range t.released {
+		if t.released[i] = nil; len(t.freeList) < maxFreeRecords {
+			t.freeList = append(t.freeList, record)
+		} else {
+			record.getHeader().isDiscarded = true
+		}
 	}
-	t.released = truncateSlice(t.released)
+	t.released = t.released[:0]
 }
 
-// endEntry evicts the cold records while they are still in the processor's cache, and some idle ones.
-func (t *recordTable[T, P]) endEntry() {
-	cold := t.touched[:0]
+// endCommand evicts the cold records while they are still in the processor's cache.
+func (t *recordTable[T, P]) endCommand() {
 	for _, record := range t.touched {
 		header := record.getHeader()
 		header.isTouched, header.lastUsedEntry = false, t.entryCount
@@ -228,19 +232,20 @@ func (t *recordTable[T, P]) endEntry() {
 			t.releaseRecord(record)
 		// A record that was only read may be that of a prediction, whose command follows in a later entry.
 		case header.modified && record.isCold():
-			t.cells.PrefetchKey(header.Number)
-			cold = append(cold, record)
+			t.evictRecord(record)
 		case header.modified && !header.isUnflushed:
 			header.isUnflushed, t.unflushed = true, append(t.unflushed, record)
 		}
 	}
-	// The new cells mostly take the slots that this frees, whose bookkeeping is then in the cache too.
+	t.touched = t.touched[:0]
+}
+
+// endEntry evicts some idle records.
+func (t *recordTable[T, P]) endEntry() {
+	t.endCommand()
 	t.cells.ReclaimRecords()
-	for _, record := range cold {
-		t.evictRecord(record)
-	}
-	t.sweepPool(min(len(t.pool)/maxIdleEntries+1, maxSweepCount+2*len(t.touched)))
-	t.touched = truncateSlice(t.touched)
+	t.sweepPool(min(len(t.pool)/maxIdleEntries+1, maxSweepCount+2*t.createdCount))
+	t.entryCount, t.createdCount = t.entryCount+1, 0
 }
 
 // sweepPool evicts the idle records among the next recordCount, and drops the discarded ones.

@@ -80,8 +80,8 @@ type State struct {
 	workBudget, usedWork int
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
 	localParticipationCount int
-	// ended lists the transactions that have got their outcome in this entry.
-	ended        []endedID
+
+	ended        endedIDs
 	outgoing     []outgoingChunk
 	result       Result
 	scratch      scratch

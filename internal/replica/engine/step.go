@@ -70,6 +70,9 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 			}
 			s.transactions.addPrefetch(step.Transaction)
 			s.scratch.steps[i].decodeFields(step.Progress)
+			if s.scratch.steps[i].maySuspend() {
+				s.transactions.cells.PrefetchKey(step.Transaction)
+			}
 			s.addStepPrefetch(&s.scratch.steps[i])
 		}
 		s.prefetchRecords()
