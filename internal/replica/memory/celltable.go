@@ -18,6 +18,14 @@ const (
 	cellHeaderBytes = 16
 )
 
+// A CellTable keeps up to maxReusableCount slots of at most maxReusableBytes for new cells.
+const (
+	maxReusableCount = 4096
+	maxReusableBytes = 1024
+	// slotPrefetchCount of them are prefetched together.
+	slotPrefetchCount = 8
+)
+
 // CellTable stores immutable, checksummed byte strings under numeric keys. A cell is self-contained, and the index is
 // rebuilt by Load. The zero value is empty.
 //
@@ -27,8 +35,11 @@ type CellTable struct {
 	cells slab
 	// index maps each key to its handle.
 	index Index
-	// obsolete lists the cells that have been replaced or deleted. They are retired together, so that the cache
-	// misses overlap.
+	// reusable lists, by size class, slots of ended cells that no frozen view needs. The slab still counts them as
+	// live, so a new cell takes one without reading the slab's bitmaps. reusableCount is their number.
+	reusable      [maxReusableBytes/sizeClassBytes + 1][]handle
+	reusableCount int
+	// obsolete lists the other ended cells. They are retired together, so that the cache misses overlap.
 	obsolete         []handle
 	hash             uint64
 	count, liveBytes int
@@ -58,8 +69,8 @@ func parseCell(slot []byte) (cell []byte, hash uint64) {
 
 func getCellKey(cell []byte) uint64 { return binary.LittleEndian.Uint64(cell[cellKeyOffset:]) }
 
-// Get returns the content of key, or nil if it is absent or taken. The content stays valid until the first
-// ReclaimRecords after the cell's end. Get panics with platform.ErrDamagedMemory unless the cell matches its checksum.
+// Get returns the content of key, or nil if it is absent or taken. The content stays valid until the cell's end.
+// Get panics with platform.ErrDamagedMemory unless the cell matches its checksum.
 func (t *CellTable) Get(key uint64) (content []byte) {
 	content, _ = t.findCell(key)
 	return content
@@ -102,35 +113,69 @@ func (t *CellTable) Put(key uint64, previous Cell, content []byte) Cell {
 }
 
 func (t *CellTable) storeCell(cell []byte, hash uint64) Cell {
-	h, slot := t.cells.allocateRecord(len(cell))
+	h, slot := t.allocateSlot(len(cell))
 	copy(slot, cell)
 	t.count, t.hash, t.liveBytes = t.count+1, t.hash+hash, t.liveBytes+len(cell)
 	return Cell{hash, h, uint32(len(cell))}
 }
 
+func (t *CellTable) allocateSlot(size int) (handle, []byte) {
+	class, _ := getSizeClass(size)
+	if size > maxReusableBytes || len(t.reusable[class]) == 0 {
+		return t.cells.allocateRecord(size)
+	}
+	handles, last := t.reusable[class], len(t.reusable[class])-1
+	t.reusable[class], t.reusableCount = handles[:last], t.reusableCount-1
+	if last%slotPrefetchCount == 0 {
+		t.prefetchSlots(handles[max(0, last-slotPrefetchCount):last])
+	}
+	return handles[last], t.cells.getRecord(handles[last])
+}
+
 // Delete removes a taken cell, or none.
 func (t *CellTable) Delete(taken Cell) {
-	if taken.size > 0 {
-		t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
-		t.obsolete = append(t.obsolete, taken.handle)
+	if taken.size == 0 {
+		return
 	}
+	t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
+	if taken.size > maxReusableBytes || t.reusableCount == maxReusableCount || t.freezeCount > 0 {
+		t.obsolete = append(t.obsolete, taken.handle)
+		return
+	}
+	class, _ := getSizeClass(int(taken.size))
+	t.reusable[class], t.reusableCount = append(t.reusable[class], taken.handle), t.reusableCount+1
 }
 
 // PrefetchKey starts loading the index entry of key into the processor's cache.
 func (t *CellTable) PrefetchKey(key uint64) { t.index.Prefetch(key) }
 
-// PrefetchCells starts loading the cells of keys, for which PrefetchKey has been called. It overwrites keys.
+// PrefetchCells starts loading the cells of keys, for which PrefetchKey has been called.
 func (t *CellTable) PrefetchCells(keys []uint64) {
-	handles := keys[:0]
+	handles := make([]handle, 0, 64)
 	for _, key := range keys {
 		if h, exists := t.index.Find(key, nil); exists {
-			Prefetch(t.cells.getChunk(handle(h)))
-			handles = append(handles, h)
+			handles = append(handles, handle(h))
 		}
 	}
+	t.prefetchSlots(handles)
+}
+
+func (t *CellTable) prefetchSlots(handles []handle) {
 	for _, h := range handles {
-		PrefetchSlice(t.cells.getRecord(handle(h)))
+		Prefetch(t.cells.getChunk(h))
 	}
+	for _, h := range handles {
+		PrefetchSlice(t.cells.getRecord(h))
+	}
+}
+
+// retireEndedCells makes the live slots of the slab exactly those of the present cells.
+func (t *CellTable) retireEndedCells() {
+	for class, handles := range t.reusable {
+		t.obsolete, t.reusable[class] = append(t.obsolete, handles...), nil
+	}
+	t.reusableCount = 0
+	t.retireObsoleteCells()
 }
 
 func (t *CellTable) retireObsoleteCells() {
@@ -158,7 +203,7 @@ func (t *CellTable) ReclaimRecords() {
 
 // Scan calls visit for each cell, in an order that must not affect replicated state. visit must not modify the table.
 func (t *CellTable) Scan(visit func(key uint64, content []byte)) {
-	t.retireObsoleteCells()
+	t.retireEndedCells()
 	for slot := range visitLiveSlots(t.cells.chunks) {
 		cell, _ := parseCell(slot)
 		if cell == nil {
@@ -179,7 +224,7 @@ func (t *CellTable) GetHash() uint64 { return t.hash }
 
 // FreezeContent implements Container.
 func (t *CellTable) FreezeContent() View {
-	t.retireObsoleteCells()
+	t.retireEndedCells()
 	t.freezeCount++
 	return &slabView{&t.freezeCount, t.cells.copyLiveChunks(), t.GetCount(), func(slot []byte) []byte {
 		cell, _ := parseCell(slot)
