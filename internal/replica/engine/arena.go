@@ -44,6 +44,7 @@ type scratch struct {
 	outcomes      arena[historypb.Outcome]
 	receipts      arena[historypb.MessageReceipt]
 	effects       []effect
+	cases         []selectCase
 	steps         [PrefetchBatchSize]decodedStep
 	messageBatch  [PrefetchBatchSize]*groupMessage
 	audit         historypb.Audit
@@ -53,6 +54,12 @@ type scratch struct {
 	// predictedRecord is the last result of predictRecord.
 	predictedRecord    []byte
 	emptyParticipation participation
+}
+
+// decodeCases returns the cases of r, which are valid until the next call.
+func (s *scratch) decodeCases(r *request) []selectCase {
+	s.cases = r.appendCases(s.cases[:0])
+	return s.cases
 }
 
 // resetMessages invalidates the group messages. Reusing their memory soon keeps it in the processor's cache.

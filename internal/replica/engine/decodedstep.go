@@ -33,8 +33,10 @@ type decodedStep struct {
 	isMalformed, isCompletionMalformed bool
 	cancellationDisabled, held         bool
 	operations                         []operation
-	cancelledOperations                []uint32
-	completion, diagnostic             []byte
+	// cases backs the decodedCases of the operations.
+	cases                  []selectCase
+	cancelledOperations    []uint32
+	completion, diagnostic []byte
 	// rejections holds encoded programpb.Rejection values, which rejectMessages checks.
 	rejections [][]byte
 
@@ -45,7 +47,8 @@ type decodedStep struct {
 // decodeFields reuses the lists of d.
 func (d *decodedStep) decodeFields(encoded []byte) {
 	*d = decodedStep{
-		operations: d.operations[:0], cancelledOperations: d.cancelledOperations[:0], effects: d.effects[:0],
+		operations: d.operations[:0], cases: d.cases[:0], cancelledOperations: d.cancelledOperations[:0],
+		effects: d.effects[:0],
 	}
 	reader := wire.NewReader(encoded)
 	for !d.isMalformed && reader.Next() {
@@ -74,7 +77,11 @@ func (d *decodedStep) decodeOperation(encoded []byte) {
 	d.operations = append(d.operations, operation{})
 	decoded := &d.operations[len(d.operations)-1]
 	d.isMalformed = !decoded.decodeFields(encoded)
-	for c := range decoded.visitCases {
+	firstCase := len(d.cases)
+	d.cases = decoded.appendCases(d.cases)
+	decoded.decodedCases = d.cases[firstCase:]
+	for i := range decoded.decodedCases {
+		c := &decoded.decodedCases[i]
 		d.isMalformed = d.isMalformed || c.isMalformed
 		if c.hasAttributes {
 			for attribute := range c.visitAttributes {
@@ -162,7 +169,7 @@ func ListInvolvedGroups(shardMap *keyspace.ShardMap, encoded []byte) (groups []i
 		if len(operation.address) > 0 {
 			groups = append(groups, shardMap.GetOwner(operation.address))
 		}
-		for c := range operation.visitCases {
+		for _, c := range operation.decodedCases {
 			groups = append(groups, shardMap.GetOwner(c.address))
 		}
 	}

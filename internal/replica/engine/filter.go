@@ -23,6 +23,9 @@ type addressHasher struct{ shift uint8 }
 
 func (a addressHasher) hashAddress(address []byte) uint64 { return xxh3.Hash(address) >> a.shift }
 
+// getCaseKey returns the result of hashAddress for the address of c.
+func (a addressHasher) getCaseKey(c *selectCase) uint64 { return c.fullAddressHash >> a.shift }
+
 func (a addressHasher) hashAttribute(addressHash uint64, attribute *programpb.Attribute) uint64 {
 	return xxh3.HashStringSeed(attribute.Value, xxh3.HashStringSeed(attribute.Name, ^addressHash)) >> a.shift
 }

@@ -74,7 +74,8 @@ func (im *Importer) AddTransactions(numbers []uint64, encodedTransactions, encod
 		s.transactions.cells.PrefetchKey(number)
 		s.indexes.transactionNumbers.Prefetch(hashID(imported.transaction.Id))
 		for position := range getFirstElements(imported.local.holds) {
-			s.addRequestPrefetch(&imported.local.holds[position].request)
+			requested := &imported.local.holds[position].request
+			s.addRequestPrefetch(requested, s.scratch.decodeCases(requested))
 		}
 	}
 	s.accounts.prefetch()
@@ -215,7 +216,7 @@ func (im *Importer) chooseSelectors() {
 	})
 	for _, waiter := range waiters {
 		if p, h := im.state.findWaiter(waiter); h.selectors == "" {
-			im.state.indexes.waiters.addWaiter(waiter.Value, h)
+			im.state.indexes.waiters.addWaiter(waiter.Value, h, im.state.scratch.decodeCases(&h.request))
 			p.record.modified = true
 		}
 		im.countRecord()

@@ -124,9 +124,9 @@ func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMe
 
 // tryReceive grants a hold the earliest message of its first case that has one. It leaves out a message that earlier
 // waiters must be offered first, and reports that as isDeferred. A wake-up then reaches the hold.
-func (s *State) tryReceive(p *participation, h *hold) (isGranted, isDeferred bool) {
-	for c := range h.visitCases {
-		m := s.findMessage(p, h, &c)
+func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (isGranted, isDeferred bool) {
+	for i := range cases {
+		m := s.findMessage(p, h, &cases[i])
 		if m == nil {
 			continue
 		}
@@ -135,42 +135,44 @@ func (s *State) tryReceive(p *participation, h *hold) (isGranted, isDeferred boo
 			isDeferred = true
 			continue
 		}
-		s.grantMessage(p, h, &c, m)
+		s.grantMessage(p, h, cases, i, m)
 		s.updateMessageIndex(m)
 		return true, false
 	}
 	return false, isDeferred
 }
 
-func (s *State) requestMessage(p *participation, h *hold) {
-	isGranted, _ := s.tryReceive(p, h)
+func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
+	isGranted, _ := s.tryReceive(p, h, cases)
 	if isGranted {
 		return
 	}
 	h.position = s.takeSequence()
 	p.insertHold(h)
-	s.indexes.waiters.addWaiter(p.getReference(), h)
-	for c := range h.visitCases {
-		if isTopic(c.address) {
+	s.indexes.waiters.addWaiter(p.getReference(), h, cases)
+	for i := range cases {
+		if c := &cases[i]; isTopic(c.address) {
 			s.addSubscriptionWaiter(c.address)
 		}
 	}
 }
 
-func (s *State) removeMessageWaiter(p *participation, h *hold) {
-	s.indexes.waiters.removeWaiter(p.getReference(), h)
-	for c := range h.visitCases {
-		if isTopic(c.address) {
+func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCase) {
+	s.indexes.waiters.removeWaiter(p.getReference(), h, cases)
+	for i := range cases {
+		if c := &cases[i]; isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
 		}
 	}
 }
 
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
-func (s *State) grantMessage(p *participation, h *hold, c *selectCase, m *storedMessage) {
+func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, caseIndex int, m *storedMessage) {
 	answerTime := s.getAnswerTime(h, m.AcceptTime)
-	s.removeWaiter(p, h)
-	choice := s.newMessageChoice(m.Content, c)
+	if h.position != 0 {
+		s.removeMessageWaiter(p, h, cases)
+	}
+	choice := s.newMessageChoice(m.Content, &cases[caseIndex])
 	if m.isCopy() {
 		choice.Number = int64(m.OriginSequence)
 		p.dropHold(h)

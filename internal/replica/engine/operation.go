@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -53,6 +54,8 @@ type operation struct {
 	timeout            int64
 	endpoint, body     []byte
 	continuedOperation uint32
+	// decodedCases is set by decodedStep.
+	decodedCases []selectCase
 }
 
 // decodeFields reports whether the fields are well-formed. It does not look into the cases.
@@ -113,10 +116,12 @@ func (r *request) appendField(buffer []byte, tag uint64) []byte {
 
 // selectCase is a programpb.SelectCase.
 type selectCase struct {
-	index           uint32
-	hasAttributes   bool
-	isMalformed     bool
-	afterSequence   int64
+	index         uint32
+	hasAttributes bool
+	isMalformed   bool
+	afterSequence int64
+	// fullAddressHash is for addressHasher.getCaseKey.
+	fullAddressHash uint64
 	address, sender []byte
 	encoded         []byte
 }
@@ -125,14 +130,26 @@ type selectCase struct {
 func (r *request) visitCases(yield func(selectCase) bool) {
 	cases := wire.NewReader(r.cases)
 	for cases.Next() {
-		if !yield(decodeCase(cases.Bytes)) {
+		var c selectCase
+		if c.decodeFields(cases.Bytes); !yield(c) {
 			return
 		}
 	}
 }
 
-func decodeCase(encoded []byte) selectCase {
-	c, reader := selectCase{encoded: encoded}, wire.NewReader(encoded)
+// appendCases is visitCases for a caller that needs the cases more than once.
+func (r *request) appendCases(decoded []selectCase) []selectCase {
+	cases := wire.NewReader(r.cases)
+	for cases.Next() {
+		decoded = append(decoded, selectCase{})
+		decoded[len(decoded)-1].decodeFields(cases.Bytes)
+	}
+	return decoded
+}
+
+// decodeFields fills a zero case.
+func (c *selectCase) decodeFields(encoded []byte) {
+	reader := wire.NewReader(encoded)
 	for reader.Next() {
 		switch reader.Tag {
 		case caseIndexTag:
@@ -147,8 +164,7 @@ func decodeCase(encoded []byte) selectCase {
 			c.afterSequence = int64(reader.Number)
 		}
 	}
-	c.isMalformed = reader.IsMalformed
-	return c
+	c.encoded, c.fullAddressHash, c.isMalformed = encoded, xxh3.Hash(c.address), reader.IsMalformed
 }
 
 // visitAttributes is an iterator over the attributes that the case requires. A malformed one is nil.

@@ -135,7 +135,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
 	switch message.kind {
 	case kindRequest:
-		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, message.timestamp)
+		cases := s.scratch.decodeCases(message.request)
+		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:

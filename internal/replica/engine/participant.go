@@ -69,8 +69,9 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 	s.sendMessage(p.home, message)
 }
 
-// handleRequest creates a hold. It becomes part of p when it starts to wait or is granted.
-func (s *State) handleRequest(p *participation, requested *request, timeoutTime int64) {
+// handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
+// functions for messages, cases are the decoded ones of the request.
+func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeoutTime int64) {
 	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
 	switch h.kind {
@@ -79,7 +80,7 @@ func (s *State) handleRequest(p *participation, requested *request, timeoutTime 
 	case operationLock:
 		s.requestLock(p, h)
 	case operationSelect:
-		s.requestMessage(p, h)
+		s.requestMessage(p, h, cases)
 	}
 }
 
@@ -121,7 +122,7 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 	switch {
 	case h.position == 0:
 	case h.kind == operationSelect:
-		s.removeMessageWaiter(p, h)
+		s.removeMessageWaiter(p, h, s.scratch.decodeCases(&h.request))
 	default:
 		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
 		s.accounts.getAccount(h.address).release()

@@ -55,9 +55,9 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	}
 	switch issued.kind {
 	case operationReserve, operationLock, operationRead:
-		s.sendRequest(t, pending, s.getOwner(issued.address), &issued.request)
+		s.sendRequest(t, pending, s.getOwner(issued.address), &issued.request, nil)
 	case operationSelect:
-		s.sendSelectRequests(t, pending, &issued.request)
+		s.sendSelectRequests(t, pending, issued)
 	case operationFetch:
 		s.issueFetch(t, pending, issued)
 	case operationNow:
@@ -71,12 +71,14 @@ func (s *State) issueOperation(t *Transaction, issued *operation) {
 	}
 }
 
-func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, group int, requested *request) {
+func (s *State) sendRequest(
+	t *Transaction, pending *enginepb.PendingOperation, group int, requested *request, cases []selectCase,
+) {
 	t.addParticipant(group)
 	pending.Groups = append(pending.Groups, uint32(group))
 	timeoutTime := s.getRequestTimeoutTime(pending, group)
 	if group == s.group {
-		s.handleRequest(&t.local, requested, timeoutTime)
+		s.handleRequest(&t.local, requested, cases, timeoutTime)
 		return
 	}
 	message := s.newGroupMessage(kindRequest, t.Number)
@@ -85,18 +87,18 @@ func (s *State) sendRequest(t *Transaction, pending *enginepb.PendingOperation, 
 }
 
 // sendSelectRequests sends each group its share of the cases. A topic's waiters stay in the home group.
-func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, whole *request) {
+func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOperation, whole *operation) {
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]
-	for c := range whole.visitCases {
-		if isTopic(c.address) {
+	for i := range whole.decodedCases {
+		if c := &whole.decodedCases[i]; isTopic(c.address) {
 			owners = append(owners, s.group)
 		} else {
 			owners = append(owners, s.getOwner(c.address))
 		}
 	}
 	if len(owners) > 0 && slices.Min(owners) == slices.Max(owners) {
-		s.sendRequest(t, pending, owners[0], whole)
+		s.sendRequest(t, pending, owners[0], &whole.request, whole.decodedCases)
 		return
 	}
 	for _, group := range owners {
@@ -109,7 +111,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 				share.cases = append(share.cases, whole.cases[cases.Start:cases.End]...)
 			}
 		}
-		s.sendRequest(t, pending, group, share)
+		s.sendRequest(t, pending, group, share, s.scratch.decodeCases(share))
 	}
 }
 

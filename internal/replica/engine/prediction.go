@@ -72,8 +72,8 @@ func (s *State) PredictSelects(records, encodedSteps [][]byte, visit func(index 
 		for i := range steps {
 			steps[i].decodeFields(encodedSteps[first+i])
 			for j := range getFirstElements(steps[i].operations) {
-				for c := range steps[i].operations[j].visitCases {
-					s.indexes.messages.getReceivable(c.address).Prefetch(s.hashAddress(c.address))
+				for _, c := range steps[i].operations[j].decodedCases {
+					s.indexes.messages.getReceivable(c.address).Prefetch(s.getCaseKey(&c))
 				}
 			}
 		}
@@ -91,7 +91,7 @@ func (s *State) predictSelect(record []byte, step *decodedStep) (predicted []byt
 		return nil
 	}
 	issued := &step.operations[0]
-	for c := range issued.visitCases {
+	for _, c := range issued.decodedCases {
 		if m := s.findMessage(&s.scratch.emptyParticipation, &hold{}, &c); m != nil {
 			choice := s.newMessageChoice(m.Content, &c)
 			choice.Operation, choice.Number = issued.id, int64(m.OriginSequence)

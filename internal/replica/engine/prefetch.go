@@ -80,7 +80,7 @@ func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 	for _, message := range messages {
 		switch message.kind {
 		case kindRequest:
-			s.addRequestPrefetch(message.request)
+			s.addRequestPrefetch(message.request, s.scratch.decodeCases(message.request))
 			s.participations.addPrefetch(newReference(source, message.transaction))
 		case kindPrepare, kindCommit, kindAbort:
 			s.addEffectPrefetch(message.effects)
@@ -95,16 +95,16 @@ func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 
 func (s *State) addStepPrefetch(step *decodedStep) {
 	for i := range getFirstElements(step.operations) {
-		s.addRequestPrefetch(&step.operations[i].request)
+		s.addRequestPrefetch(&step.operations[i].request, step.operations[i].decodedCases)
 	}
 	s.addEffectPrefetch(step.effects)
 }
 
-func (s *State) addRequestPrefetch(requested *request) {
-	for c := range requested.visitCases {
-		addressHash := s.hashAddress(c.address)
+func (s *State) addRequestPrefetch(requested *request, cases []selectCase) {
+	for i := range cases {
+		addressHash := s.getCaseKey(&cases[i])
 		s.indexes.waiters.byAddress.Prefetch(addressHash)
-		s.indexes.messages.getReceivable(c.address).Prefetch(addressHash)
+		s.indexes.messages.getReceivable(cases[i].address).Prefetch(addressHash)
 	}
 	if requested.kind == operationReserve {
 		s.addAccountPrefetch(requested.address)

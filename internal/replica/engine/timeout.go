@@ -170,7 +170,7 @@ func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	p := s.modifyParticipation(transaction)
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		// The wake-up of an earlier message may not have reached the waiter yet.
-		isGranted, isDeferred := s.tryReceive(p, h)
+		isGranted, isDeferred := s.tryReceive(p, h, s.scratch.decodeCases(&h.request))
 		if isDeferred {
 			retryTime := s.root.Time + confirmationRetryInterval.Microseconds()
 			s.timers.Insert(newTimer(retryTime, timerConfirmation, operationID, transaction))

@@ -30,14 +30,14 @@ func (x *waiterIndex) listSelectors(storage *termStorage, addressHash uint64, c 
 }
 
 // addWaiter chooses the selectors of h and inserts it. h is the latest waiter, or is in byAddress already.
-func (x *waiterIndex) addWaiter(transaction reference, h *hold) {
+func (x *waiterIndex) addWaiter(transaction reference, h *hold, cases []selectCase) {
 	var storage [8]byte
 	selectors, hasSelector := storage[:0], false
-	for c := range h.visitCases {
-		item := memory.Item{Key: x.hasher.hashAddress(c.address), Rank: h.position, Value: transaction}
+	for i := range cases {
+		item := memory.Item{Key: x.hasher.getCaseKey(&cases[i]), Rank: h.position, Value: transaction}
 		selectors = append(selectors, 0)
 		if first, count := x.byAddress.GetFirst(item.Key); count > 0 && first != item {
-			selectors[len(selectors)-1], hasSelector = x.addSelector(item, &c), true
+			selectors[i], hasSelector = x.addSelector(item, &cases[i]), true
 		}
 		x.byAddress.Insert(item)
 	}
@@ -60,24 +60,25 @@ func (x *waiterIndex) addSelector(item memory.Item, c *selectCase) (selector byt
 
 // restoreWaiter inserts a hold with the selectors that it has. The order of the calls has no effect.
 func (x *waiterIndex) restoreWaiter(transaction reference, h *hold) {
-	x.updateItems(transaction, h, (*memory.Multimap).Insert)
+	var storage [2]selectCase
+	x.updateItems(transaction, h, h.appendCases(storage[:0]), (*memory.Multimap).Insert)
 }
 
-func (x *waiterIndex) removeWaiter(transaction reference, h *hold) {
-	x.updateItems(transaction, h, (*memory.Multimap).Delete)
+func (x *waiterIndex) removeWaiter(transaction reference, h *hold, cases []selectCase) {
+	x.updateItems(transaction, h, cases, (*memory.Multimap).Delete)
 }
 
-func (x *waiterIndex) updateItems(transaction reference, h *hold, update func(*memory.Multimap, memory.Item)) {
-	caseIndex := 0
-	for c := range h.visitCases {
-		item := memory.Item{Key: x.hasher.hashAddress(c.address), Rank: h.position, Value: transaction}
+func (x *waiterIndex) updateItems(
+	transaction reference, h *hold, cases []selectCase, update func(*memory.Multimap, memory.Item),
+) {
+	for i := range cases {
+		item := memory.Item{Key: x.hasher.getCaseKey(&cases[i]), Rank: h.position, Value: transaction}
 		update(&x.byAddress, item)
-		if h.selectors != "" && h.selectors[caseIndex] != 0 {
+		if h.selectors != "" && h.selectors[i] != 0 {
 			var storage termStorage
-			item.Key = x.listSelectors(&storage, item.Key, &c)[h.selectors[caseIndex]-1]
+			item.Key = x.listSelectors(&storage, item.Key, &cases[i])[h.selectors[i]-1]
 			update(&x.bySelector, item)
 		}
-		caseIndex++
 	}
 }
 

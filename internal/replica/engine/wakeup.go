@@ -67,18 +67,20 @@ func (s *State) endWakeUp(m *storedMessage) {
 
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
 	p, h := s.findWaiter(waiter)
-	for c := range h.visitCases {
+	cases := s.scratch.decodeCases(&h.request)
+	for i := range cases {
+		c := &cases[i]
 		if !bytes.Equal(c.address, m.Content.Address) {
 			continue
 		}
 		if m.isCopy() {
 			// An earlier publication whose wake-up has not reached this waiter takes precedence.
-			if earliest := s.findMessage(p, h, &c); earliest != nil {
-				s.grantMessage(p, h, &c, earliest)
+			if earliest := s.findMessage(p, h, c); earliest != nil {
+				s.grantMessage(p, h, cases, i, earliest)
 				return
 			}
-		} else if s.canReceive(p, h, &c, m) {
-			s.grantMessage(p, h, &c, m)
+		} else if s.canReceive(p, h, c, m) {
+			s.grantMessage(p, h, cases, i, m)
 			return
 		}
 	}
