@@ -69,8 +69,9 @@ func (e *endedIDs) findID(number uint64) string {
 func (s *State) forgetEndedIDs() {
 	for batch := range slices.Chunk(s.ended.list, PrefetchBatchSize) {
 		for _, ended := range batch {
-			s.indexes.transactionNumbers.Prefetch(ended.idHash)
+			s.prefetches.Add(s.indexes.transactionNumbers.GetRegion(ended.idHash))
 		}
+		s.prefetches.Flush()
 		for _, ended := range batch {
 			s.indexes.transactionNumbers.Delete(ended.idHash, ended.number)
 		}

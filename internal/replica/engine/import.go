@@ -71,14 +71,14 @@ func (im *Importer) AddTransactions(numbers []uint64, encodedTransactions, encod
 		imported.transaction.ResetVT()
 		decodeMessage(encodedTransactions[index], &imported.transaction)
 		imported.local.decodeFields(encodedParticipations[index])
-		s.transactions.cells.PrefetchKey(number)
-		s.indexes.transactionNumbers.Prefetch(hashID(imported.transaction.Id))
+		s.prefetches.Add(s.transactions.cells.GetKeyRegion(number))
+		s.prefetches.Add(s.indexes.transactionNumbers.GetRegion(hashID(imported.transaction.Id)))
 		for position := range getFirstElements(imported.local.holds) {
 			requested := &imported.local.holds[position].request
 			s.addRequestPrefetch(requested, s.scratch.decodeCases(requested))
 		}
 	}
-	s.accounts.prefetch()
+	s.prefetchRecords()
 	for index, number := range numbers {
 		im.addTransaction(number, &im.batch[index].transaction, &im.batch[index].local)
 	}

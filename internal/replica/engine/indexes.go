@@ -36,15 +36,15 @@ func (x *recordIndexes) addParticipation(p *participation) {
 }
 
 // prefetchTransaction prepares for addTransaction.
-func (x *recordIndexes) prefetchTransaction(t *Transaction) {
-	x.transactionNumbers.Prefetch(hashID(t.Id))
-	x.prefetchParticipation(&t.local)
+func (x *recordIndexes) prefetchTransaction(queue *memory.PrefetchQueue, t *Transaction) {
+	queue.Add(x.transactionNumbers.GetRegion(hashID(t.Id)))
+	x.prefetchParticipation(queue, &t.local)
 }
 
-func (x *recordIndexes) prefetchParticipation(p *participation) {
+func (x *recordIndexes) prefetchParticipation(queue *memory.PrefetchQueue, p *participation) {
 	for _, h := range getFirstElements(p.holds) {
 		for c := range h.visitCases {
-			x.waiters.byAddress.Prefetch(x.waiters.hasher.hashAddress(c.address))
+			queue.Add(x.waiters.byAddress.GetRegion(x.waiters.hasher.getCaseKey(&c)))
 		}
 	}
 }
@@ -71,7 +71,9 @@ func (s *State) buildIndexes(indexes *recordIndexes) (localParticipationCount in
 		localParticipationCount += int(t.stored.participationCount)
 	})
 	s.participations.scanPrefetched(
-		func(p *remoteParticipation) { indexes.prefetchParticipation(&p.participation) },
+		func(queue *memory.PrefetchQueue, p *remoteParticipation) {
+			indexes.prefetchParticipation(queue, &p.participation)
+		},
 		func(p *remoteParticipation) { indexes.addParticipation(&p.participation) })
 	s.messages.scanRecords(func(m *storedMessage) {
 		if m.Listed {

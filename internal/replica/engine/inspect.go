@@ -54,9 +54,9 @@ func (s *State) CopyScannedTransactions(
 		}
 		if i%PrefetchBatchSize == 0 {
 			for _, next := range scanned[i:min(i+PrefetchBatchSize, len(scanned))] {
-				s.transactions.addPrefetch(next.Timer.Value)
+				s.transactions.addPrefetch(&s.prefetches, next.Timer.Value)
 			}
-			s.transactions.prefetchRecords()
+			s.prefetchRecords()
 		}
 		if i == 1 {
 			buffer = slices.Grow(buffer, min(byteLimit, len(buffer)*len(scanned)*9/8))

@@ -73,10 +73,11 @@ func (s *State) PredictSelects(records, encodedSteps [][]byte, visit func(index 
 			steps[i].decodeFields(encodedSteps[first+i])
 			for j := range getFirstElements(steps[i].operations) {
 				for _, c := range steps[i].operations[j].decodedCases {
-					s.indexes.messages.getReceivable(c.address).Prefetch(s.getCaseKey(&c))
+					s.prefetches.Add(s.indexes.messages.getReceivable(c.address).GetRegion(s.getCaseKey(&c)))
 				}
 			}
 		}
+		s.prefetches.Flush()
 		for i := range steps {
 			if predicted := s.predictSelect(records[first+i], &steps[i]); predicted != nil {
 				visit(first+i, predicted)

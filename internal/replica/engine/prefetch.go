@@ -25,8 +25,9 @@ func applyPrefetched[T any](s *State, commands []T, prefetch func([]T), apply fu
 // PrefetchIDs prepares for FindTransactionNumber.
 func (s *State) PrefetchIDs(ids []string) {
 	for _, id := range ids {
-		s.indexes.transactionNumbers.Prefetch(hashID(id))
+		s.prefetches.Add(s.indexes.transactionNumbers.GetRegion(hashID(id)))
 	}
+	s.prefetches.Flush()
 }
 
 // PrefetchMatches prepares for matching each message with its first waiter.
@@ -35,14 +36,15 @@ func (s *State) PrefetchMatches(messages []*enginepb.Message) {
 	addressHashes, waiters := storage[:0], &s.indexes.waiters.byAddress
 	for i, message := range messages {
 		addressHashes = append(addressHashes, s.hashAddress(message.Content.Address))
-		waiters.Prefetch(addressHashes[i])
+		s.prefetches.Add(waiters.GetRegion(addressHashes[i]))
 	}
+	s.prefetches.Flush()
 	for _, addressHash := range addressHashes {
 		first, count := waiters.GetFirst(addressHash)
 		if home, number := splitReference(first.Value); count > 0 && home == s.group {
-			s.transactions.addPrefetch(number)
+			s.transactions.addPrefetch(&s.prefetches, number)
 		} else if count > 0 {
-			s.participations.addPrefetch(first.Value)
+			s.participations.addPrefetch(&s.prefetches, first.Value)
 		}
 	}
 	s.prefetchRecords()
@@ -56,7 +58,7 @@ func (s *State) prefetchWaiters(addressHash uint64, content *enginepb.MessageCon
 			break
 		}
 		_, number := splitReference(waiter.Value)
-		s.transactions.addPrefetch(number)
+		s.transactions.addPrefetch(&s.prefetches, number)
 		position = waiter.Rank + 1
 	}
 	s.prefetchRecords()
@@ -64,14 +66,14 @@ func (s *State) prefetchWaiters(addressHash uint64, content *enginepb.MessageCon
 
 func (s *State) prefetchFetchReplies(replies []*enginepb.FetchReply) {
 	for _, reply := range replies {
-		s.transactions.addPrefetch(reply.Transaction)
+		s.transactions.addPrefetch(&s.prefetches, reply.Transaction)
 	}
 	s.prefetchRecords()
 }
 
 func (s *State) prefetchDecisions(decisions []*enginepb.Decision) {
 	for _, decision := range decisions {
-		s.transactions.addPrefetch(decision.Transaction)
+		s.transactions.addPrefetch(&s.prefetches, decision.Transaction)
 	}
 	s.prefetchRecords()
 }
@@ -81,12 +83,12 @@ func (s *State) prefetchGroupMessages(source int, messages []*groupMessage) {
 		switch message.kind {
 		case kindRequest:
 			s.addRequestPrefetch(message.request, s.scratch.decodeCases(message.request))
-			s.participations.addPrefetch(newReference(source, message.transaction))
+			s.participations.addPrefetch(&s.prefetches, newReference(source, message.transaction))
 		case kindPrepare, kindCommit, kindAbort:
 			s.addEffectPrefetch(message.effects)
-			s.participations.addPrefetch(newReference(source, message.transaction))
+			s.participations.addPrefetch(&s.prefetches, newReference(source, message.transaction))
 		case kindAnswer, kindPrepared:
-			s.transactions.addPrefetch(message.transaction)
+			s.transactions.addPrefetch(&s.prefetches, message.transaction)
 		default:
 		}
 	}
@@ -103,8 +105,8 @@ func (s *State) addStepPrefetch(step *decodedStep) {
 func (s *State) addRequestPrefetch(requested *request, cases []selectCase) {
 	for i := range cases {
 		addressHash := s.getCaseKey(&cases[i])
-		s.indexes.waiters.byAddress.Prefetch(addressHash)
-		s.indexes.messages.getReceivable(cases[i].address).Prefetch(addressHash)
+		s.prefetches.Add(s.indexes.waiters.byAddress.GetRegion(addressHash))
+		s.prefetches.Add(s.indexes.messages.getReceivable(cases[i].address).GetRegion(addressHash))
 	}
 	if requested.kind == operationReserve {
 		s.addAccountPrefetch(requested.address)
@@ -125,20 +127,30 @@ func (s *State) addAccountPrefetch(address []byte) {
 	}
 }
 
-// prefetchRecords loads everything that has been announced.
+// prefetchRecords loads everything that has been announced. Each flush covers one link of all chains.
 func (s *State) prefetchRecords() {
-	transactions, participations := s.transactions.prefetchRecords(), s.participations.prefetchRecords()
+	queue := &s.prefetches
+	queue.Flush()
+
+	transactions, participations := s.transactions.findPrefetched(queue), s.participations.findPrefetched(queue)
+	s.transactions.addFreePrefetch(queue, len(s.transactions.prefetchedKeys))
+	queue.Flush()
+
+	s.transactions.prefetchCells()
+	s.participations.prefetchCells()
 	for _, t := range transactions {
-		t.prefetchContent()
+		t.prefetchContent(queue)
 	}
 	for _, p := range participations {
 		for _, h := range getFirstElements(p.holds) {
-			memory.PrefetchSlice(h.address)
+			queue.Add(memory.GetSliceRegion(h.address))
 		}
 		for i := range getFirstElements(p.effects) {
-			memory.PrefetchSlice(p.effects[i].address)
+			queue.Add(memory.GetSliceRegion(p.effects[i].address))
 		}
 	}
+	queue.Flush()
+
 	// The next command of a record with effects is usually its commit.
 	for _, t := range transactions {
 		s.addOutcomePrefetch(&t.local)
@@ -157,20 +169,20 @@ func (s *State) addOutcomePrefetch(p *participation) {
 	}
 }
 
-func (t *Transaction) prefetchContent() {
-	memory.PrefetchSlice(t.Record)
-	memory.PrefetchString(t.Id)
-	memory.PrefetchSlice(t.Input)
+func (t *Transaction) prefetchContent(queue *memory.PrefetchQueue) {
+	queue.Add(memory.GetSliceRegion(t.Record))
+	queue.Add(memory.GetStringRegion(t.Id))
+	queue.Add(memory.GetSliceRegion(t.Input))
 	if t.Ending != nil {
-		memory.PrefetchSlice(t.Ending.Completion)
+		queue.Add(memory.GetSliceRegion(t.Ending.Completion))
 	}
 }
 
 // prefetchSummary loads the fields that the users of a Result read.
-func (t *Transaction) prefetchSummary() {
-	memory.Prefetch(&t.recordHeader)
-	memory.Prefetch(&t.Transaction)
-	memory.Prefetch(&t.endingStorage.Completion)
+func (t *Transaction) prefetchSummary(queue *memory.PrefetchQueue) {
+	queue.Add(memory.GetRegion(&t.recordHeader))
+	queue.Add(memory.GetRegion(&t.Transaction))
+	queue.Add(memory.GetRegion(&t.endingStorage.Completion))
 }
 
 // VisitTransactions is slices.All for a list of a Result. It prefetches the transactions.
@@ -180,23 +192,25 @@ func VisitTransactions(transactions []*Transaction) iter.Seq2[int, *Transaction]
 
 // VisitFetches is like VisitTransactions.
 func VisitFetches(fetches []Fetch) iter.Seq2[int, Fetch] {
-	return visitPrefetched(fetches, func(f Fetch) {
-		f.Transaction.prefetchSummary()
-		memory.Prefetch(f.Operation)
-	}, func(f Fetch) {
-		f.Transaction.prefetchContent()
-		memory.PrefetchSlice(f.Operation.Body)
+	return visitPrefetched(fetches, func(f Fetch, queue *memory.PrefetchQueue) {
+		f.Transaction.prefetchSummary(queue)
+		queue.Add(memory.GetRegion(f.Operation))
+	}, func(f Fetch, queue *memory.PrefetchQueue) {
+		f.Transaction.prefetchContent(queue)
+		queue.Add(memory.GetSliceRegion(f.Operation.Body))
 	})
 }
 
 // visitPrefetched passes each batch of elements to every one of prefetches before it yields them.
-func visitPrefetched[T any](elements []T, prefetches ...func(T)) iter.Seq2[int, T] {
+func visitPrefetched[T any](elements []T, prefetches ...func(T, *memory.PrefetchQueue)) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
+		var queue memory.PrefetchQueue
 		for index, element := range elements {
 			for i := 0; i < len(prefetches) && index%PrefetchBatchSize == 0; i++ {
 				for _, next := range elements[index:min(len(elements), index+PrefetchBatchSize)] {
-					prefetches[i](next)
+					prefetches[i](next, &queue)
 				}
+				queue.Flush()
 			}
 			if !yield(index, element) {
 				return

@@ -75,7 +75,6 @@ type recordTable[T any, P decodedRecord[T]] struct {
 func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
 	header := recordHeader{Number: number, modified: true, isCached: true, isTouched: true}
 	if last := len(t.freeList) - 1; last >= 0 {
-		memory.Prefetch((*T)(t.freeList[max(0, last-2)]))
 		record, t.freeList = t.freeList[last], t.freeList[:last]
 		header.isUnflushed = record.getHeader().isUnflushed
 		var zero T
@@ -144,12 +143,16 @@ func (t *recordTable[T, P]) peekRecord(number uint64, storage P) P {
 
 // scanRecords calls visit for each cell, in an order that must not affect replicated state. The record is valid only
 // during the call.
-func (t *recordTable[T, P]) scanRecords(visit func(P)) { t.scanPrefetched(func(P) {}, visit) }
+func (t *recordTable[T, P]) scanRecords(visit func(P)) {
+	t.scanPrefetched(func(*memory.PrefetchQueue, P) {}, visit)
+}
 
 // scanPrefetched is scanRecords that passes each record to prefetch some time before it visits it.
-func (t *recordTable[T, P]) scanPrefetched(prefetch, visit func(P)) {
+func (t *recordTable[T, P]) scanPrefetched(prefetch func(*memory.PrefetchQueue, P), visit func(P)) {
+	var queue memory.PrefetchQueue
 	batch := make([]T, 0, min(PrefetchBatchSize, t.cells.GetCount()))
 	visitBatch := func() {
+		queue.Flush()
 		for i := range batch {
 			visit(&batch[i])
 		}
@@ -157,7 +160,7 @@ func (t *recordTable[T, P]) scanPrefetched(prefetch, visit func(P)) {
 	}
 	t.cells.Scan(func(number uint64, content []byte) {
 		batch = batch[:len(batch)+1]
-		prefetch(decodeRecord(P(&batch[len(batch)-1]), number, content))
+		prefetch(&queue, decodeRecord(P(&batch[len(batch)-1]), number, content))
 		if len(batch) == cap(batch) {
 			visitBatch()
 		}
@@ -278,25 +281,38 @@ func (t *recordTable[T, P]) flushRecords() {
 	t.unflushed = truncateSlice(t.unflushed)
 }
 
-// addPrefetch announces a call of findRecord soon after the next prefetchRecords.
-func (t *recordTable[T, P]) addPrefetch(number uint64) {
-	t.cached.Prefetch(number)
+// addPrefetch announces that a number will be found or created. findPrefetched and prefetchCells follow, each after a
+// flush of queue.
+func (t *recordTable[T, P]) addPrefetch(queue *memory.PrefetchQueue, number uint64) {
+	queue.Add(t.cached.GetRegion(number))
 	t.prefetchedKeys = append(t.prefetchedKeys, number)
 }
 
-// prefetchRecords starts loading the announced cells. It returns the announced records that are already decoded.
-func (t *recordTable[T, P]) prefetchRecords() (decoded []P) {
+// findPrefetched returns the announced records that are decoded. It queues those, and the index entries of the others.
+func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue) (decoded []P) {
 	decoded, storedKeys := t.prefetched[:0], t.prefetchedKeys[:0]
 	for _, number := range t.prefetchedKeys {
 		if record := t.cached.Get(number); record != nil {
-			memory.Prefetch(record)
+			queue.Add(memory.GetRegion(record))
 			decoded = append(decoded, record)
 		} else {
-			t.cells.PrefetchKey(number)
+			queue.Add(t.cells.GetKeyRegion(number))
 			storedKeys = append(storedKeys, number)
 		}
 	}
-	t.cells.PrefetchCells(storedKeys)
-	t.prefetched, t.prefetchedKeys = decoded, t.prefetchedKeys[:0]
+	t.prefetched, t.prefetchedKeys = decoded, storedKeys
 	return decoded
+}
+
+// addFreePrefetch queues the memory of the next recordCount new records.
+func (t *recordTable[T, P]) addFreePrefetch(queue *memory.PrefetchQueue, recordCount int) {
+	for _, record := range t.freeList[max(0, len(t.freeList)-recordCount):] {
+		queue.Add(memory.GetRegion((*T)(record)))
+	}
+}
+
+// prefetchCells starts loading the cells of the announced records that are not decoded.
+func (t *recordTable[T, P]) prefetchCells() {
+	t.cells.PrefetchCells(t.prefetchedKeys)
+	t.prefetchedKeys = t.prefetchedKeys[:0]
 }

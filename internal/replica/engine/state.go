@@ -84,6 +84,7 @@ type State struct {
 	ended        endedIDs
 	outgoing     []outgoingChunk
 	result       Result
+	prefetches   memory.PrefetchQueue
 	scratch      scratch
 	encodeBuffer []byte
 	recordBytes  allocator.Bytes

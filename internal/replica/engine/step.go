@@ -12,10 +12,13 @@ func (s *State) applyStarts(starts []*enginepb.Start) {
 	s.scratch.startedNumbers = append(s.scratch.startedNumbers[:0], 0)
 	for batch := range slices.Chunk(starts, PrefetchBatchSize) {
 		for i, start := range batch {
-			s.indexes.transactionNumbers.Prefetch(hashID(start.Id))
+			s.prefetches.Add(s.indexes.transactionNumbers.GetRegion(hashID(start.Id)))
+			// Most starts take one sequence, which is the transaction's number.
+			s.prefetches.Add(s.transactions.cached.GetRegion(s.root.Sequence + 1 + uint64(i)))
 			s.scratch.steps[i].decodeFields(start.Step.GetProgress())
 			s.addStepPrefetch(&s.scratch.steps[i])
 		}
+		s.transactions.addFreePrefetch(&s.prefetches, len(batch))
 		s.prefetchRecords()
 		for i, start := range batch {
 			number := s.startTransaction(start, &s.scratch.steps[i])
@@ -68,10 +71,10 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 			if started := s.scratch.startedNumbers; step.Transaction == 0 && int(step.StartPosition) < len(started) {
 				step.Transaction = started[step.StartPosition]
 			}
-			s.transactions.addPrefetch(step.Transaction)
+			s.transactions.addPrefetch(&s.prefetches, step.Transaction)
 			s.scratch.steps[i].decodeFields(step.Progress)
 			if s.scratch.steps[i].maySuspend() {
-				s.transactions.cells.PrefetchKey(step.Transaction)
+				s.prefetches.Add(s.transactions.cells.GetKeyRegion(step.Transaction))
 			}
 			s.addStepPrefetch(&s.scratch.steps[i])
 		}

@@ -45,6 +45,7 @@ type CellTable struct {
 	count, liveBytes int
 	freezeCount      int
 	buffer           []byte
+	prefetches       PrefetchQueue
 }
 
 // Cell describes the present cell of a key. The zero value stands for none.
@@ -146,10 +147,10 @@ func (t *CellTable) Delete(taken Cell) {
 	t.reusable[class], t.reusableCount = append(t.reusable[class], taken.handle), t.reusableCount+1
 }
 
-// PrefetchKey starts loading the index entry of key into the processor's cache.
-func (t *CellTable) PrefetchKey(key uint64) { t.index.Prefetch(key) }
+// GetKeyRegion returns the memory of the index entry of key.
+func (t *CellTable) GetKeyRegion(key uint64) Region { return t.index.GetRegion(key) }
 
-// PrefetchCells starts loading the cells of keys, for which PrefetchKey has been called.
+// PrefetchCells starts loading the cells of keys, whose index entries have been prefetched.
 func (t *CellTable) PrefetchCells(keys []uint64) {
 	handles := make([]handle, 0, 64)
 	for _, key := range keys {
@@ -161,12 +162,11 @@ func (t *CellTable) PrefetchCells(keys []uint64) {
 }
 
 func (t *CellTable) prefetchSlots(handles []handle) {
+	// This loop has no unpredictable branch, so the processor overlaps its reads of the chunks.
 	for _, h := range handles {
-		Prefetch(t.cells.getChunk(h))
+		t.prefetches.Add(GetSliceRegion(t.cells.getRecord(h)))
 	}
-	for _, h := range handles {
-		PrefetchSlice(t.cells.getRecord(h))
-	}
+	t.prefetches.Flush()
 }
 
 // retireEndedCells makes the live slots of the slab exactly those of the present cells.
@@ -242,6 +242,7 @@ func (t *CellTable) Load(reader *bufio.Reader) error {
 		added, err = t.readCell(reader)
 		batch = append(batch, added)
 		if err == nil && (len(batch) == loadBatchSize || count == 1) {
+			t.prefetches.Flush()
 			for _, added := range batch {
 				t.Return(getCellKey(t.cells.getRecord(added.handle)), added)
 			}
@@ -256,7 +257,7 @@ func (t *CellTable) readCell(reader *bufio.Reader) (Cell, error) {
 	if err != nil {
 		return Cell{}, err
 	}
-	t.PrefetchKey(getCellKey(header))
+	t.prefetches.Add(t.GetKeyRegion(getCellKey(header)))
 	size := binary.LittleEndian.Uint32(header[cellSizeOffset:])
 	encoded, err := readBytes(reader, int(max(size, cellHeaderBytes)))
 	if err != nil {

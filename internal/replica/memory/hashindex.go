@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math/bits"
-	"unsafe"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -159,10 +158,11 @@ func canMoveBack(gap, position, home int) bool {
 	return home <= gap && home > position
 }
 
-func (x *hashIndex[E]) prefetchKey(key uint64) {
+func (x *hashIndex[E]) getRegion(key uint64) (region Region) {
 	keyHash := mixKey(key)
 	if s := &x.segments[keyHash%segmentCount]; x.count > 0 && s.count > 0 {
-		entry := &s.entries[s.getHome(keyHash)]
-		prefetchLines(unsafe.Pointer(entry), prefetchedEntryCount*unsafe.Sizeof(*entry))
+		region = GetRegion(&s.entries[s.getHome(keyHash)])
+		region.byteCount *= prefetchedEntryCount
 	}
+	return region
 }

@@ -33,8 +33,8 @@ func (x *Index) findPair(key, value uint64) (s *indexSegment[[2]uint64], positio
 // Delete removes a pair that is present.
 func (x *Index) Delete(key, value uint64) { x.entries.removeEntry(x.findPair(key, value)) }
 
-// Prefetch starts loading the entries of key into the processor's cache.
-func (x *Index) Prefetch(key uint64) { x.entries.prefetchKey(key) }
+// GetRegion returns the memory that a use of key reads.
+func (x *Index) GetRegion(key uint64) Region { return x.entries.getRegion(key) }
 
 // GetCount returns the number of pairs.
 func (x *Index) GetCount() int { return x.entries.count }

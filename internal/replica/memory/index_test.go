@@ -54,7 +54,7 @@ func TestPointerMapMatchesMap(t *testing.T) {
 	var pointers PointerMap[int]
 	for operation := range 400_000 {
 		key := random.Uint64N(20_000)
-		pointers.Prefetch(key)
+		prefetchRegion(pointers.GetRegion(key))
 		if pointers.Get(key) != expected[key] || pointers.GetCount() != len(expected) {
 			t.Fatalf("key %d has %p, expected %p", key, pointers.Get(key), expected[key])
 		}
@@ -66,4 +66,10 @@ func TestPointerMapMatchesMap(t *testing.T) {
 			pointers.Insert(key, expected[key])
 		}
 	}
+}
+
+func prefetchRegion(region Region) {
+	var queue PrefetchQueue
+	queue.Add(region)
+	queue.Flush()
 }

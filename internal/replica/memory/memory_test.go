@@ -122,7 +122,7 @@ func TestMultimapMatchesSet(t *testing.T) {
 			multimap.Delete(item)
 			set.Delete(item)
 		}
-		multimap.Prefetch(item.Key)
+		prefetchRegion(multimap.GetRegion(item.Key))
 		rank := random.Uint64N(4)
 		expected, expectedExists := set.SeekKey(item.Key, rank)
 		if found, exists := multimap.SeekKey(item.Key, rank); exists != expectedExists ||

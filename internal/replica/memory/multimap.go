@@ -104,8 +104,8 @@ func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
 	return m.Seek(Item{Key: key, Rank: minimumRank})
 }
 
-// Prefetch starts loading the least item of key into the processor's cache.
-func (m *Multimap) Prefetch(key uint64) { m.heads.prefetchKey(key) }
+// GetRegion returns the memory that has the least item of key.
+func (m *Multimap) GetRegion(key uint64) Region { return m.heads.getRegion(key) }
 
 // GetCount returns the number of items.
 func (m *Multimap) GetCount() int { return m.heads.count + m.tails.GetCount() }

@@ -75,12 +75,21 @@ func (m *PointerMap[T]) resizeSlots(size int) {
 	}
 }
 
+// GetRegion returns the memory that a use of key reads.
+func (m *PointerMap[T]) GetRegion(key uint64) (region Region) {
+	if len(m.slots) > 0 {
+		region = GetRegion(&m.slots[m.getHome(key)])
+		region.byteCount *= 2 // A deletion also reads the next slot.
+	}
+	return region
+}
+
+// GetCount returns the number of keys.
+func (m *PointerMap[T]) GetCount() int { return m.count }
+
 // Prefetch starts loading the slot of key into the processor's cache.
 func (m *PointerMap[T]) Prefetch(key uint64) {
 	if m.count > 0 {
 		Prefetch(&m.slots[m.getHome(key)])
 	}
 }
-
-// GetCount returns the number of keys.
-func (m *PointerMap[T]) GetCount() int { return m.count }

@@ -5,3 +5,5 @@ package memory
 import "unsafe"
 
 func prefetchLines(unsafe.Pointer, uintptr) {}
+
+func prefetchRegions([]Region) {}
