@@ -1,13 +1,19 @@
 package memory
 
+import (
+	"maps"
+	"slices"
+)
+
 // Multimap is a Set for items whose keys are hashes and mostly occur once. It has no order between keys, and finds the
 // least item of a key with one cache miss, which can be prefetched. It is for derived data, and has no dump. The zero
 // value is empty.
 type Multimap struct {
-	// heads has the least item of each key, and tails the other items.
-	heads    hashIndex[head]
-	headHash uint64
-	tails    Set
+	// heads has the least item of each key, and tails the other items of the keys that have any.
+	heads hashIndex[head]
+	tails map[uint64]*rankList
+	count int
+	hash  uint64
 }
 
 // head has the key, the number of its items, and the rank and the value of the least.
@@ -17,56 +23,85 @@ func (h *head) getItem() Item { return Item{h[0], h[2], h[3]} }
 
 func (h *head) getCount() uint64 { return h[1] & payloadMask }
 
-func (m *Multimap) setHead(h *head, item Item, count uint64) {
-	if item != h.getItem() {
-		m.headHash += item.getHash() - h.getItem().getHash()
-	}
-	*h = head{item.Key, count, item.Rank, item.Value}
+func (h *head) setFields(least Item, count uint64) {
+	*h = head{least.Key, count, least.Rank, least.Value}
 	sealEntry(h)
 }
 
+func (item Item) removeKey() rankedValue { return rankedValue{item.Rank, item.Value} }
+
+func (v rankedValue) addKey(key uint64) Item { return Item{key, v.rank, v.value} }
+
 // Insert adds item if it is absent.
 func (m *Multimap) Insert(item Item) {
+	if m.insertItem(item) {
+		m.count, m.hash = m.count+1, m.hash+item.getHash()
+	}
+}
+
+func (m *Multimap) insertItem(item Item) (wasAbsent bool) {
 	s, position := m.heads.findEntry(item.Key, nil)
 	if s == nil {
 		m.heads.insertEntry(head{item.Key, 1, item.Rank, item.Value})
-		m.headHash += item.getHash()
-		return
+		return true
 	}
-	h, tailCount := &s.entries[position], m.tails.GetCount()
+	h := &s.entries[position]
 	least := h.getItem()
-	if item == least {
-		return
-	}
 	if isLess(item, least) {
 		item, least = least, item
 	}
-	m.tails.Insert(item)
-	m.setHead(h, least, h.getCount()+uint64(m.tails.GetCount()-tailCount))
+	if item == least || !m.findOrAddTail(item.Key).insertElement(item.removeKey()) {
+		return false
+	}
+	h.setFields(least, h.getCount()+1)
+	return true
+}
+
+func (m *Multimap) findOrAddTail(key uint64) *rankList {
+	tail := m.tails[key]
+	if tail == nil {
+		if m.tails == nil {
+			m.tails = map[uint64]*rankList{}
+		}
+		tail = newRankList()
+		m.tails[key] = tail
+	}
+	return tail
 }
 
 // Delete removes item if it is present.
 func (m *Multimap) Delete(item Item) {
+	if m.deleteItem(item) {
+		m.count, m.hash = m.count-1, m.hash-item.getHash()
+	}
+}
+
+func (m *Multimap) deleteItem(item Item) (wasPresent bool) {
 	s, position := m.heads.findEntry(item.Key, nil)
 	if s == nil {
-		return
+		return false
 	}
 	h := &s.entries[position]
 	least := h.getItem()
 	if h.getCount() == 1 {
 		if item == least {
 			m.heads.removeEntry(s, position)
-			m.headHash -= item.getHash()
 		}
-		return
+		return item == least
 	}
+	tail := m.tails[item.Key]
 	if item == least {
-		least, _ = m.tails.SeekKey(item.Key, 0)
+		least = tail.blocks[0][0].addKey(item.Key)
 		item = least
 	}
-	tailCount := m.tails.GetCount()
-	m.tails.Delete(item)
-	m.setHead(h, least, h.getCount()-uint64(tailCount-m.tails.GetCount()))
+	if !tail.deleteElement(item.removeKey()) {
+		return false
+	}
+	h.setFields(least, h.getCount()-1)
+	if h.getCount() == 1 {
+		delete(m.tails, item.Key)
+	}
+	return true
 }
 
 // GetFirst returns the least item of key, and the number of its items.
@@ -82,8 +117,8 @@ func (m *Multimap) GetFirst(key uint64) (least Item, count int) {
 func (m *Multimap) Seek(pivot Item) (Item, bool) {
 	least, count := m.GetFirst(pivot.Key)
 	if count > 1 && isLess(least, pivot) {
-		item, exists := m.tails.Seek(pivot)
-		return item, exists && item.Key == pivot.Key
+		first, exists := m.tails[pivot.Key].seekElement(pivot.removeKey())
+		return first.addKey(pivot.Key), exists
 	}
 	return least, count > 0 && !isLess(least, pivot)
 }
@@ -92,8 +127,8 @@ func (m *Multimap) Seek(pivot Item) (Item, bool) {
 func (m *Multimap) SeekBefore(pivot Item) (Item, bool) {
 	least, count := m.GetFirst(pivot.Key)
 	if count > 1 {
-		if item, exists := m.tails.SeekBefore(pivot); exists && item.Key == pivot.Key {
-			return item, true
+		if last, exists := m.tails[pivot.Key].seekBefore(pivot.removeKey()); exists {
+			return last.addKey(pivot.Key), true
 		}
 	}
 	return least, count > 0 && isLess(least, pivot)
@@ -108,10 +143,18 @@ func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
 func (m *Multimap) GetRegion(key uint64) Region { return m.heads.getRegion(key) }
 
 // GetCount returns the number of items.
-func (m *Multimap) GetCount() int { return m.heads.count + m.tails.GetCount() }
+func (m *Multimap) GetCount() int { return m.count }
 
 // GetHash returns a hash of the content that does not depend on the order of writes.
-func (m *Multimap) GetHash() uint64 { return m.headHash + m.tails.GetHash() }
+func (m *Multimap) GetHash() uint64 { return m.hash }
 
 // ScanTails is Set.Scan for the items that are not the least of their key.
-func (m *Multimap) ScanTails(visit func(Item) bool) { m.tails.Scan(visit) }
+func (m *Multimap) ScanTails(visit func(Item) bool) {
+	for _, key := range slices.Sorted(maps.Keys(m.tails)) {
+		for _, element := range slices.Concat(m.tails[key].blocks...) {
+			if !visit(element.addKey(key)) {
+				return
+			}
+		}
+	}
+}
