@@ -17,7 +17,7 @@ const (
 	payloadMask  = occupiedFlag - 1
 	parityShift  = 56
 	// prefetchedEntryCount entries cover most probe runs.
-	prefetchedEntryCount = 4
+	prefetchedEntryCount = 8
 )
 
 var (
@@ -161,8 +161,8 @@ func canMoveBack(gap, position, home int) bool {
 func (x *hashIndex[E]) getRegion(key uint64) (region Region) {
 	keyHash := mixKey(key)
 	if s := &x.segments[keyHash%segmentCount]; x.count > 0 && s.count > 0 {
-		region = GetRegion(&s.entries[s.getHome(keyHash)])
-		region.byteCount *= prefetchedEntryCount
+		run := s.entries[s.getHome(keyHash):]
+		region = GetSliceRegion(run[:min(len(run), prefetchedEntryCount)])
 	}
 	return region
 }

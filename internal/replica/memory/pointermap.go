@@ -78,8 +78,8 @@ func (m *PointerMap[T]) resizeSlots(size int) {
 // GetRegion returns the memory that a use of key reads.
 func (m *PointerMap[T]) GetRegion(key uint64) (region Region) {
 	if len(m.slots) > 0 {
-		region = GetRegion(&m.slots[m.getHome(key)])
-		region.byteCount *= 2 // A deletion also reads the next slot.
+		run := m.slots[m.getHome(key):]
+		region = GetSliceRegion(run[:min(len(run), 3)])
 	}
 	return region
 }

@@ -7,7 +7,8 @@ import "unsafe"
 //go:noescape
 func prefetchLines(address unsafe.Pointer, byteCount uintptr)
 
-// prefetchRegions prefetches the first line of each of at least one regions, and then their other lines.
+// loadRegions prefetches at least one region, and then reads each line, because the processor drops prefetches when
+// many are outstanding.
 //
 //go:noescape
-func prefetchRegions(regions []Region)
+func loadRegions(regions []Region)

@@ -14,36 +14,31 @@ next:
 	JB         next
 	RET
 
-// func prefetchRegions(regions []Region)
-TEXT ·prefetchRegions(SB), NOSPLIT, $0-24
-	MOVQ regions_base+0(FP), SI
+// VISIT_LINES executes ACCESS with AX pointing to each cache line of the regions.
+#define VISIT_LINES(ACCESS, nextRegion, nextLine) \
+	MOVQ CX, SI    \
+nextRegion:        \
+	MOVQ (SI), AX  \
+	MOVQ 8(SI), BX \
+	ADDQ AX, BX    \
+	ANDQ $-64, AX  \
+nextLine:          \
+	ACCESS         \
+	ADDQ $64, AX   \
+	CMPQ AX, BX    \
+	JB   nextLine  \
+	ADDQ $16, SI   \
+	CMPQ SI, DI    \
+	JB   nextRegion
+
+#define READ_LINE MOVBLZX (AX), DX
+
+// func loadRegions(regions []Region)
+TEXT ·loadRegions(SB), NOSPLIT, $0-24
+	MOVQ regions_base+0(FP), CX
 	MOVQ regions_len+8(FP), DI
 	SHLQ $4, DI
-	ADDQ SI, DI
-	MOVQ SI, CX
-
-firstLine:
-	MOVQ       (CX), AX
-	PREFETCHT0 (AX)
-	ADDQ       $16, CX
-	CMPQ       CX, DI
-	JB         firstLine
-
-nextRegion:
-	MOVQ (SI), AX
-	MOVQ 8(SI), BX
-	ADDQ AX, BX
-	ANDQ $-64, AX
-	JMP  advance
-
-nextLine:
-	PREFETCHT0 (AX)
-
-advance:
-	ADDQ $64, AX
-	CMPQ AX, BX
-	JB   nextLine
-	ADDQ $16, SI
-	CMPQ SI, DI
-	JB   nextRegion
+	ADDQ CX, DI
+	VISIT_LINES(PREFETCHT0 (AX), prefetchRegion, prefetchLine)
+	VISIT_LINES(READ_LINE, readRegion, readLine)
 	RET

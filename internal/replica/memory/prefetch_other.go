@@ -6,4 +6,4 @@ import "unsafe"
 
 func prefetchLines(unsafe.Pointer, uintptr) {}
 
-func prefetchRegions([]Region) {}
+func loadRegions([]Region) {}

@@ -2,23 +2,26 @@ package memory
 
 import "unsafe"
 
-// Region is a range of memory to prefetch. It does not keep that memory alive. The zero value is empty.
-type Region struct{ address, byteCount uintptr }
+// Region is a range of memory to prefetch, within one allocation. The zero value is empty.
+type Region struct {
+	address   unsafe.Pointer
+	byteCount uintptr
+}
 
-// GetRegion returns the memory of a value.
+// GetRegion returns the memory of a value that is not nil.
 func GetRegion[T any](value *T) Region {
-	return Region{uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value)}
+	return Region{unsafe.Pointer(value), unsafe.Sizeof(*value)}
 }
 
 // GetSliceRegion returns the memory of the first elements of a slice.
 func GetSliceRegion[T any](elements []T) Region {
 	first := unsafe.SliceData(elements)
-	return Region{uintptr(unsafe.Pointer(first)), min(maxPrefetchBytes, uintptr(len(elements))*unsafe.Sizeof(*first))}
+	return Region{unsafe.Pointer(first), min(maxPrefetchBytes, uintptr(len(elements))*unsafe.Sizeof(*first))}
 }
 
 // GetStringRegion returns the memory of the first bytes of text.
 func GetStringRegion(text string) Region {
-	return Region{uintptr(unsafe.Pointer(unsafe.StringData(text))), min(maxPrefetchBytes, uintptr(len(text)))}
+	return Region{unsafe.Pointer(unsafe.StringData(text)), min(maxPrefetchBytes, uintptr(len(text)))}
 }
 
 // PrefetchQueue collects regions and prefetches them in one loop. A prefetch instruction does not wait for its cache
@@ -37,10 +40,11 @@ func (q *PrefetchQueue) Add(region Region) {
 	}
 }
 
-// Flush starts loading the queued regions into the processor's cache.
+// Flush loads the queued regions into the processor's cache.
 func (q *PrefetchQueue) Flush() {
 	if q.count > 0 {
-		prefetchRegions(q.regions[:q.count])
+		loadRegions(q.regions[:q.count])
+		clear(q.regions[:q.count])
 		q.count = 0
 	}
 }
