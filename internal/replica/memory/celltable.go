@@ -18,12 +18,12 @@ const (
 	cellHeaderBytes = 16
 )
 
-// A CellTable keeps up to maxReusableCount slots of at most maxReusableBytes for new cells.
+// A CellTable keeps up to maxReusableCount slots of each size up to maxReusableBytes for new cells.
 const (
-	maxReusableCount = 4096
+	maxReusableCount = 1024
 	maxReusableBytes = 1024
 	// slotPrefetchCount of them are prefetched together.
-	slotPrefetchCount = 8
+	slotPrefetchCount = 16
 )
 
 // CellTable stores immutable, checksummed byte strings under numeric keys. A cell is self-contained, and the index is
@@ -35,10 +35,8 @@ type CellTable struct {
 	cells slab
 	// index maps each key to its handle.
 	index Index
-	// reusable lists, by size class, slots of ended cells that no frozen view needs. The slab still counts them as
-	// live, so a new cell takes one without reading the slab's bitmaps. reusableCount is their number.
-	reusable      [maxReusableBytes/sizeClassBytes + 1][]handle
-	reusableCount int
+	// spareSlots is indexed by size class.
+	spareSlots [maxReusableBytes/sizeClassBytes + 1]spareSlots
 	// obsolete lists the other ended cells. They are retired together, so that the cache misses overlap.
 	obsolete         []handle
 	hash             uint64
@@ -47,6 +45,10 @@ type CellTable struct {
 	buffer           []byte
 	prefetches       PrefetchQueue
 }
+
+// spareSlots lists slots without a cell that the slab counts as live. A new cell takes one without the cache misses of
+// the slab's bookkeeping.
+type spareSlots struct{ ended, prefetched []handle }
 
 // Cell describes the present cell of a key. The zero value stands for none.
 type Cell struct {
@@ -121,16 +123,29 @@ func (t *CellTable) storeCell(cell []byte, hash uint64) Cell {
 }
 
 func (t *CellTable) allocateSlot(size int) (handle, []byte) {
-	class, _ := getSizeClass(size)
-	if size > maxReusableBytes || len(t.reusable[class]) == 0 {
+	if size > maxReusableBytes {
 		return t.cells.allocateRecord(size)
 	}
-	handles, last := t.reusable[class], len(t.reusable[class])-1
-	t.reusable[class], t.reusableCount = handles[:last], t.reusableCount-1
-	if last%slotPrefetchCount == 0 {
-		t.prefetchSlots(handles[max(0, last-slotPrefetchCount):last])
+	class, _ := getSizeClass(size)
+	spare := &t.spareSlots[class]
+	if len(spare.prefetched) == 0 {
+		t.prepareSlots(spare, size)
 	}
-	return handles[last], t.cells.getRecord(handles[last])
+	h := spare.prefetched[len(spare.prefetched)-1]
+	spare.prefetched = spare.prefetched[:len(spare.prefetched)-1]
+	return h, t.cells.getRecord(h)
+}
+
+// prepareSlots fills spare.prefetched. A table with few cells stays small.
+func (t *CellTable) prepareSlots(spare *spareSlots, size int) {
+	remainingCount := max(0, len(spare.ended)-slotPrefetchCount)
+	spare.prefetched = append(spare.prefetched, spare.ended[remainingCount:]...)
+	spare.ended = spare.ended[:remainingCount]
+	for len(spare.prefetched) < min(slotPrefetchCount, 1+t.count/64) {
+		h, _ := t.cells.allocateRecord(size)
+		spare.prefetched = append(spare.prefetched, h)
+	}
+	t.prefetchSlots(spare.prefetched)
 }
 
 // Delete removes a taken cell, or none.
@@ -139,12 +154,13 @@ func (t *CellTable) Delete(taken Cell) {
 		return
 	}
 	t.count, t.hash, t.liveBytes = t.count-1, t.hash-taken.hash, t.liveBytes-int(taken.size)
-	if taken.size > maxReusableBytes || t.reusableCount == maxReusableCount || t.freezeCount > 0 {
-		t.obsolete = append(t.obsolete, taken.handle)
-		return
-	}
 	class, _ := getSizeClass(int(taken.size))
-	t.reusable[class], t.reusableCount = append(t.reusable[class], taken.handle), t.reusableCount+1
+	// A frozen view may still read the slot.
+	if t.freezeCount == 0 && taken.size <= maxReusableBytes && len(t.spareSlots[class].ended) < maxReusableCount {
+		t.spareSlots[class].ended = append(t.spareSlots[class].ended, taken.handle)
+	} else {
+		t.obsolete = append(t.obsolete, taken.handle)
+	}
 }
 
 // GetKeyRegion returns the memory of the index entry of key.
@@ -171,10 +187,10 @@ func (t *CellTable) prefetchSlots(handles []handle) {
 
 // retireEndedCells makes the live slots of the slab exactly those of the present cells.
 func (t *CellTable) retireEndedCells() {
-	for class, handles := range t.reusable {
-		t.obsolete, t.reusable[class] = append(t.obsolete, handles...), nil
+	for _, spare := range &t.spareSlots {
+		t.obsolete = append(append(t.obsolete, spare.ended...), spare.prefetched...)
 	}
-	t.reusableCount = 0
+	clear(t.spareSlots[:])
 	t.retireObsoleteCells()
 }
 
