@@ -21,10 +21,9 @@ type recordHeader struct {
 	// cell is the stored version of the record, if there is one. modified is set if that is absent or outdated.
 	cell              memory.Cell
 	modified, deleted bool
-	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table. A discarded
-	// record will not be reused.
-	isCached, isTouched, isUnflushed, isDiscarded bool
-	lastUsedEntry                                 uint32
+	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table.
+	isCached, isTouched, isUnflushed bool
+	lastUsedEntry                    uint32
 }
 
 func (h *recordHeader) getHeader() *recordHeader { return h }
@@ -53,14 +52,12 @@ type recordTable[T any, P decodedRecord[T]] struct {
 	cached memory.PointerMap[T]
 	// handleWrite, unless it is nil, is called when a cell is written or deleted.
 	handleWrite func(P)
-	// pool lists the cached records and the free ones. sweepIndex rotates through it.
-	pool       []P
-	sweepIndex int
 	// touched lists the records that were used since the last endCommand. Any other modified record is in
 	// unflushed, so a flush takes time in proportion to the changes.
 	touched, unflushed []P
 	// released lists the records that become free at the next reuseRecords.
 	released, freeList []P
+	swept              []*T
 	entryCount         uint32
 	// createdCount counts the records that have been created or decoded since the last endEntry.
 	createdCount int
@@ -81,7 +78,6 @@ func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
 		*record = zero
 	} else {
 		record = new(T)
-		t.pool = append(t.pool, record)
 	}
 	*record.getHeader() = header
 	record.initializeFields()
@@ -214,14 +210,8 @@ func (t *recordTable[T, P]) evictRecord(record P) {
 
 // reuseRecords invalidates the records that have been evicted or deleted.
 func (t *recordTable[T, P]) reuseRecords() {
-	for i, record := range t.released {
-		if t.released[i] = nil; len(t.freeList) < maxFreeRecords {
-			t.freeList = append(t.freeList, record)
-		} else {
-			record.getHeader().isDiscarded = true
-		}
-	}
-	t.released = t.released[:0]
+	t.freeList = append(t.freeList, t.released[:min(len(t.released), maxFreeRecords-len(t.freeList))]...)
+	t.released = truncateSlice(t.released)
 }
 
 // endCommand evicts the cold records while they are still in the processor's cache.
@@ -247,25 +237,20 @@ func (t *recordTable[T, P]) endCommand() {
 func (t *recordTable[T, P]) endEntry() {
 	t.endCommand()
 	t.cells.ReclaimRecords()
-	t.sweepPool(min(len(t.pool)/maxIdleEntries+1, maxSweepCount+2*t.createdCount))
+	t.evictIdleRecords(min(t.cached.GetCount()/maxIdleEntries+1, maxSweepCount+2*t.createdCount))
 	t.entryCount, t.createdCount = t.entryCount+1, 0
 }
 
-// sweepPool evicts the idle records among the next recordCount, and drops the discarded ones.
-func (t *recordTable[T, P]) sweepPool(recordCount int) {
-	for ; recordCount > 0 && len(t.pool) > 0; recordCount-- {
-		t.sweepIndex %= len(t.pool)
-		record, last := t.pool[t.sweepIndex], len(t.pool)-1
-		memory.Prefetch(t.pool[min(t.sweepIndex+8, last)].getHeader())
-		header := record.getHeader()
-		if header.isDiscarded {
-			t.pool[t.sweepIndex], t.pool[last], t.pool = t.pool[last], nil, t.pool[:last]
-			continue
-		}
-		if header.isCached && t.entryCount-header.lastUsedEntry > maxIdleEntries {
+// evictIdleRecords examines the next recordCount decoded records.
+func (t *recordTable[T, P]) evictIdleRecords(recordCount int) {
+	t.swept = t.cached.Sweep(truncateSlice(t.swept), recordCount)
+	for _, record := range t.swept {
+		memory.Prefetch(P(record).getHeader())
+	}
+	for _, record := range t.swept {
+		if t.entryCount-P(record).getHeader().lastUsedEntry > maxIdleEntries {
 			t.evictRecord(record)
 		}
-		t.sweepIndex++
 	}
 }
 

@@ -1,5 +1,7 @@
 package memory
 
+import "math/bits"
+
 const (
 	minPointerSlots = 16
 	// A map does not shrink below keptPointerSlots, because it may be filled and emptied by every log entry.
@@ -7,11 +9,14 @@ const (
 )
 
 // PointerMap maps numbers to pointers by linear probing. Unlike Go's map it can be prefetched, usually reads one cache
-// line, and shrinks after a burst. The zero value is empty.
+// line, and shrinks after a burst. Its hash has no seed, so clients must not be able to choose the keys. The zero
+// value is empty.
 type PointerMap[T any] struct {
 	// slots has a power of two as its length, and is at most half full.
 	slots []pointerSlot[T]
 	count int
+	// sweepPosition is the last slot that Sweep has visited.
+	sweepPosition int
 }
 
 type pointerSlot[T any] struct {
@@ -19,7 +24,10 @@ type pointerSlot[T any] struct {
 	value *T
 }
 
-func (m *PointerMap[T]) getHome(key uint64) int { return int(mixKey(key)) & (len(m.slots) - 1) }
+func (m *PointerMap[T]) getHome(key uint64) int {
+	home, _ := bits.Mul64((key^key>>12)*0x9e3779b97f4a7c15, uint64(len(m.slots)))
+	return int(home)
+}
 
 func (m *PointerMap[T]) getNext(position int) int { return (position + 1) & (len(m.slots) - 1) }
 
@@ -92,4 +100,15 @@ func (m *PointerMap[T]) Prefetch(key uint64) {
 	if m.count > 0 {
 		Prefetch(&m.slots[m.getHome(key)])
 	}
+}
+
+// Sweep appends the next valueCount values in a rotation through the map, or all of them.
+func (m *PointerMap[T]) Sweep(values []*T, valueCount int) []*T {
+	for length := len(values) + min(valueCount, m.count); len(values) < length; {
+		m.sweepPosition = m.getNext(m.sweepPosition)
+		if value := m.slots[m.sweepPosition].value; value != nil {
+			values = append(values, value)
+		}
+	}
+	return values
 }

@@ -162,8 +162,8 @@ func (n *Node) damageReservedTotals(damagedAccounts []string) {
 
 // listCachedRecords returns the decoded records of one of the state's tables.
 func (n *Node) listCachedRecords(tableName string) (records []reflect.Value) {
-	for _, record := range getField(reflect.ValueOf(n.state), tableName, "pool").Seq2() {
-		if getField(record, "isCached").Bool() {
+	for _, slot := range getField(reflect.ValueOf(n.state), tableName, "cached", "slots").Seq2() {
+		if record := getField(slot, "value"); !record.IsNil() {
 			records = append(records, record)
 		}
 	}
