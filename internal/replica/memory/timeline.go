@@ -3,6 +3,7 @@ package memory
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -15,7 +16,7 @@ const (
 	// maxBucketChanges unsorted changes cause a merge.
 	maxBucketChanges = 128
 	// maxQueuedChanges changes are assigned to their buckets together, so that the cache misses overlap.
-	maxQueuedChanges = 64
+	maxQueuedChanges = 192
 )
 
 // Event is an element of a Timeline. Events are ordered by Time, then Subject.
@@ -49,6 +50,10 @@ type Timeline struct {
 	buffer  []Event
 	hash    uint64
 	count   int
+	// first is the first event if isFirstKnown is set. It is read far more often than it changes.
+	first        Event
+	isFirstKnown bool
+	prefetches   PrefetchQueue
 }
 
 type eventBucket struct {
@@ -72,6 +77,7 @@ func (t *Timeline) Insert(event Event) { t.queueChange(event, 1) }
 func (t *Timeline) Delete(event Event) { t.queueChange(event, -1) }
 
 func (t *Timeline) queueChange(event Event, delta int) {
+	t.isFirstKnown = t.isFirstKnown && t.first.precedes(event)
 	t.count += delta
 	t.hash += uint64(delta) * event.getHash()
 	t.queue = append(t.queue, eventChange{event: event, delta: delta})
@@ -80,16 +86,15 @@ func (t *Timeline) queueChange(event Event, delta int) {
 	}
 }
 
-func (t *Timeline) findBucket(event Event) int {
-	low, high := 0, len(t.bounds)
-	for high-low > 1 {
-		if middle := (low + high) / 2; event.precedes(t.bounds[middle]) {
-			high = middle
-		} else {
-			low = middle
-		}
+// findBucket is a binary search without a branch on the comparison, which would be unpredictable.
+func (t *Timeline) findBucket(event Event) (index int) {
+	for length := len(t.bounds); length > 1; length -= length / 2 {
+		bound := &t.bounds[index+length/2]
+		_, borrow := bits.Sub64(event.Subject, bound.Subject, 0)
+		_, borrow = bits.Sub64(event.Time, bound.Time, borrow)
+		index += length / 2 & (int(borrow) - 1)
 	}
-	return low
+	return index
 }
 
 func (t *Timeline) distributeChanges() {
@@ -99,8 +104,12 @@ func (t *Timeline) distributeChanges() {
 	for i := range t.queue {
 		change := &t.queue[i]
 		change.bucketIndex = t.findBucket(change.event)
-		Prefetch(&t.buckets[change.bucketIndex])
 	}
+	for _, change := range t.queue {
+		changes := t.buckets[change.bucketIndex].changes
+		t.prefetches.Add(GetSliceRegion(changes[len(changes):min(len(changes)+1, cap(changes))]))
+	}
+	t.prefetches.Flush()
 	unbalanced := t.queue[:0]
 	for _, change := range t.queue {
 		b := &t.buckets[change.bucketIndex]
@@ -180,6 +189,16 @@ func (t *Timeline) getSortedEvents(index int) []Event {
 
 // Seek returns the first event that does not precede pivot.
 func (t *Timeline) Seek(pivot Event) (first Event, exists bool) {
+	if !t.isFirstKnown {
+		t.first, t.isFirstKnown = t.searchBuckets(Event{})
+	}
+	if t.isFirstKnown && t.first.precedes(pivot) {
+		return t.searchBuckets(pivot)
+	}
+	return t.first, t.isFirstKnown
+}
+
+func (t *Timeline) searchBuckets(pivot Event) (first Event, exists bool) {
 	t.distributeChanges()
 	for index := t.findBucket(pivot); index < len(t.buckets); index++ {
 		events := t.getSortedEvents(index)
