@@ -77,6 +77,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	// The version comes next, because every later phase depends on it. An entry under another shard map must change
 	// nothing else.
 	s.beginEntry()
+	s.prefetchDirectories(entry)
 	s.root.FormatVersion = max(s.root.FormatVersion, entry.FormatVersion)
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
@@ -169,7 +170,7 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
-	s.usedWork, s.acceptedStepCount = 0, 0
+	s.usedWork, s.acceptedStepCount, s.requestsHash = 0, 0, 0
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)

@@ -13,12 +13,12 @@ import (
 func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
 	if s.GetConfiguration() != nil {
-		pending.Fetch = &enginepb.FetchState{}
+		pending.Fetch = s.fetchStates.New()
 		if s.isIdempotent(pending.Endpoint) {
 			pending.Fetch.FirstSendTime = s.getSendTime() // The first attempt then needs no claim.
 		}
 	}
-	s.result.Fetches = append(s.result.Fetches, Fetch{t, pending})
+	s.reportFetch(&s.result.Fetches, t, pending)
 }
 
 // getSendTime returns a value for FetchState.FirstSendTime, in which zero has another meaning.
@@ -87,7 +87,7 @@ func (s *State) claimFetch(claim *enginepb.FetchClaim) {
 	if state := pending.Fetch; state != nil {
 		state.FirstSendTime = cmp.Or(state.FirstSendTime, s.getSendTime())
 	}
-	s.result.Claimed = append(s.result.Claimed, Fetch{t, pending})
+	s.reportFetch(&s.result.Claimed, t, pending)
 }
 
 // applyFetchClaim answers the request instead of granting an exclusive claim if the source cluster of a restore may

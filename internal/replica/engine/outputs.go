@@ -34,13 +34,14 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 	for i := range r.Changes {
 		buffer = appendWord(buffer, uint64(r.Changes[i].Timestamp))
 	}
-	for _, fetches := range [...][]Fetch{r.Fetches, r.Claimed} {
-		for _, fetch := range fetches {
-			request := fetch.Operation
-			buffer = appendWord(buffer, HashRequest(fetch.Transaction.Id, request.Id, request.Endpoint, request.Body))
-		}
-	}
+	buffer = appendWord(buffer, s.requestsHash)
 	s.encodeBuffer, s.root.OutputHash = buffer, xxh3.HashSeed(buffer, s.root.OutputHash)
+}
+
+// reportFetch adds a fetch to a list of the Result, and its request to the output hash.
+func (s *State) reportFetch(fetches *[]Fetch, t *Transaction, request *enginepb.PendingOperation) {
+	*fetches = append(*fetches, Fetch{t, request})
+	s.requestsHash += HashRequest(t.Id, request.Id, request.Endpoint, request.Body)
 }
 
 // addCutToOutputHash makes every later hash cover the present state, which is that of a backup's checkpoint. The next

@@ -22,6 +22,20 @@ func applyPrefetched[T any](s *State, commands []T, prefetch func([]T), apply fu
 	}
 }
 
+// prefetchDirectories loads the small arrays that the commands of entry read at random. Other threads have displaced
+// them since the previous entry.
+func (s *State) prefetchDirectories(entry *enginepb.Entry) {
+	if len(entry.Starts)+len(entry.Messages)+len(entry.Steps) < PrefetchBatchSize {
+		return
+	}
+	s.prefetches.Add(s.transactions.cells.GetDirectoryRegion())
+	s.prefetches.Add(s.indexes.transactionNumbers.GetDirectoryRegion())
+	s.prefetches.Add(s.indexes.waiters.byAddress.GetDirectoryRegion())
+	s.prefetches.Add(s.indexes.messages.originals.GetDirectoryRegion())
+	s.prefetches.Add(memory.GetRegion(&s.scratch))
+	s.prefetches.Flush()
+}
+
 // PrefetchIDs prepares for FindTransactionNumber.
 func (s *State) PrefetchIDs(ids []string) {
 	for _, id := range ids {

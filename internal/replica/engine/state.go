@@ -76,6 +76,8 @@ type State struct {
 	localQueue  localQueue
 	// acceptedStepCount counts the steps of this entry that were not void.
 	acceptedStepCount int
+	// requestsHash covers the requests that this entry lets the leader send.
+	requestsHash uint64
 	// workBudget limits usedWork; see takeWork.
 	workBudget, usedWork int
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
@@ -88,6 +90,7 @@ type State struct {
 	scratch      scratch
 	encodeBuffer []byte
 	recordBytes  allocator.Bytes
+	fetchStates  allocator.Values[enginepb.FetchState]
 	lastEndpoint string
 }
 

@@ -166,6 +166,9 @@ func (t *CellTable) Delete(taken Cell) {
 // GetKeyRegion returns the memory of the index entry of key.
 func (t *CellTable) GetKeyRegion(key uint64) Region { return t.index.GetRegion(key) }
 
+// GetDirectoryRegion returns the memory that GetKeyRegion reads.
+func (t *CellTable) GetDirectoryRegion() Region { return t.index.GetDirectoryRegion() }
+
 // PrefetchCells starts loading the cells of keys, whose index entries have been prefetched.
 func (t *CellTable) PrefetchCells(keys []uint64) {
 	handles := make([]handle, 0, 64)

@@ -38,3 +38,6 @@ func (x *Index) GetRegion(key uint64) Region { return x.entries.getRegion(key) }
 
 // GetCount returns the number of pairs.
 func (x *Index) GetCount() int { return x.entries.count }
+
+// GetDirectoryRegion returns the memory that GetRegion reads.
+func (x *Index) GetDirectoryRegion() Region { return GetRegion(&x.entries) }

@@ -158,3 +158,6 @@ func (m *Multimap) ScanTails(visit func(Item) bool) {
 		}
 	}
 }
+
+// GetDirectoryRegion returns the memory that GetRegion reads.
+func (m *Multimap) GetDirectoryRegion() Region { return GetRegion(&m.heads) }
