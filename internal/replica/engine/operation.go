@@ -131,7 +131,8 @@ func (r *request) visitCases(yield func(selectCase) bool) {
 	cases := wire.NewReader(r.cases)
 	for cases.Next() {
 		var c selectCase
-		if c.decodeFields(cases.Bytes); !yield(c) {
+		c.decodeFields(cases.Bytes)
+		if !yield(c) {
 			return
 		}
 	}
