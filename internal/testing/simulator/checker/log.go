@@ -244,7 +244,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.applyClientMessage(accepted, now, timerStart)
 	}
 	for _, step := range entry.Steps {
-		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
+		if step.StartPosition != 0 {
+			c.addOperations(c.transactions[entry.Starts[step.StartPosition-1].Id], step, timerStart)
+		} else if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.Ending == nil {
 			c.addOperations(c.transactions[stored.Id], step, timerStart)
 		} else {
 			c.countEvent("voided step")
@@ -284,6 +286,12 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	}
 	for _, stored := range result.Runnable {
 		c.extendRecord(c.transactions[stored.Id], stored.Record, now)
+	}
+	// A transaction that takes its step in the entry of its choice is not in result.Runnable.
+	for _, step := range entry.Steps {
+		if stored := g.state.FindTransaction(step.Transaction); stored != nil && stored.IsSuspended() {
+			c.extendRecord(c.transactions[stored.Id], stored.Record, now)
+		}
 	}
 	for _, stored := range result.Replays {
 		c.extendRecord(c.transactions[stored.Id], stored.Record, now) // The last step may have rejected a message.
