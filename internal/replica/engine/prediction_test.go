@@ -21,7 +21,8 @@ func TestPredictionsEqualTheAppliedRecords(t *testing.T) {
 
 	var predicted []byte
 	for _, chunk := range c.next[home].Chunks {
-		state.PredictAnswers(chunk.Content, func(_ *Transaction, record []byte) { predicted = slices.Clone(record) })
+		state.PredictAnswers(chunk.Content,
+			&Prediction{Visit: func(_ *Transaction, record []byte) { predicted = slices.Clone(record) }})
 	}
 	c.runRound()
 	transaction := state.FindTransaction(number)

@@ -11,6 +11,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
 	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
@@ -45,8 +46,12 @@ type admissionConfig struct {
 	outputs   *attestation.OutputGate
 	proposals *proposalQueue
 	steps     stepPredictor
+	lookahead *lookahead
 
-	measureLoad func(writeBacklog) overloadStatus
+	// getTime returns the group's time, and predictWakeBudget is as in stepConfig.
+	getTime           func() int64
+	predictWakeBudget func() int
+	measureLoad       func(writeBacklog) overloadStatus
 	// checkCongestion returns the refusal of a start with the given first step, or nil.
 	checkCongestion func(firstStep *enginepb.Step) *request.Error
 }
@@ -61,8 +66,9 @@ type admissionConfig struct {
 //  6. Proposal
 //  7. Acknowledgment
 //
-// Stages 3 to 5 run concurrently, and stage 6 begins when write.checkCount reaches zero. starts.go, child_starts.go and
-// cancellations.go have the parts in which the other kinds of writes differ.
+// Stages 4 and 5 begin together with the answer from the state, so that a message and its step share a batch of tasks,
+// and then an entry. Stage 6 begins when write.checkCount reaches zero. starts.go, child_starts.go and cancellations.go
+// have the parts in which the other kinds of writes differ.
 //
 // Apply does not read the history, so admission alone keeps an ID from executing twice. That holds because every
 // earlier entry was applied before this Leader began, and an ID is always in one of three sets: in starts or messages
@@ -75,6 +81,8 @@ type admission struct {
 	// requests holds the unanswered requests by their number.
 	requests    map[uint64]*Request
 	lastRequest uint64
+	// lastPublication is the last sequence that was predicted for a publication.
+	lastPublication uint64
 	// writeCount and byteCount cover the unfinished writes.
 	writeCount, byteCount int
 	// transactionLookups and messageLookups wait for the next call of flushLookups.
@@ -82,6 +90,7 @@ type admission struct {
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
 	batches   fifo.Queue[*proposedWrites]
 	lastBatch *proposedWrites
+	newSteps  allocator.Values[enginepb.Step]
 }
 
 // proposedWrites holds the writes of one entry. Each list is parallel to the entry's field of the same name.
@@ -181,8 +190,13 @@ func (a *admission) admitMessage(w *write) {
 		a.handleDuplicateMessage(w, w.original)
 		return
 	}
+	if w.source.Kind == request.Publication {
+		// A sequence that follows the time is above those of earlier leaders, and leaves gaps for the publications of
+		// programs.
+		a.lastPublication = max(a.lastPublication+1, uint64(a.getTime()))
+		w.message.PublicationSequence = a.lastPublication
+	}
 	a.messageLookups = append(a.messageLookups, w)
-	w.route = a.validateMessage(w)
 }
 
 // handleDuplicateMessage compares w with the message that has taken its ID, and completes one check of w.
@@ -225,10 +239,13 @@ func (w *write) rejectArgument(format string, arguments ...any) {
 
 // Stage 5: prediction.
 
-// predictReceiver executes the next step of the probable receiver of w, so that the step can follow w into the log.
-func (a *admission) predictReceiver(w *write, receiver *stateview.Transaction) {
-	w.prediction = a.steps.predictStep(receiver, false)
-	if receiver.Deployment != w.route && w.source.Kind == request.Send {
+// predictReceiver executes the next step of a probable receiver of w, so that the step can follow w into the log.
+// route is the result of validateMessage.
+func (a *admission) predictReceiver(w *write, route uint32, receiver *stateview.Transaction) {
+	if run := a.steps.predictStep(receiver, false); run != nil {
+		run.sibling, w.prediction = w.prediction, run
+	}
+	if receiver.Deployment != route && w.source.Kind == request.Send {
 		a.validateForReceiver(w, receiver.Deployment)
 	}
 }

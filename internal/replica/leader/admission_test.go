@@ -96,6 +96,7 @@ func submitWrites(state *engine.State, overload overloadStatus, writes []request
 		term: newTerm(loop, formatversion.Latest), state: new(copier.GetSummary()), link: newDirectLink(copier),
 		history: &f.history, tasks: tasks,
 		proposals: f.proposals, steps: &f.predictor,
+		getTime: func() int64 { return 0 }, predictWakeBudget: func() int { return 0 },
 		measureLoad: func(writeBacklog) overloadStatus { return overload },
 	})
 	batch := NewRequest(writes)

@@ -20,6 +20,9 @@ const (
 	// A client waits for the transactions of a wake-up, so it may cause more delay, and has a higher minimum.
 	wakeCommitDelayTarget = 4 * time.Millisecond
 	minWakeItems          = 32
+	// maxPredictedWakeItems waiters of a new wake-up are not paced: the predicted step of each adds to the wake budget
+	// of its entry.
+	maxPredictedWakeItems = 512
 	// wakeWindow stops a wake-up from outrunning workers that are slower than the log.
 	wakeWindow = 2048
 	// Beyond overloadCommitDelay, only one in overloadWakePeriod entries continues the wake-ups.

@@ -13,8 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the predicted steps
-// start, and a later one from the history, which completes the write's check.
+// This file has stage 3 of admission.go. A look-up has two answers: one from the state, which lets the tasks of the
+// messages start, and a later one from the history, which completes the write's check.
 
 // lookupBatch holds the writes of one look-up.
 type lookupBatch struct {
@@ -29,12 +29,13 @@ type lookupQuery struct {
 	messages     []*enginepb.Message
 	digests      []messageDigest
 	needsWaiters bool
+	wakeBudget   int
 }
 
 // stateAnswer has the lists of a lookupQuery. hasWaiter is nil unless the query needs it.
 type stateAnswer struct {
 	usages    []idUsage
-	receivers []stateview.Transaction
+	receivers []stateview.Receiver
 	hasWaiter []bool
 }
 
@@ -52,7 +53,7 @@ func (a *admission) flushLookups() {
 	batch := &lookupBatch{transactions: a.transactionLookups, messages: a.messageLookups}
 	a.transactionLookups = make([]*write, 0, len(batch.transactions))
 	a.messageLookups = make([]*write, 0, len(batch.messages))
-	query, link, store := batch.newQuery(), a.link, a.history
+	query, link, store := batch.newQuery(a.predictWakeBudget()), a.link, a.history
 	link.postToState(func(copier *stateview.Copier) {
 		// The history and the state are read in one event, so no transaction moves from one to the other in between.
 		state := copier.GetState()
@@ -65,9 +66,9 @@ func (a *admission) flushLookups() {
 	})
 }
 
-func (b *lookupBatch) newQuery() *lookupQuery {
+func (b *lookupBatch) newQuery(wakeBudget int) *lookupQuery {
 	query := &lookupQuery{
-		ids:      listTransactionIDs(b.transactions),
+		ids: listTransactionIDs(b.transactions), wakeBudget: wakeBudget,
 		messages: make([]*enginepb.Message, len(b.messages)), digests: make([]messageDigest, len(b.messages)),
 	}
 	for i, w := range b.messages {
@@ -88,7 +89,9 @@ func listTransactionIDs(writes []*write) []string {
 // readState runs on the state stage.
 func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 	state := copier.GetState()
-	answer := &stateAnswer{usages: make([]idUsage, len(q.ids)), receivers: copier.PredictMatches(q.messages)}
+	answer := &stateAnswer{
+		usages: make([]idUsage, len(q.ids)), receivers: copier.PredictReceivers(q.messages, q.wakeBudget),
+	}
 	for i, id := range q.ids {
 		if i%engine.PrefetchBatchSize == 0 {
 			state.PrefetchIDs(q.ids[i:min(len(q.ids), i+engine.PrefetchBatchSize)])
@@ -116,11 +119,16 @@ func findIDUsage(copier *stateview.Copier, id string) idUsage {
 
 func (a *admission) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
 	batch.usages = answer.usages
+	receivers := answer.receivers
 	for i, w := range batch.messages {
 		if w.refusalWithoutWaiter != nil && !answer.hasWaiter[i] {
 			w.refusal = w.refusalWithoutWaiter
-		} else if receiver := &answer.receivers[i]; receiver.Number != 0 && w.route != 0 {
-			a.predictReceiver(w, receiver)
+		}
+		route := a.validateMessage(w)
+		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {
+			if route != 0 {
+				a.predictReceiver(w, route, &receivers[0].Transaction)
+			}
 		}
 	}
 }

@@ -92,7 +92,8 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.FormatVersion, entry.Time = p.term.getFormatVersion(), p.clock.GetTime()
 	entry.LatestTime, entry.ElapsedTime = p.clock.GetLatestTime(entry.Time), p.getElapsedTime(now)
 	entry.TimerBudget = uint32(p.background.getTimerBudget(commandCount))
-	entry.WakeBudget = uint32(p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer()))
+	wakeBudget := p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer())
+	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.

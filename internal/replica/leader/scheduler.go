@@ -9,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/groupclock"
 	"github.com/gendry-freight/reprise/internal/replica/peers"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
@@ -59,6 +60,7 @@ type scheduler struct {
 	configuration *configurationWriter
 	backups       *backupManager
 	congestion    *congestionControl
+	lookahead     *lookahead
 	steps         *stepScheduler
 	collector     *attestation.Collector
 	fetches       *fetchScheduler
@@ -89,6 +91,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s.configuration = newConfigurationWriter(s.state, s.proposals, initial.unloggedShardMap)
 	s.backups = newBackupManager(s.proposals, s.state.BackupEpoch, func() int { return s.status.BackupSlot })
 	s.congestion = newCongestionControl(s.state, initial.shardMap, c.Self.Group, c.Settings.MaxOutboxBytes)
+	s.lookahead = newLookahead(s.link, engine.NewStepInspector(initial.shardMap, c.Self.Group))
 	s.createExecutionComponents(c)
 	s.createEntryComponents(c, initial.history)
 
@@ -102,6 +105,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	s.steps = newStepScheduler(stepConfig{
 		state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
+		lookahead: s.lookahead, predictWakeBudget: s.predictWakeBudget,
 	})
 	s.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplays: s.requestReplays,
@@ -134,7 +138,8 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 	})
 	s.admission = newAdmission(admissionConfig{
 		self: c.Self, term: s.term, loop: s.stage, state: s.state, link: s.link, history: history, tasks: s.tasks,
-		outputs: s.outputs, proposals: s.proposals, steps: s.steps,
+		outputs: s.outputs, proposals: s.proposals, steps: s.steps, lookahead: s.lookahead,
+		getTime: s.clock.GetTime, predictWakeBudget: s.predictWakeBudget,
 		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
 	})
 	s.resumer = newResumer(s.link, s.steps, s.load.getBusyTransactionCount)
@@ -144,6 +149,14 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		getBusyTransactionCount: s.load.getBusyTransactionCount, hasFetchBacklog: s.fetches.hasBacklog,
 		selectFetchAttester: s.fetches.getGate().SelectAttester,
 	})
+}
+
+// predictWakeBudget implements stepConfig.predictWakeBudget. An unfinished wake-up would use a share of the budget.
+func (s *scheduler) predictWakeBudget() int {
+	if s.state.HasWakeUps || s.streams.hasRecoveringPeer() {
+		return 0
+	}
+	return max(0, min(maxPredictedWakeItems, wakeWindow-s.load.getBusyTransactionCount()))
 }
 
 // startWork passes all of work except the fetches to the components.
@@ -198,6 +211,7 @@ func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error
 func (s *scheduler) flushOutputs() {
 	s.admission.flushLookups()
 	s.steps.flushQueries()
+	s.lookahead.flushQueries()
 	// Starting a fetch can add a task, a claim or a reply, so the tasks and the proposer follow.
 	s.fetches.startQueuedFetches()
 	s.tasks.Flush()

@@ -14,6 +14,12 @@ import (
 
 // This file has the stages of admission.go in which a start differs from a message, in the same order.
 
+// These limit the time for which predicted steps delay a start, and the size that they add to its entry.
+const (
+	maxPredictedSteps     = 4
+	maxPrecedingStepBytes = 4 << 10
+)
+
 // admitStart runs the look-up and the first step concurrently. The step validates the input.
 func (a *admission) admitStart(w *write) {
 	start := w.start
@@ -88,7 +94,43 @@ func (a *admission) executeFirstStep(w *write) {
 		if w.request != nil && w.refusal == nil {
 			w.refusal = a.checkCongestion(start.Step)
 		}
+		a.predictNextStep(w, nil, start.Step)
+	})
+}
+
+// predictNextStep continues the check that executeFirstStep has begun, after step has run on record. The steps that
+// need no wait share the entry of their start, which saves a log round for each.
+func (a *admission) predictNextStep(w *write, record []byte, step *enginepb.Step) {
+	mayStart := !w.isDuplicate && w.refusal == nil && w.rejection == nil && w.checkSequence == 0
+	if !mayStart || len(w.predictedSteps) == maxPredictedSteps || len(step.Progress) > maxPrecedingStepBytes {
 		a.completeCheck(w)
+		return
+	}
+	a.lookahead.predictRecord(record, step.Progress, func(predicted []byte) {
+		if predicted == nil {
+			a.completeCheck(w)
+		} else {
+			a.executePredictedStep(w, predicted)
+		}
+	})
+}
+
+func (a *admission) executePredictedStep(w *write, record []byte) {
+	start, step := w.start, a.newSteps.New()
+	task := &programpb.Task{
+		TransactionId: start.Id, Name: start.Program, Input: start.Input, Record: record,
+		KnownOperationCount: uint32(1 + len(w.predictedSteps)),
+	}
+	step.Deployment, step.RecordHash = start.Deployment, engine.HashTask(task)
+	step.InputHash = engine.HashInput(start.Id, start.Program, start.Input)
+	a.tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
+		fillStep(step, result)
+		if a.checkCongestion(step) != nil {
+			a.completeCheck(w) // stepScheduler repeats the step, and blocks the transaction.
+			return
+		}
+		w.predictedSteps = append(w.predictedSteps, step)
+		a.predictNextStep(w, record, step)
 	})
 }
 
@@ -118,8 +160,21 @@ func (a *admission) proposeStart(w *write) {
 			failure := &enginepb.Failure{Code: abortcode.InvalidArgument, Message: w.rejection.Message}
 			w.start.Step = &enginepb.Step{Failure: failure}
 		}
-		batch := a.reserveCommand(w, w.byteCount+len(w.start.Step.Progress))
-		batch.entry.Starts, batch.starts = append(batch.entry.Starts, w.start), append(batch.starts, w)
+		a.queueStart(w)
+	}
+}
+
+func (a *admission) queueStart(w *write) {
+	byteCount := w.byteCount + len(w.start.Step.Progress)
+	for _, step := range w.predictedSteps {
+		byteCount += len(step.Progress) + commandOverheadBytes
+	}
+	batch := a.reserveCommand(w, byteCount)
+	entry := batch.entry
+	entry.Starts, batch.starts = append(entry.Starts, w.start), append(batch.starts, w)
+	for _, step := range w.predictedSteps {
+		step.StartPosition = uint32(len(entry.Starts))
+		entry.Steps = append(entry.Steps, step)
 	}
 }
 

@@ -31,13 +31,16 @@ type stepConfig struct {
 	tasks      *taskqueue.Queue
 	proposals  *proposalQueue
 	congestion *congestionControl
+	lookahead  *lookahead
+	// predictWakeBudget returns engine.Prediction.WakeBudget for one query.
+	predictWakeBudget func() int
 }
 
 // stepScheduler executes runnable transactions and proposes their steps.
 //
 // It also executes ahead: when a command that is not yet committed will probably add a known choice to a
 // record, the step on that record runs at once and follows the command into the log, which saves a log
-// round. The commands are messages, replies, answers from other groups, and a step that selects a buffered message.
+// round. The commands are messages, publications, replies, chunks of other groups, and steps; see lookahead.
 // A wrong prediction is harmless, because Apply voids a step whose record hash differs.
 type stepScheduler struct {
 	stepConfig
@@ -49,8 +52,7 @@ type stepScheduler struct {
 	// blockingGroups holds, for each blocked transaction, the congested group that it waits for.
 	blocked        fifo.Queue[uint64]
 	blockingGroups map[uint64]int
-	// selectingRuns and chunkContents wait for the next call of flushQueries.
-	selectingRuns []*stepRun
+	// chunkContents waits for the next call of flushQueries.
 	chunkContents [][]byte
 	newRuns       allocator.Values[stepRun]
 }
@@ -59,14 +61,18 @@ type stepRun struct {
 	transaction uint64
 	deployment  uint32
 	recordHash  uint64
-	// predecessorHash is the recordHash of the run that this one replaced in predictSelect, or zero.
+	// predecessorHash is the recordHash of the run that this one replaced in predictSuccessor, or zero.
 	predecessorHash uint64
 	// isConfirmed is set once the choices of the record are applied or queued for the log.
 	isConfirmed bool
 	// isLatest is set while stepScheduler.runs has the run.
 	isLatest bool
-	// source is what the run executes. It is kept only if a select may follow.
+	// needsWakeBudget is from stateview.Transaction.
+	needsWakeBudget bool
+	// source is what the run executes. It is kept only for predictSuccessor.
 	source *stateview.Transaction
+	// sibling is the previous run that rests on the same message, or nil.
+	sibling *stepRun
 	// step is valid once hasEnded is set.
 	hasEnded bool
 	step     enginepb.Step
@@ -134,9 +140,6 @@ func (s *stepScheduler) flushQueries() {
 	if len(s.chunkContents) > 0 {
 		s.queryAnswers()
 	}
-	if len(s.selectingRuns) > 0 {
-		s.querySelects()
-	}
 }
 
 func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
@@ -166,10 +169,10 @@ func (s *stepScheduler) scheduleSteps(runnable []stateview.Transaction) {
 }
 
 func (s *stepScheduler) queryAnswers() {
-	contents := s.chunkContents
+	contents, wakeBudget := s.chunkContents, s.predictWakeBudget()
 	s.chunkContents = nil
 	queryState(s.link, func(copier *stateview.Copier) []stateview.Transaction {
-		return copier.PredictAnswers(contents)
+		return copier.PredictAnswers(contents, wakeBudget)
 	}, func(resumed []stateview.Transaction) {
 		for i := range resumed {
 			if run := s.predictStep(&resumed[i], true); run != nil {
@@ -179,34 +182,19 @@ func (s *stepScheduler) queryAnswers() {
 	})
 }
 
-// querySelects finds the runs whose step, which is queued for the log, has a select that is answered at once.
-func (s *stepScheduler) querySelects() {
-	runs := s.selectingRuns
-	s.selectingRuns = make([]*stepRun, 0, len(runs))
-	records, steps := make([][]byte, len(runs)), make([][]byte, len(runs))
-	for i, run := range runs {
-		records[i], steps[i] = run.source.Record, run.step.Progress
-	}
-	queryState(s.link, func(copier *stateview.Copier) [][]byte {
-		return copier.PredictSelects(records, steps)
-	}, func(predicted [][]byte) {
-		for i, run := range runs {
-			if predicted[i] != nil {
-				s.predictSelect(run, predicted[i])
-			}
-			run.source = nil
+// predictSuccessor replaces run, whose step is queued for the log, by the step that follows if its operation is
+// answered at once. It has no effect if run is applied or replaced before the answer is known.
+func (s *stepScheduler) predictSuccessor(run *stepRun) {
+	source := run.source
+	run.source = nil
+	s.lookahead.predictRecord(source.Record, run.step.Progress, func(record []byte) {
+		if record != nil && run.isLatest && s.hasCapacity() {
+			t := *source
+			t.Record = record
+			t.OperationCount++
+			s.executeStep(&t, true).predecessorHash = run.recordHash
 		}
 	})
-}
-
-// predictSelect replaces run, unless it has been applied or replaced, by its successor on the given record.
-func (s *stepScheduler) predictSelect(run *stepRun, record []byte) {
-	if run.isLatest && s.hasCapacity() {
-		t := *run.source
-		t.Record = record
-		t.OperationCount++
-		s.executeStep(&t, true).predecessorHash = run.recordHash
-	}
 }
 
 func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
@@ -215,7 +203,7 @@ func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) 
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
 	run.recordHash = engine.HashTask(task)
 	run.step.InputHash = t.HashInput()
-	run.isLatest = true
+	run.isLatest, run.needsWakeBudget = true, t.NeedsWakeBudget
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		replaced.isLatest = false
 	}
@@ -242,20 +230,27 @@ func fillStep(step *enginepb.Step, result *programpb.TaskResult) {
 	}
 }
 
-// confirmRun reports that the command on which a prediction rests is queued for the log. run may be nil.
+// confirmRun reports that the command on which run and its siblings rest is queued for the log. run may be nil.
 func (s *stepScheduler) confirmRun(run *stepRun) {
-	if run != nil {
+	for ; run != nil; run = run.takeSibling() {
 		run.isConfirmed = true
 		s.proposeIfReady(run)
 	}
 }
 
-// discardRun reports that the command on which a prediction rests was dropped. run may be nil.
+// discardRun reports that the command on which run and its siblings rest was dropped. run may be nil.
 func (s *stepScheduler) discardRun(run *stepRun) {
-	if run != nil && run.isLatest {
-		s.removeRun(run)
-		s.deferStep(run.transaction)
+	for ; run != nil; run = run.takeSibling() {
+		if run.isLatest {
+			s.removeRun(run)
+			s.deferStep(run.transaction)
+		}
 	}
+}
+
+func (r *stepRun) takeSibling() (sibling *stepRun) {
+	sibling, r.sibling = r.sibling, nil
+	return sibling
 }
 
 func (s *stepScheduler) proposeIfReady(run *stepRun) {
@@ -269,8 +264,12 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 	}
 	entry := s.proposals.reserveEntry(len(run.step.Progress))
 	entry.Steps = append(entry.Steps, &run.step)
+	if run.needsWakeBudget {
+		// The minimum pays for the turns themselves.
+		entry.WakeBudget = max(entry.WakeBudget, minWakeItems) + 1
+	}
 	if run.source != nil {
-		s.selectingRuns = append(s.selectingRuns, run)
+		s.predictSuccessor(run)
 	}
 }
 

@@ -43,12 +43,14 @@ type write struct {
 	// idHash is the hash of the transaction ID or of digest, for the maps of admission.
 	idHash uint64
 
+	// predictedSteps follow the first step of a start.
+	predictedSteps []*enginepb.Step
+
 	// The remaining properties of a message.
 	digest        messageDigest
 	contentDigest uint64
-	prediction    *stepRun
-	// route is the deployment that validates the message, or zero.
-	route uint32
+	// prediction is the last of the runs that rest on the message, or nil.
+	prediction *stepRun
 	// refusalWithoutWaiter becomes the refusal if the look-up finds no waiter for the key.
 	refusalWithoutWaiter *request.Error
 

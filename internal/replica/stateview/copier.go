@@ -122,7 +122,7 @@ func (c *Copier) CopyEntry(index, stateHash uint64, entry *enginepb.Entry, resul
 
 func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work Work) {
 	budget := maxCopiedBytes
-	work.Runnable = make([]Transaction, 0, min(len(result.Runnable), len(entry.Starts)))
+	work.Runnable = make([]Transaction, 0, len(result.Runnable))
 	c.reader.visitRunnable(result, func(t Transaction) {
 		c.detachWithinBudget(&t, &budget)
 		work.Runnable = append(work.Runnable, t)
@@ -182,31 +182,38 @@ func (c *Copier) CopyRunnable(numbers []uint64) (runnable []Transaction) {
 	return runnable
 }
 
-// PredictMatches returns, for each of messages, the suspended transaction that it would resume if it were applied now,
-// with the record that would result. Transaction.Number is zero if there is none.
-func (c *Copier) PredictMatches(messages []*enginepb.Message) []Transaction {
-	receivers, budget := make([]Transaction, len(messages)), maxCopiedBytes
-	for i, message := range messages {
-		if i%engine.PrefetchBatchSize == 0 {
-			c.state.PrefetchMatches(messages[i:min(len(messages), i+engine.PrefetchBatchSize)])
+// Receiver is a transaction with the record that it would have after the message at MessageIndex.
+type Receiver struct {
+	Transaction
+	MessageIndex int
+}
+
+// PredictReceivers returns the suspended transactions that messages would resume if they were applied now, by an entry
+// with the given wakeBudget. They are in the order of messages.
+func (c *Copier) PredictReceivers(messages []*enginepb.Message, wakeBudget int) []Receiver {
+	receivers, budget, index := make([]Receiver, 0, len(messages)), maxCopiedBytes, 0
+	prediction := newPrediction(wakeBudget, func(t Transaction) {
+		c.detachWithinBudget(&t, &budget)
+		receivers = append(receivers, Receiver{t, index})
+	})
+	for index = range messages {
+		if index%engine.PrefetchBatchSize == 0 {
+			c.state.PrefetchMatches(messages[index:min(len(messages), index+engine.PrefetchBatchSize)])
 		}
-		if t, exists := c.reader.predictMatch(message.Content); exists {
-			c.detachWithinBudget(&t, &budget)
-			receivers[i] = t
-		}
+		c.state.PredictReceivers(messages[index], prediction)
 	}
 	return receivers
 }
 
-// PredictAnswers returns the suspended transactions that chunks of other groups would resume if they were applied now,
-// with the records that would result.
-func (c *Copier) PredictAnswers(chunkContents [][]byte) (resumed []Transaction) {
+// PredictAnswers is like PredictReceivers, for chunks of other groups.
+func (c *Copier) PredictAnswers(chunkContents [][]byte, wakeBudget int) (resumed []Transaction) {
 	budget := maxCopiedBytes
+	prediction := newPrediction(wakeBudget, func(t Transaction) {
+		c.detachWithinBudget(&t, &budget)
+		resumed = append(resumed, t)
+	})
 	for _, content := range chunkContents {
-		c.reader.predictAnswers(content, func(t Transaction) {
-			c.detachWithinBudget(&t, &budget)
-			resumed = append(resumed, t)
-		})
+		c.state.PredictAnswers(content, prediction)
 	}
 	return resumed
 }

@@ -84,23 +84,15 @@ func (r Reader) CheckReplay(number uint64, target uint32, result *programpb.Task
 	return r.state.FindTransaction(number).CheckReplay(target, result)
 }
 
-// predictMatch returns the transaction that content would resume, with the record that it would then have.
-func (r Reader) predictMatch(content *enginepb.MessageContent) (view Transaction, exists bool) {
-	t, record := r.state.PredictMatch(content)
-	if t != nil {
-		view = viewTransaction(t)
-		view.Record = record
-	}
-	return view, t != nil
-}
-
-// predictAnswers visits the transactions that a chunk would resume, with the records that they would then have.
-func (r Reader) predictAnswers(chunkContent []byte, visit func(Transaction)) {
-	r.state.PredictAnswers(chunkContent, func(t *engine.Transaction, record []byte) {
+// newPrediction returns a prediction that visits each transaction with the record that it would have.
+func newPrediction(wakeBudget int, visit func(Transaction)) *engine.Prediction {
+	prediction := &engine.Prediction{WakeBudget: wakeBudget}
+	prediction.Visit = func(t *engine.Transaction, record []byte) {
 		view := viewTransaction(t)
-		view.Record = record
+		view.Record, view.NeedsWakeBudget = record, prediction.NeedsWakeBudget
 		visit(view)
-	})
+	}
+	return prediction
 }
 
 // The remaining methods take the result of the last applied entry.
