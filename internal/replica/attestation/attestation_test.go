@@ -82,9 +82,9 @@ type fixture struct {
 	outputs   *OutputGate
 	fetches   *FetchGate[*fakeState]
 	// entry collects the proposed commands.
-	entry                  enginepb.Entry
-	startedJobs, endedJobs []string
-	alarmedSlots           slotSet
+	entry                    enginepb.Entry
+	startedJobs, endedJobs   []string
+	alarmedSlots, askedSlots slotSet
 }
 
 func newFixture(results replayResults) *fixture {
@@ -133,6 +133,7 @@ func (f *fixture) deliverToLeader(slot int, frame *peerpb.Frame) {
 }
 
 func (f *fixture) Send(to platform.NodeID, frame *peerpb.Frame) {
+	f.askedSlots |= 1 << to.Slot
 	f.replayers[to.Slot].ReplayRequestedFetches(f.index, frame.FetchReplayRequests)
 }
 
@@ -234,6 +235,19 @@ func TestFetchStartsAfterASecondReplicaHasIssuedIt(t *testing.T) {
 			t.Errorf("result %v: started %q and ended %q, expected one start",
 				selectedResult, f.startedJobs, f.endedJobs)
 		}
+	}
+}
+
+func TestLateFetchAsksOneFurtherFollowerPerTimeoutBeforeAllReplicas(t *testing.T) {
+	f := newFixture(replayResults{noResult, noResult, noResult, noResult})
+	f.issueFetch()
+	f.advanceTime(fetchReplayInterval)
+	if expected := slotSet(1<<2 | 1<<3); f.askedSlots != expected || len(f.startedJobs) != 0 {
+		t.Fatalf("asked the slots %05b and started %q, expected %05b and none", f.askedSlots, f.startedJobs, expected)
+	}
+	f.advanceTime(fetchReplayInterval)
+	if len(f.startedJobs) != 1 {
+		t.Errorf("started %q after asking the slots %05b, expected one start", f.startedJobs, f.askedSlots)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	hedgeDelay = 10 * time.Millisecond
 	// hedgePenalty replaces attesterPenalty after a hedge. It lasts until the Collector skips a stalled follower.
 	hedgePenalty = 200 * time.Millisecond
-	// fetchAttesterTimeout, plus allowedRoundTrips, is how long a fetch waits until every replica is asked.
+	// fetchAttesterTimeout, plus allowedRoundTrips, is how long a fetch waits for the selected followers in any case.
 	fetchAttesterTimeout = 40 * time.Millisecond
 	// fetchReplayInterval is the time between the replay requests for one fetch.
 	fetchReplayInterval = 200 * time.Millisecond
@@ -63,8 +63,8 @@ type FetchGateConfig[Job FetchJob] struct {
 
 // FetchGate holds each fetch until two replicas have issued its request, so that one diverging execution reaches no
 // endpoint. The leader's own step counts as one, and each entry selects a follower for the other. If that follower is
-// silent, a second one is asked: a hedge. If the fetch still lacks a match, every replica is asked until it is
-// attested, is refuted or has ended.
+// silent, a second one is asked: a hedge. A timeout adds one more. After a mismatch or a second timeout, every replica
+// is asked until the fetch is attested, is refuted or has ended.
 type FetchGate[Job FetchJob] struct {
 	config           *CollectorConfig
 	exclusion        *exclusionPolicy
@@ -92,6 +92,8 @@ type heldFetch[Job FetchJob] struct {
 	job Job
 	// isHeld is cleared, with all other fields, when the job is released. Its timers are not removed.
 	isHeld bool
+	// isOverdue is set once its timer in firstTimers has fired.
+	isOverdue bool
 	// index is the entry that issued the fetch, or zero if it is inherited.
 	index                           uint64
 	selected, matching, mismatching slotSet
@@ -126,23 +128,30 @@ func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 	}
 }
 
-// SelectAttester returns the nearest healthy follower among those with the shortest remaining penalty, as the
-// bit mask for Entry.FetchAttesters. A follower that decisions do not await has the whole attesterPenalty.
-func (g *FetchGate[Job]) SelectAttester() (selected uint32) {
+// SelectAttester returns the bit mask for Entry.FetchAttesters.
+func (g *FetchGate[Job]) SelectAttester() uint32 {
+	var selected slotSet
+	selected, g.attesterRoundTrip = g.findAttester(0)
+	return uint32(selected)
+}
+
+// findAttester returns the nearest healthy follower outside excluded among those with the shortest remaining penalty,
+// if there is any. A follower that decisions do not await has the whole attesterPenalty.
+func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, roundTrip time.Duration) {
 	now, shortestPenalty, awaited := g.config.Loop.Now(), time.Duration(0), g.attesters.getAwaited()
 	for slot := range platform.GroupSize {
 		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
-		if slot == g.config.Self.Slot || !member.isHealthy() {
+		if slot == g.config.Self.Slot || excluded.containsSlot(slot) || !member.isHealthy() {
 			continue
 		}
 		if !awaited.containsSlot(slot) {
 			penalty = attesterPenalty
 		}
-		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip-g.attesterRoundTrip) < 0 {
-			selected, shortestPenalty, g.attesterRoundTrip = 1<<slot, penalty, member.RoundTrip
+		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip-roundTrip) < 0 {
+			selected, shortestPenalty, roundTrip = 1<<slot, penalty, member.RoundTrip
 		}
 	}
-	return selected
+	return selected, roundTrip
 }
 
 // BeginEntry must be called for each applied entry, before HoldNewFetch is called for its fetches.
@@ -231,28 +240,30 @@ func (g *FetchGate[Job]) HandleTick(now time.Duration) {
 
 // hedgeFetches asks one other follower for each due fetch whose selected follower is silent.
 func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
-	var references []*peerpb.FetchReference
+	budget := maxFetchReplayRequests
 	for ; g.hedgeTimers.Len() > 0 && g.hedgeTimers.Peek().dueTime <= now; g.hedgeTimers.Pop() {
 		timer := g.hedgeTimers.Peek()
 		held := timer.held
 		unanswered := held.selected &^ held.mismatching
-		if unanswered == 0 || now-timer.dueTime > fetchAttesterTimeout {
+		if unanswered == 0 || held.isOverdue || now-timer.dueTime > fetchAttesterTimeout {
 			continue
 		}
 		slot := unanswered.getFirstSlot()
-		if now-g.attestationTimes[slot] < hedgeDelay || len(references) == maxFetchReplayRequests {
+		if now-g.attestationTimes[slot] < hedgeDelay || budget == 0 {
 			break
 		}
+		budget--
 		g.penaltyEndTimes[slot] = max(g.penaltyEndTimes[slot], now+hedgePenalty)
-		references = append(references, held.newReference())
+		g.addAttester(held)
 	}
-	if len(references) == 0 {
-		return
-	}
-	if selected := slotSet(g.SelectAttester()); selected != 0 {
-		follower := platform.NodeID{Group: g.config.Self.Group, Slot: selected.getFirstSlot()}
-		g.peers.Send(follower, &peerpb.Frame{FetchReplayRequests: references})
-	}
+}
+
+// addAttester asks one follower that held has not yet selected, and reports whether there is one.
+func (g *FetchGate[Job]) addAttester(held *heldFetch[Job]) bool {
+	added, _ := g.findAttester(held.selected)
+	held.selected |= added
+	g.sendReplayRequests(held, added)
+	return added != 0
 }
 
 // fireTimers checks timers as of the previous tick: after a stall of this process, the attestations that arrived
@@ -291,13 +302,25 @@ func (g *FetchGate[Job]) isRefuted(held *heldFetch[Job]) bool {
 	return true
 }
 
+// requestReplays asks only one further follower when a fetch is merely late for the first time. The usual cause is a
+// stall of the whole group, which replays on every replica would prolong.
 func (g *FetchGate[Job]) requestReplays(held *heldFetch[Job], now time.Duration) {
-	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{held.newReference()}}
 	for slot := range platform.GroupSize {
 		if held.selected.containsSlot(slot) {
 			g.penaltyEndTimes[slot] = now + attesterPenalty
 		}
-		if !(held.matching | held.mismatching).containsSlot(slot) {
+	}
+	isOnlyLate := !held.isOverdue && held.matching != 0 && held.mismatching == 0
+	held.isOverdue = true
+	if !isOnlyLate || !g.addAttester(held) {
+		g.sendReplayRequests(held, ^(held.matching | held.mismatching))
+	}
+}
+
+func (g *FetchGate[Job]) sendReplayRequests(held *heldFetch[Job], replicas slotSet) {
+	frame := &peerpb.Frame{FetchReplayRequests: []*peerpb.FetchReference{held.newReference()}}
+	for slot := range platform.GroupSize {
+		if replicas.containsSlot(slot) {
 			g.peers.Send(platform.NodeID{Group: g.config.Self.Group, Slot: slot}, frame)
 		}
 	}
