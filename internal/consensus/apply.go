@@ -17,7 +17,7 @@ const (
 	maxApplyEntries = 128
 )
 
-// applyBudget is what one Client.Flush may still apply. It keeps the state stage responsive during a long replay.
+// applyBudget is the remaining size of a batch of entries.
 type applyBudget struct{ byteCount, entryCount int }
 
 func newApplyBudget() applyBudget { return applyBudget{maxApplyBytes / 2, maxApplyEntries / 2} }

@@ -10,10 +10,15 @@ import (
 // preloadEventCount is how far ahead of Apply the committed entries are passed to Config.Preload.
 const preloadEventCount = 16
 
+// maxFlushBytes ends a Client.Flush after one entry of a loaded group, so that the stage's other events, such as
+// look-ups and the results of replays, never wait for a backlog of entries.
+const maxFlushBytes = 32 << 10
+
 // handleEvents handles events in order, up to one applyBudget.
 func (c *Client) handleEvents() {
-	handledCount := 0
-	for budget := newApplyBudget(); handledCount < len(c.events) && !c.isSuspended && !c.isHalted; handledCount++ {
+	handledCount, budget := 0, newApplyBudget()
+	budget.byteCount = maxFlushBytes
+	for ; handledCount < len(c.events) && !c.isSuspended && !c.isHalted; handledCount++ {
 		next := c.events[handledCount]
 		if budget.isExhausted() {
 			c.scheduleWake()
