@@ -2,6 +2,7 @@ package datastore
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -28,7 +29,7 @@ type item = memory.MutableRecord[itemState]
 type itemState struct {
 	// batchNumber is that of the batch that has this version of the item, or zero. The item is not evicted before that
 	// batch is written, and this field and the value are immutable while the batch is sealed.
-	batchNumber uint32
+	batchNumber checkedNumber
 	// pinCount is the number of Pins that prevent the eviction.
 	pinCount uint32
 	// isLoading is set while the value is unknown. Such an item is pinned.
@@ -39,6 +40,21 @@ type itemState struct {
 	isReferenced bool
 	// isObsolete is set in a slot from which the item has moved.
 	isObsolete bool
+}
+
+// checkedNumber is a number below 2^31, followed by a bit that makes its parity even. The zero value is 0.
+type checkedNumber uint32
+
+func newCheckedNumber(number uint32) checkedNumber {
+	return checkedNumber(number<<1 | uint32(bits.OnesCount32(number)&1))
+}
+
+// getNumber panics with platform.ErrDamagedMemory unless the parity is even.
+func (n checkedNumber) getNumber() uint32 {
+	if bits.OnesCount32(uint32(n))&1 != 0 {
+		panic(errDamagedItem)
+	}
+	return uint32(n >> 1)
 }
 
 // cache holds items in pointer-free memory, and evicts by the second-chance algorithm.
@@ -150,7 +166,8 @@ func (c *cache) evictItems() {
 	c.freeObsoleteSlots()
 	for count := 0; count < maxSweepCount && len(c.freeableSlots) == 0 && c.isFull(); count++ {
 		switch state, handle := c.items.Sweep(); {
-		case state.isObsolete || state.isResident || state.pinCount > 0 || state.batchNumber > c.writtenBatchNumber:
+		case state.isObsolete || state.isResident || state.pinCount > 0:
+		case state.batchNumber.getNumber() > c.writtenBatchNumber:
 		case state.isReferenced:
 			state.isReferenced = false
 		default:

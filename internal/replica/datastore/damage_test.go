@@ -28,3 +28,20 @@ func TestUseOfDamagedCachedValueRestartsTheReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedBatchNumberEvictsNoUnwrittenValue(t *testing.T) {
+	f := newFixture(t, 1, false)
+	f.store.Put(getAddress(0), []byte{100})
+	var cached item
+	f.store.cache.findItem(memory.HashKey(getAddress(0)), &cached)
+	cached.Metadata.batchNumber &= cached.Metadata.batchNumber - 1
+	f.machine.Call(func() {
+		for number := 1; number < addressCount; number++ {
+			f.store.Put(getAddress(number), []byte{1})
+		}
+		t.Errorf("the value is %v, expected a restart", f.store.Get(getAddress(0)))
+	})
+	if cause := f.machine.GetLastError(); !errors.Is(cause, platform.ErrDamagedMemory) {
+		t.Errorf("the replica has stopped with %v, expected ErrDamagedMemory", cause)
+	}
+}

@@ -81,7 +81,8 @@ func (s *Store) getBatchLimitBytes() int { return min(s.config.CacheBytes/2, max
 // setValue changes an item without modifying a slot of a sealed batch.
 func (s *Store) setValue(cached *item, value []byte) {
 	owner := s.writeback.open
-	if number := cached.Metadata.batchNumber; s.cache.writtenBatchNumber < number && number < owner.number {
+	number := cached.Metadata.batchNumber.getNumber()
+	if s.cache.writtenBatchNumber < number && number < owner.number {
 		owner = s.writeback.sealed[number-s.cache.writtenBatchNumber-1]
 	}
 	s.cache.setValue(cached, value, owner == s.writeback.open, &owner.obsoleteSlots)
@@ -89,10 +90,10 @@ func (s *Store) setValue(cached *item, value []byte) {
 
 func (s *Store) markDirty(cached *item) {
 	open := s.writeback.open
-	if cached.Metadata.batchNumber == open.number {
+	if cached.Metadata.batchNumber.getNumber() == open.number {
 		return
 	}
-	cached.Metadata.batchNumber = open.number
+	cached.Metadata.batchNumber = newCheckedNumber(open.number)
 	open.items.addHandle(cached.Handle)
 	open.itemCount++
 	open.sizeBytes += cached.GetSizeBytes()

@@ -24,7 +24,7 @@ func FuzzLoad(f *testing.F) {
 		f.Add(dump)
 	}
 	f.Fuzz(func(t *testing.T, dump []byte) {
-		for _, containers := range [][2]Container{{&Table{}, &Table{}}, {&Set{}, &Set{}}} {
+		for _, containers := range [][2]Container{{&Table{}, &Table{}}, {&Set{}, &Set{}}, {&CellTable{}, &CellTable{}}} {
 			loaded, reloaded := containers[0], containers[1]
 			var err error
 			testkit.RequireAllocationLimit(t, 4*maxRecordBytes+1000*len(dump),

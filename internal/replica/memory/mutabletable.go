@@ -34,7 +34,7 @@ type HashedKey struct {
 func HashKey(key []byte) HashedKey { return HashedKey{key, maphash.Bytes(indexSeed, key)} }
 
 func (t *MutableTable[M]) locateSegment(hash uint64) (s *segment, keyHash uint32) {
-	return &t.table.segments[hash%segmentCount], uint32(hash>>32) | 1
+	return &t.table.segments[hash%segmentCount], shortenHash(hash)
 }
 
 // Handle identifies a slot of a MutableTable until that is freed.
@@ -96,7 +96,7 @@ func (t *MutableTable[M]) Find(key HashedKey, record *MutableRecord[M]) bool {
 		return false
 	}
 	for position := s.getHome(keyHash); s.entries[position] != 0; position = s.getNext(position) {
-		if entry := s.entries[position]; uint32(entry>>32) == keyHash {
+		if entry := s.entries[position]; getKeyHash(entry) == keyHash {
 			record.parseSlot(handle(entry), t.table.records.getRecord(handle(entry)))
 			if bytes.Equal(record.Key, key.Bytes) {
 				record.segment, record.position = s, position
@@ -119,7 +119,7 @@ func (t *MutableTable[M]) Insert(key HashedKey, value []byte, record *MutableRec
 	for s.entries[record.position] != 0 {
 		record.position = s.getNext(record.position)
 	}
-	s.entries[record.position] = uint64(keyHash) << 32
+	s.entries[record.position] = newEntry(keyHash, 0)
 	t.allocateSlot(record, key.Bytes, value)
 }
 
@@ -135,7 +135,7 @@ func (t *MutableTable[M]) allocateSlot(record *MutableRecord[M], key, value []by
 	clear(record.slot[:getMetadataBytes[M]()])
 	record.writeSlot(key, value)
 	entry := &record.segment.entries[record.position]
-	*entry = *entry>>32<<32 | uint64(h)
+	*entry = newEntry(getKeyHash(*entry), h)
 	t.table.liveBytes += record.GetSizeBytes()
 }
 
@@ -201,7 +201,7 @@ func (t *MutableTable[M]) Prefetch(keys []HashedKey) {
 	for i := range keys {
 		s, keyHash := t.locateSegment(keys[i].Hash)
 		for position := s.getHome(keyHash); s.count > 0 && s.entries[position] != 0; position = s.getNext(position) {
-			if entry := s.entries[position]; uint32(entry>>32) == keyHash {
+			if entry := s.entries[position]; getKeyHash(entry) == keyHash {
 				handles = append(handles, handle(entry))
 				break
 			}
@@ -218,7 +218,7 @@ func (t *MutableTable[M]) Prefetch(keys []HashedKey) {
 func (t *MutableTable[M]) ScanPart(part int, visit func(*MutableRecord[M])) int {
 	var handles []handle
 	for _, entry := range t.table.segments[part/partsPerSegment].entries {
-		if entry != 0 && int((entry>>32)*partsPerSegment>>32) == part%partsPerSegment {
+		if entry != 0 && getSegmentPart(getKeyHash(entry)) == part%partsPerSegment {
 			handles = append(handles, handle(entry))
 			PrefetchSlice(t.table.records.getRecord(handle(entry)))
 		}
@@ -234,7 +234,7 @@ func (t *MutableTable[M]) ScanPart(part int, visit func(*MutableRecord[M])) int 
 // GetPart returns the part in which ScanPart visits key.
 func GetPart(key []byte) int {
 	fullHash := HashKey(key).Hash
-	return int(fullHash%segmentCount*partsPerSegment + (fullHash>>32)*partsPerSegment>>32)
+	return int(fullHash%segmentCount*partsPerSegment) + getSegmentPart(shortenHash(fullHash))
 }
 
 // SlotView lets another goroutine read slots of a MutableTable that are neither modified nor freed meanwhile.

@@ -57,7 +57,7 @@ func (t *Table) Prefetch() {
 		s := probe.segment
 		for position := s.getHome(probe.keyHash); len(s.entries) > 0 && s.entries[position] != 0; position =
 			s.getNext(position) {
-			if entry := s.entries[position]; uint32(entry>>32) == probe.keyHash {
+			if entry := s.entries[position]; getKeyHash(entry) == probe.keyHash {
 				chunkIndex, _ := handle(entry).getPosition()
 				Prefetch(&t.records.chunks[chunkIndex])
 				p.handles = append(p.handles, handle(entry))

@@ -11,7 +11,7 @@ const (
 // once. Parts and their order differ between processes and must not affect replicated state.
 func (t *Table) ScanPart(part int, visit func(key, value []byte)) {
 	for _, entry := range t.segments[part/partsPerSegment].entries {
-		if entry != 0 && int((entry>>32)*partsPerSegment>>32) == part%partsPerSegment {
+		if entry != 0 && getSegmentPart(getKeyHash(entry)) == part%partsPerSegment {
 			_, key, value, _ := parseRecord(t.records.getRecord(handle(entry)))
 			visit(key, value)
 		}
@@ -29,3 +29,5 @@ func (t *Table) Scan(visit func(key, value []byte)) {
 		}
 	}
 }
+
+func getSegmentPart(keyHash uint32) int { return int(uint64(keyHash) * partsPerSegment >> 32) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -44,10 +45,30 @@ type Table struct {
 }
 
 // segment is an open-addressing hash table with linear probing. An entry is zero, or has a nonzero
-// key hash in its upper half and a handle in its lower half.
+// key hash in its upper half and a handle in its lower half. Its parity is even, so a damaged entry causes a panic with
+// platform.ErrDamagedMemory instead of an absent key.
 type segment struct {
 	entries []uint64
 	count   int
+}
+
+// entryParityShift is the position of an entry's parity bit, which is zero in every key hash.
+const entryParityShift = 33
+
+// shortenHash returns the key hash of an entry.
+func shortenHash(fullHash uint64) uint32 { return uint32(fullHash&^(1<<entryParityShift)>>32) | 1 }
+
+func newEntry(keyHash uint32, h handle) uint64 {
+	entry := uint64(keyHash)<<32 | uint64(h)
+	return entry | uint64(bits.OnesCount64(entry)&1)<<entryParityShift
+}
+
+// getKeyHash verifies the parity of a nonzero entry.
+func getKeyHash(entry uint64) uint32 {
+	if bits.OnesCount64(entry)&1 != 0 {
+		panic(errDamagedIndex)
+	}
+	return shortenHash(entry)
 }
 
 func (s *segment) getHome(keyHash uint32) int {
@@ -63,7 +84,7 @@ func (s *segment) getNext(position int) int {
 }
 
 func (s *segment) insertEntry(entry uint64) {
-	position := s.getHome(uint32(entry >> 32))
+	position := s.getHome(getKeyHash(entry))
 	for s.entries[position] != 0 {
 		position = s.getNext(position)
 	}
@@ -83,7 +104,7 @@ func (s *segment) resizeIndex(size int) {
 // removeEntry clears a position and moves later entries of its probe run back over the gap.
 func (s *segment) removeEntry(gap int) {
 	for position := s.getNext(gap); s.entries[position] != 0; position = s.getNext(position) {
-		if canMoveBack(gap, position, s.getHome(uint32(s.entries[position]>>32))) {
+		if canMoveBack(gap, position, s.getHome(getKeyHash(s.entries[position]))) {
 			s.entries[gap] = s.entries[position]
 			gap = position
 		}
@@ -104,7 +125,7 @@ type lookup struct {
 
 func (t *Table) locateSegment(key []byte) (s *segment, keyHash uint32) {
 	fullHash := maphash.Bytes(indexSeed, key)
-	return &t.segments[fullHash%segmentCount], uint32(fullHash>>32) | 1
+	return &t.segments[fullHash%segmentCount], shortenHash(fullHash)
 }
 
 func (t *Table) findRecord(key []byte) lookup {
@@ -115,7 +136,7 @@ func (t *Table) findRecord(key []byte) lookup {
 		return found
 	}
 	for position := s.getHome(found.keyHash); s.entries[position] != 0; position = s.getNext(position) {
-		if entry := s.entries[position]; uint32(entry>>32) == found.keyHash {
+		if entry := s.entries[position]; getKeyHash(entry) == found.keyHash {
 			record, storedKey, value, hash := parseRecord(t.records.getRecord(handle(entry)))
 			if bytes.Equal(storedKey, key) {
 				found.position, found.record, found.value, found.recordHash = position, record, value, hash
@@ -154,7 +175,7 @@ func (t *Table) Put(key, value []byte) {
 	t.liveBytes += len(record)
 
 	found := t.findRecord(key)
-	s, entry := found.segment, uint64(found.keyHash)<<32|uint64(h)
+	s, entry := found.segment, newEntry(found.keyHash, h)
 	if found.record != nil {
 		t.retireRecord(found)
 		s.entries[found.position] = entry
