@@ -39,6 +39,8 @@ type Options struct {
 	SegmentBytes int64
 	// AddressHashBits is that of replica.Config.
 	AddressHashBits int
+	// WorkBudget, unless zero, replaces the engine's bound on the work of one entry.
+	WorkBudget int
 	// HasProtocol1Programs makes the first deployments report the worker protocol of the first release.
 	HasProtocol1Programs bool
 	// LogOutput, unless nil, receives the logs of all replicas and the simulator's own.
@@ -121,6 +123,7 @@ func newCluster(options Options) *Cluster {
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
 		GetTrueTime: c.getTrueTime, AddressHashBits: options.AddressHashBits,
+		SetWorkBudget: c.setWorkBudget, HasExhaustedWorkBudget: c.hasExhaustedWorkBudget,
 	})
 	for group := range options.GroupCount {
 		nodes := make([]*Node, platform.GroupSize)

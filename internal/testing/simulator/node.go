@@ -158,6 +158,7 @@ type observer struct{ *Node }
 
 func (o observer) ObserveState(state *engine.State, data engine.Data, history *history.Store) {
 	o.state, o.data, o.history = state, data, history
+	o.cluster.setWorkBudget(state)
 	o.endAlteration()
 	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
 }

@@ -37,6 +37,8 @@ func RunSchedule(seed uint64, logOutput io.Writer) Result {
 		options.AddressHashBits = 2
 	case 2, 5:
 		options.HasProtocol1Programs = true
+	case 6:
+		options.WorkBudget = 1 // No schedule is large enough for a continuation otherwise.
 	}
 	duration, actionCount := time.Duration(1000+random.IntN(3000))*time.Millisecond, 10+random.IntN(40)
 	kinds := faultKinds

@@ -67,6 +67,10 @@ type Config struct {
 	GroupCount int
 	// AddressHashBits is that of the replicas.
 	AddressHashBits int
+	// SetWorkBudget gives a new state the work budget of the replicas. HasExhaustedWorkBudget reports whether a reduced
+	// budget has ended the timers of the last entry.
+	SetWorkBudget          func(*engine.State)
+	HasExhaustedWorkBudget func(*engine.State) bool
 	// GetTrueTime returns the time that a correct clock shows.
 	GetTrueTime func() time.Time
 	// Execute runs a task with the correct code of the executable that has the SHA-256 digest.
@@ -114,6 +118,7 @@ func (c *Checker) newState(group int) *engine.State {
 	if c.config.AddressHashBits != 0 {
 		state.SetAddressHashBits(c.config.AddressHashBits)
 	}
+	c.config.SetWorkBudget(state)
 	return state
 }
 

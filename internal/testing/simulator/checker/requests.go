@@ -8,7 +8,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 )
 
-// classifyRequest permits a committed fetch if correct code issues it, or if the format version does not promise that.
+// classifyRequest permits a committed fetch if correct code issues it.
 func (c *Checker) classifyRequest(g *groupLog, issued engine.Fetch) {
 	t, logged := c.transactions[issued.Transaction.Id], issued.Operation
 	t.fetchOperations = append(t.fetchOperations, logged.Id)

@@ -197,6 +197,9 @@ func (c *Checker) extendRecord(t *transaction, record []byte, now int64) {
 
 func (c *Checker) checkDeadlines(g *groupLog) {
 	g.openTransactions = slices.DeleteFunc(g.openTransactions, func(t *transaction) bool { return t.outcome != nil })
+	if c.config.HasExhaustedWorkBudget(g.state) {
+		return
+	}
 	for _, t := range g.openTransactions {
 		overdueTime := t.timerStart.getOverdueTime(t.duration, g.time)
 		if overdueTime < 0 {
