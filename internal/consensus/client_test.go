@@ -142,3 +142,48 @@ func TestPrepareEntrySuspendsApplyWhileLaterEntriesArePreloaded(t *testing.T) {
 	c.callOnLoop(slot, func(*testProcess) { resumeApply() })
 	c.requireRecovery()
 }
+
+// withholdingStage keeps the callbacks of PostTo, as a stage does until the end of a long batch.
+type withholdingStage struct {
+	platform.Stage
+	callbacks []func()
+}
+
+func (s *withholdingStage) PostTo(_ platform.StageID, callback func()) {
+	s.callbacks = append(s.callbacks, callback)
+}
+
+func TestProposalOfAnEarlierTermIsNotAppended(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	leader, stage := c.waitForLeader(), &withholdingStage{}
+	c.callOnLoop(leader, func(p *testProcess) { c.requireNoError(p.client.NewProposer(stage).Propose(make([]byte, 24))) })
+	for term := c.getStatus(leader).Term; c.waitForLeader() != leader || c.getStatus(leader).Term == term; {
+		c.callOnLoop(c.waitForLeader(), func(p *testProcess) {
+			if !p.client.OfferLeadership(leader) {
+				p.client.StepDown()
+			}
+		})
+		c.world.RunFor(10 * time.Second)
+	}
+	expectedIndex := c.getCommittedIndex()
+	c.getMachine(leader).PostOn(platform.StageLog, 0, stage.callbacks[0])
+	c.world.RunFor(time.Second)
+	if index := c.getCommittedIndex(); index != expectedIndex {
+		c.failTest("the committed index is %d, expected %d", index, expectedIndex)
+	}
+}
+
+func TestReadIndexWaitsForTheQueuedEntries(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	leader := c.waitForLeader()
+	var resumeApply func()
+	client := c.getProcess(leader).client
+	client.config.PrepareEntry = func(_ uint64, _ []byte, resume func()) bool {
+		client.config.PrepareEntry, resumeApply = nil, resume
+		return false
+	}
+	c.commitEntries(1)
+	waitForResult := c.startRead(leader)
+	c.getMachine(leader).Post(100*time.Millisecond, func() { resumeApply() })
+	c.requireNoError(waitForResult())
+}

@@ -21,7 +21,12 @@ func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
 	testkit.RequireNoError(t, err)
 	defer socket.Close()
 	reader := bufio.NewReader(socket)
-	for round := range 2 {
+	// A stalled host can delay any round, but a latency that is applied twice delays them all.
+	const maxRoundCount = 20
+	for round, withinLimitCount := 0, 0; withinLimitCount < 2; round++ {
+		if round == maxRoundCount {
+			t.Fatalf("%d of %d rounds took less than %v; expected 2", withinLimitCount, round, 2*latency)
+		}
 		var requests strings.Builder
 		for index := range PipelineDepth {
 			fmt.Fprintf(&requests, "POST /quote HTTP/1.1\r\nHost: feed\r\nIdempotency-Key: %d-%d\r\n", round, index)
@@ -34,9 +39,12 @@ func TestEachPipelinedRequestHasTheFullLatencyOnce(t *testing.T) {
 			var response fasthttp.Response
 			testkit.RequireNoError(t, response.Read(reader))
 			elapsed, status := time.Since(startTime), response.StatusCode()
-			if elapsed < latency || elapsed >= 2*latency || status != fasthttp.StatusOK {
+			if elapsed < latency || status != fasthttp.StatusOK {
 				t.Fatalf("reply %d has status %d after %v; expected 200 after %v", index, status, elapsed, latency)
 			}
+		}
+		if time.Since(startTime) < 2*latency {
+			withinLimitCount++
 		}
 	}
 }

@@ -67,9 +67,9 @@ func TestCommandsOfAnotherGroupAreVoid(t *testing.T) {
 				t.Fatalf("Apply reports %v and CheckOwnership %v, expected the same error", err, expectedErr)
 			}
 			state.flushRecords()
-			for index, table := range state.listTables() {
-				if table.GetHash() != 0 {
-					t.Errorf("table %d has the hash %x, expected that of an empty one", index, table.GetHash())
+			for index, container := range state.listContainers() {
+				if container.GetHash() != 0 {
+					t.Errorf("container %d has the hash %x, expected that of an empty one", index, container.GetHash())
 				}
 			}
 			testkit.RequireNoError(t, state.Apply(&enginepb.Entry{}).OwnershipError)

@@ -3,11 +3,17 @@ package history
 import (
 	"bytes"
 	"errors"
+	"sync/atomic"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/history/pagelog"
+	"github.com/gendry-freight/reprise/internal/testing/simulation"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func newSampleBlock() *historypb.Block {
@@ -68,13 +74,40 @@ func FuzzParseBlock(f *testing.F) {
 		var builder pageBuilder
 		_, buildError := builder.addBlock(7, encoded)
 		builder.finishPage()
-		_, copyError := marshaledBlock{7, encoded}.copyBlock(false)
+		summary, copyError := marshaledBlock{7, encoded}.copyBlock(false)
 		for _, err := range []error{buildError, copyError} {
 			if err != nil && !errors.Is(err, platform.ErrCorrupt) {
 				t.Fatalf("%v does not match ErrCorrupt", err)
 			}
 		}
+		// Apply writes only the canonical encoding.
+		block := &historypb.Block{}
+		err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, block)
+		if err != nil || block.Sequence != 7 || !bytes.Equal(encodeProto(block), encoded) {
+			return
+		}
+		testkit.RequireNoError(t, errors.Join(buildError, copyError))
+		if !bytes.Equal(append(encodeProto(summary), encodeProto(&historypb.Block{Audits: block.Audits})...), encoded) {
+			t.Fatal("summary and audits do not add up to the block")
+		}
+		if stored := readFromPages(t, 7, builder.pages[0]); !bytes.Equal(encodeProto(stored), encoded) {
+			t.Fatalf("the pages hold {%v}, expected {%v}", stored, block)
+		}
 	})
+}
+
+func readFromPages(t *testing.T, sequence uint64, pages [partCount]pagelog.Page) *historypb.Block {
+	var logs partLogs
+	fileSystem := simulation.NewDisk(1).Mount()
+	for p, page := range pages {
+		var err error
+		logs[p], err = pagelog.Open(fileSystem, "/", partNames[p], nil)
+		testkit.RequireNoError(t, err)
+		logs[p].AppendPage(page, 0)
+	}
+	block, err := pagedBlock{pages: newPageReader(&logs, new(atomic.Uint64)), sequence: sequence}.copyBlock(true)
+	testkit.RequireNoError(t, err)
+	return block
 }
 
 func BenchmarkHashBlock(b *testing.B) {

@@ -145,3 +145,23 @@ func TestReplayedRetentionExpiresOnlyWhatItHadExpired(t *testing.T) {
 	g.world.RunFor(2 * maintenanceCommitDelay)
 	r.checkContents(g.getExpiredBlocks())
 }
+
+func TestCrashWhileSegmentsExpireLeavesAValidManifest(t *testing.T) {
+	// The loop ends with the first operationCount that the whole deletion does not reach.
+	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
+		g := newGroup(t, 1)
+		g.retention = 24 * time.Hour
+		g.addBlocks(5)
+		r, position := g.startSyncedReplica(0), g.getLastSequence()
+		r.machine.CrashAfter(operationCount)
+		r.advanceBlockTime(100)
+		g.world.RunFor(maintenanceCommitDelay)
+		hasCrashed = !r.machine.IsRunning()
+		if !hasCrashed && r.store.storage.droppedSequence.Load() != position {
+			t.Fatalf("no segment was deleted within %d operations", operationCount)
+		}
+		r.restartAt(position)
+		r.advanceBlockTime(0)
+		r.checkContents(g.getExpiredBlocks())
+	}
+}

@@ -3,19 +3,32 @@ package main
 // bug replaces the one occurrence of original in a file under internal/.
 type bug struct{ name, path, original, replacement string }
 
+// scriptedTest is a test in a package under internal/.
+type scriptedTest struct{ packagePath, name string }
+
+const schedules = "testing/simulator/schedules"
+
+// scriptedTests holds, by the name of a bug, the scenario for one that random schedules almost never reach.
+var scriptedTests = map[string]scriptedTest{
+	"propose-in-later-term":             {"consensus", "TestProposalOfAnEarlierTermIsNotAppended"},
+	"finish-read-before-queued-entries": {"consensus", "TestReadIndexWaitsForTheQueuedEntries"},
+	"remove-segments-before-manifest":   {"replica/history", "TestCrashWhileSegmentsExpireLeavesAValidManifest"},
+	"fetch-before-confirmation":         {schedules, "TestAttestedRequestWaitsForTheConfirmationOfItsEntry"},
+	"unaudited-conflict":                {schedules, "TestRetryIsNoConflictWithDamagedInput"},
+	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
+	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
+}
+
 // bugs lists what the simulator must catch. The last ones undo fixes that the simulator has led to.
 var bugs = []bug{
 	{"reply-before-fsync", "consensus/writer.go",
 		"log.Append(w.hardState.encodeHardState(), w.entries, true)",
 		"log.Append(w.hardState.encodeHardState(), w.entries, len(w.entries) == 0)"},
-	{"replay-uncommitted-record", "consensus/writer.go",
-		"w.current, w.next = &write, logWrite{}",
-		`w.current, w.next = &write, logWrite{}
-		for _, entry := range write.entries {
-			if entry.GetIndex() == n.applied.index+1 && entry.GetType() == raftpb.EntryNormal && !n.isLeader() {
-				n.config.Application.Apply(entry.GetIndex(), entry.GetTerm(), entry.GetData())
-			}
-		}`},
+	{"replay-uncommitted-record", "consensus/writer.go", "w.current, w.next = &write, logWrite{}",
+		"w.current, w.next = &write, logWrite{}\nfor _, e := range write.entries {\n" +
+			"if data, _ := decompressEntry(e); data != nil && e.GetIndex() == n.applied.index+1 && !n.isLeader() {\n" +
+			"n.deliverCallback(func(c *Client) { c.config.Application.Apply(e.GetIndex(), e.GetTerm(), data) })\n" +
+			"}\n}"},
 	{"trust-disk-without-marker", "consensus/open.go",
 		"case record.Kind == markerAbsent:\n\t\treturn diskUnverified",
 		"case record.Kind == markerAbsent:\n\t\treturn diskCurrent"},
@@ -142,6 +155,13 @@ var bugs = []bug{
 		"case false:"},
 	{"unverified-record", "replica/memory/record.go",
 		"if uint32(hash) != binary.LittleEndian.Uint32(slot[end:]) {", "if false {"},
+	{"unverified-record-index", "replica/memory/hashindex.go", "if foldBytes(foldWords(entry)) != 0 {", "if false {"},
+	{"unverified-cache-index", "replica/memory/table.go", "if bits.OnesCount64(entry)&1 != 0 {", "if false {"},
+	{"unverified-cached-value", "replica/memory/mutabletable.go",
+		"_, r.Key, r.Value, _ = parseRecord(slot[getMetadataBytes[M]():])",
+		"record := slot[getMetadataBytes[M]():]\nkeyLength, first := binary.Uvarint(record)\n" +
+			"valueLength, second := binary.Uvarint(record[first:])\nrecord = record[first+second:]\n" +
+			"r.Key, r.Value = record[:keyLength], slices.Clip(record[keyLength:][:valueLength])"},
 	{"unverified-history-block", "replica/history/storage.go", "if xxh3.Hash(b.encoded) != b.checksum {", "if false {"},
 	{"accept-step-on-damaged-input", "replica/engine/outputs.go", "return step.InputHash == 0 ||", "return true ||"},
 	{"compact-before-history-sync", "replica/snapshot.go", "r.history.Sync(finishPart)", "finishPart(nil)"},

@@ -1,5 +1,6 @@
 // Command plant shows that the simulator can fail. For each known bug, or each that is named as an argument, it
-// builds the simulator with that bug through "go build -overlay", and prints the lowest seed that catches it.
+// builds the simulator with that bug through "go build -overlay", and prints the lowest seed that catches it, or the
+// failure of its test in scriptedTests.
 // It runs in the repository's root, changes no source file, and exits with status 1 if a bug is not caught.
 package main
 
@@ -11,12 +12,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
 var seedCount = flag.Int("count", 20_000, "the `number` of seeds after which a bug counts as missed")
+
+var testMessagePattern = regexp.MustCompile(`_test\.go:\d+: (.*)`)
 
 func main() {
 	flag.Parse()
@@ -45,7 +49,7 @@ func plantBugs(names []string) error {
 		if violation, err := b.findViolation(directory); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", b.name, err))
 		} else {
-			fmt.Printf("%-30s %s\n", b.name, violation)
+			fmt.Printf("%-34s %s\n", b.name, violation)
 		}
 	}
 	return failures
@@ -61,19 +65,42 @@ func (b bug) readChangedSource(root string) (path, source string, err error) {
 	return path, strings.Replace(string(content), b.original, b.replacement, 1), err
 }
 
-// findViolation returns the simulator's line for the lowest failing seed. It uses directory for its files.
+// findViolation returns the line that reports the bug. It uses directory for its files.
 func (b bug) findViolation(directory string) (string, error) {
 	path, source, err := b.readChangedSource(".")
 	if err != nil {
 		return "", err
 	}
-	sourcePath, overlayPath, executable := filepath.Join(directory, "source.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "simulate")
+	sourcePath, overlayPath := filepath.Join(directory, "source.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
 	err = errors.Join(err, os.WriteFile(sourcePath, []byte(source), 0o600), os.WriteFile(overlayPath, overlay, 0o600))
 	if err != nil {
 		return "", err
 	}
-	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "./internal/testing/simulator/cmd/simulate").CombinedOutput(); err != nil {
+	if test, isScripted := scriptedTests[b.name]; isScripted {
+		return test.findFailure(overlayPath)
+	}
+	return findFailingSeed(overlayPath, filepath.Join(directory, "simulate"))
+}
+
+// findFailure returns the first message of the failed test.
+func (t scriptedTest) findFailure(overlayPath string) (string, error) {
+	output, _ := exec.Command(
+		"go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+t.name+"$", "./internal/"+t.packagePath,
+	).CombinedOutput()
+	_, failure, _ := strings.Cut(string(output), "--- FAIL: "+t.name)
+	message := testMessagePattern.FindStringSubmatch(failure)
+	if message == nil {
+		return "", fmt.Errorf("%s does not catch it:\n%s", t.name, output)
+	}
+	return t.name + ": " + message[1], nil
+}
+
+// findFailingSeed builds the simulator as executable, and returns its line for the lowest failing seed.
+func findFailingSeed(overlayPath, executable string) (string, error) {
+	build := exec.Command(
+		"go", "build", "-overlay", overlayPath, "-o", executable, "./internal/testing/simulator/cmd/simulate")
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building: %w\n%s", err, output)
 	}
 	// Seeds start in order and always finish, so the lowest failing one is among the reported ones.
