@@ -18,7 +18,10 @@ import (
 	"strings"
 )
 
-var seedCount = flag.Int("count", 20_000, "the `number` of seeds after which a bug counts as missed")
+var (
+	firstSeed = flag.Int("first", 1, "the first `seed`")
+	seedCount = flag.Int("count", 20_000, "the `number` of seeds after which a bug counts as missed")
+)
 
 var testMessagePattern = regexp.MustCompile(`_test\.go:\d+: (.*)`)
 
@@ -104,7 +107,9 @@ func findFailingSeed(overlayPath, executable string) (string, error) {
 		return "", fmt.Errorf("building: %w\n%s", err, output)
 	}
 	// Seeds start in order and always finish, so the lowest failing one is among the reported ones.
-	output, err := exec.Command(executable, "-count", strconv.Itoa(*seedCount), "-max-failures", "1").Output()
+	output, err := exec.Command(
+		executable, "-first", strconv.Itoa(*firstSeed), "-count", strconv.Itoa(*seedCount), "-max-failures", "1",
+	).Output()
 	lowestSeed, violation := 0, ""
 	for line := range strings.Lines(string(output)) {
 		var seed int
