@@ -36,7 +36,8 @@ type Config struct {
 	// MaxBatches bounds the batches in progress. Further ones fail. The default is 4,096.
 	MaxBatches int
 
-	// GrowthDelay is how long a batch waits in the queue before another worker starts. The default is 5 ms.
+	// GrowthDelay is how long a batch waits in the queue before another worker starts, per worker that its
+	// executable already has. The default is 1 ms.
 	GrowthDelay time.Duration
 	// IdleTimeout is how long an executable's additional workers stay idle. The default is 10 s.
 	IdleTimeout time.Duration
@@ -59,7 +60,7 @@ func (c Config) applyDefaults() Config {
 	c.MaxSharedWorkers = cmp.Or(c.MaxSharedWorkers, max(2, coreCount))
 	c.MaxIsolatedWorkers = cmp.Or(c.MaxIsolatedWorkers, min(max(1, coreCount/2), 8))
 	c.MaxBatches = cmp.Or(c.MaxBatches, 4096)
-	c.GrowthDelay = cmp.Or(c.GrowthDelay, 5*time.Millisecond)
+	c.GrowthDelay = cmp.Or(c.GrowthDelay, time.Millisecond)
 	c.IdleTimeout = cmp.Or(c.IdleTimeout, 10*time.Second)
 	c.StartTimeout = cmp.Or(c.StartTimeout, 20*time.Second)
 	c.HeartbeatTimeout = cmp.Or(c.HeartbeatTimeout, 3*time.Second)

@@ -49,16 +49,21 @@ func (p *Pool) dispatchSharedLocked(e *executable) {
 		p.startWorkerLocked(e, nil)
 	case !e.growthScheduled:
 		e.growthScheduled = true
-		time.AfterFunc(p.config.GrowthDelay, func() { p.growWorkers(e) })
+		time.AfterFunc(p.getGrowthDelay(e), func() { p.growWorkers(e) })
 	}
 }
 
-// growWorkers starts one more shared worker if a job has waited for GrowthDelay and none is starting.
+// getGrowthDelay rises with the number of workers, because jobs also wait when the machine has no idle core.
+func (p *Pool) getGrowthDelay(e *executable) time.Duration {
+	return p.config.GrowthDelay * time.Duration(len(e.sharedWorkers))
+}
+
+// growWorkers starts one more shared worker if a job has waited for the growth delay and none is starting.
 func (p *Pool) growWorkers(e *executable) {
 	p.mutex.Lock()
 	defer p.unlockAndPost()
 	e.growthScheduled = false
-	isOverdue := func(j *job) bool { return time.Since(j.queuedAt) >= p.config.GrowthDelay }
+	isOverdue := func(j *job) bool { return time.Since(j.queuedAt) >= p.getGrowthDelay(e) }
 	isStarting := func(w *worker) bool { return !w.isReady() }
 	if slices.ContainsFunc(e.queue, isOverdue) && !slices.ContainsFunc(e.sharedWorkers, isStarting) &&
 		p.sharedWorkerCount < p.config.MaxSharedWorkers && time.Since(e.lastStartFailure) >= growthBackoff {

@@ -20,7 +20,9 @@ const (
 	maxReusableBytes = 1 << 20
 	// maxRunningBatches applies to each deployment.
 	maxRunningBatches = 16
-	// overlapDelay is how long a partial batch waits for a running one, which may hold a slow task.
+	// maxPacedBatches is the number of running batches below which Config.Interval alone delays a partial batch.
+	maxPacedBatches = 4
+	// overlapDelay is how long a partial batch otherwise waits for a running one, which may hold a slow task.
 	overlapDelay = 10 * time.Millisecond
 	retryDelay   = 100 * time.Millisecond
 	// downloadTimeout is how long an executable may be absent before that counts as a failure. A deployment
@@ -48,7 +50,8 @@ type Config struct {
 	FindExecutable func(deployment uint32) (string, bool)
 	// IsRemoved reports whether a deployment no longer exists.
 	IsRemoved func(deployment uint32) bool
-	// Interval is the time between partial batches under sustained load. Zero sends them at once.
+	// Interval is the time between partial batches under sustained load. With zero, a partial batch starts when no
+	// other is running.
 	Interval time.Duration
 }
 
@@ -172,7 +175,7 @@ func (q *Queue) Flush() {
 }
 
 func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
-	if d.runningCount == 0 {
+	if d.runningCount == 0 || q.config.Interval > 0 && d.runningCount < maxPacedBatches {
 		return d.pacer.TryAcquire(len(d.open.callbacks), false)
 	}
 	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
