@@ -89,3 +89,49 @@ is unusual in the type or the data goes to the library, so errors do not change,
 
 The third run of the libraries presumably had the machine's fast mode. What remains is spread out: the input 15%, allocation 15%,
 the panic that suspends 8%. In a cluster at 12,000 contracts/s, workers use 52-64 µs per contract, of which the tasks take 38-45 µs.
+
+## Codecs per declaration, and values off the heap
+
+With the replica's loops no longer the limit, workers took 48 of about 380 µs per contract. The goal was half of that. **It was
+missed: the gain is 28%.**
+
+A profile of a cluster at 30,000 contracts/s splits the 48 µs into 39 for the tasks, 3.2 for the pipes, 1.7 for the runtime's monitor
+thread, and 4 for the decoding of tasks and the scheduler. Within the tasks, allocation takes 7.1 µs, the suspending panic 3.0, and no single
+function more than 1.6. Marking and write barriers take 0.6 µs, so the guess that the collector explains the distance to the benchmark was wrong. That distance
+was smaller than it seemed: a contract has ten tasks since one follower replays up to the fetch, and on a busy machine the benchmark
+needs 27-55 µs (median 37) for them instead of the 20 of an idle one. It now runs these ten tasks for 256 different contracts.
+
+Alternating runs could not resolve a few percent. The variants therefore ran **at the same time on one core**, 50,000 contracts each,
+and the table compares their CPU times on five cores. The times include the benchmark's set-up. Steal time was not recorded; it applies to all variants alike.
+
+| Change, each against the last one kept above it | Time | Allocations | Bytes |
+|---|---|---|---|
+| Before: one `uint32` field had moved the freight input to the CBOR library | | 162 | 5,861 |
+| Unsigned and named scalars are flat (commit 6210bdf) | -7 to -12% | 135 | 6,427 |
+| Codecs per declaration, and values off the heap | -21 to -30% | 37 | 1,527 |
+| One frame and one allocation less in the suspending panic | -1 to -3% | 33 | 1,431 |
+| The input of a digest is encoded in one forward pass | -3.5 to -5% | 33 | 1,431 |
+| Dropped: word-wise UTF-8 check for 17 to 64 bytes (the benchmark has few such strings) | -1 to +1% | | |
+| Dropped: a special case for one-byte lengths in `CutElement` | +1 to +3% | | |
+| Dropped: decoding a choice with `wire.Reader` (on top of the previous row) | -1 to +1% | | |
+
+The parts of the large step were not measured apart:
+
+- A declaration resolves its `Codec` once. Fields are accessed by offset, in `payload/flat_field.go` alone, and fuzz tests compare all sizes of
+  fields with the libraries. Keys are compared in their encoded form, starting at the expected field. Types that are not flat still use the libraries.
+- Inputs, replies, results and reservations stay on the stack. `Validate` with a value receiver runs on a pooled copy. With a pointer
+  receiver it may retain the pointer, so it gets a new one.
+- Addresses and encoded values, which a program never sees, are in a buffer that the next task overwrites. Strings, which it may retain,
+  share chunks of 1 KiB that are never reused.
+- A `Receiver` holds its key instead of an address, and has 48 bytes. Its conversion to `Case` still allocates, because
+  the argument of an interface's method escapes. So do the `Tx` and a key of several parts.
+
+| Workers' CPU per contract in a cluster, one group | Before | After |
+|---|---|---|
+| 50,000/s offered, 32 otherwise idle cores, three alternating runs | 52.8, 55.6, 52.0 µs | 41.0, 36.9, 38.3 µs |
+| Steal time of those runs | 1.8, 4.0, 0.2 s | 15.0, 0.4, 0.3 s |
+| 25,000/s on 16 cores, one profile each, only the large step (steal 0.2 s) | 51 µs | 32 µs; 36 in a later run (steal 2.4 s) |
+
+The first row is the CPU time of all workers over 4 s, divided by the offered contracts. It includes the yield of worker-exchange.md. No variant
+sustained that rate. In the 32 µs, the exchange takes 5, the input 3.6, encoding the step 2.3, issuing operations 2.2 and the panic 2.1. The profile is flat, so another
+large gain needs fewer tasks per contract.

@@ -75,3 +75,40 @@ A task in a batch is run again alone after 50 ms. That counts CPU time and sampl
 elapsed time. A stall by the hypervisor or inside the kernel can still appear as CPU time, so one sample now charges 30 ms at
 most. This is a precaution; I did not observe such a stall. A pool that shared one core with 12 busy loops for 35 s
 ran 357 batches of 1,800 tasks, and no worker ended.
+
+## Yielding between batches, and reused frames
+
+`BenchmarkThroughPool` with 140 tasks and 1 ms between batches. The three variants ran at the same time on the same three cores,
+on four sets of cores.
+
+| Node + worker per contract | No document | Document of 4,000 bytes |
+|---|---|---|
+| Before | 21-23 + 31-35 µs | 99-111 + 62-66 µs |
+| `runtime.Gosched` after each batch | 21-23 + 30-34 µs | 102-109 + 57-62 µs |
+| The pool also reuses its frames | 16-21 + 28-33 µs | 36-43 + 55-59 µs |
+
+The yield saved the worker 1-8% in each of the eight pairs. The benchmark overstates the gain of reused frames, because its small heap is
+collected often. In a cluster with `--document-bytes 4000` at 8,000 contracts/s, submitting batches fell from 26 to 17 µs per contract.
+
+In the same two profiles (steal 4.4 and 8.4 s), workers took 142 µs before this section and the last one of step-function.md, and 129 µs after.
+Every task carries the documents again: reading the pipe takes 38 µs, copying the strings 19 and checking their UTF-8 10. For such payloads
+shared memory would help. It needs a new worker protocol and was not built.
+
+## A leader's batches overlap
+
+A partial batch waited up to 10 ms for the running one, and a second worker started only after a batch had been queued for 5 ms. So one
+worker did most of a leader's tasks. Now the pacer alone delays a leader's batch while fewer than four run, and the pool grows
+after 1 ms per existing worker. Three alternating runs at 25,000 contracts/s on 16 cores:
+
+| | Before | After |
+|---|---|---|
+| From queuing a task to its result, p50 | 2.06, 1.35, 1.26 ms | 1.16, 1.12, 1.00 ms |
+| p90 | 5.3, 3.0, 3.0 ms | 2.4, 2.4, 1.9 ms |
+| p99 | 11.1, 5.5, 5.6 ms | 4.7, 5.4, 3.5 ms |
+| Proof to commit, p50 | 56, 44, 44 ms | 45, 45, 38 ms |
+| Proof to commit, p99 | 146, 76, 79 ms | 92, 489, 79 ms |
+| Steal time | 9.3, 4.9, 4.3 s | 4.6, 4.5, 2.8 s |
+
+Tasks finish sooner, but end to end the gain is within the noise, and the cause of the 489 ms is unknown. The change stays because
+one worker's core no longer bounds a leader's partial batches. In the overloaded runs of step-function.md the workers took 39.0, 38.7 and 40.8 µs with it,
+and 41.0, 36.9 and 38.3 µs without.
