@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"encoding/binary"
 	"reflect"
 	"slices"
@@ -168,10 +167,6 @@ func (n *Node) listCachedRecords(tableName string) (records []reflect.Value) {
 			records = append(records, record)
 		}
 	}
-	// The order of the slots differs between processes, and each record takes random numbers.
-	slices.SortFunc(records, func(a, b reflect.Value) int {
-		return cmp.Compare(getField(a, "Number").Uint(), getField(b, "Number").Uint())
-	})
 	return records
 }
 
