@@ -40,6 +40,7 @@ var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
 	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2}, {(*faultInjector).damageState, 4},
+	{(*faultInjector).pauseBeforeRequest, 2},
 }
 
 // recoveryFaultKinds stress the rules for disks that may be empty or old.
@@ -203,6 +204,18 @@ func (f *faultInjector) drawSide(node *Node, otherCount int) []*Node {
 func (f *faultInjector) pauseNode(node *Node) {
 	node.Pause()
 	f.beginFault("pause", node, node.Resume)
+}
+
+// pauseBeforeRequest pauses the next leader that connects for a claimed request, for longer than an election.
+func (f *faultInjector) pauseBeforeRequest(*Node) {
+	f.Hooks.OnFetch = func(node *Node, stage FetchStage, request platform.FetchRequest) {
+		if stage == FetchSending && !endpoints[request.Endpoint].Idempotent && f.World.Now() < f.endTime {
+			f.Hooks.OnFetch = nil
+			f.logEvent("fault: pause before a request", "node", node.ID)
+			node.Pause()
+			f.runAfter(2*time.Second, node.Resume)
+		}
+	}
 }
 
 // stallStage stops one loop of node while its other loops continue. A stall can outlast a change of leader.

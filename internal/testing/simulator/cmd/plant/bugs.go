@@ -14,6 +14,7 @@ var scriptedTests = map[string]scriptedTest{
 	"finish-read-before-queued-entries": {"consensus", "TestReadIndexWaitsForTheQueuedEntries"},
 	"remove-segments-before-manifest":   {"replica/history", "TestCrashWhileSegmentsExpireLeavesAValidManifest"},
 	"fetch-before-confirmation":         {schedules, "TestAttestedRequestWaitsForTheConfirmationOfItsEntry"},
+	"grant-late-lock":                   {schedules, "TestLateMessageAndLockLoseWhileHomeIsDown"},
 	"unaudited-conflict":                {schedules, "TestRetryIsNoConflictWithDamagedInput"},
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
