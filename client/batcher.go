@@ -14,7 +14,7 @@ import (
 
 // journal/client-batching.md explains these values.
 const (
-	maxBatchesInFlight = 8
+	maxBatchesInFlight = 20
 	maxBatchSize       = min(4*routing.FullBatchSize, limits.MaxBatchItems)
 	maxBatchBytes      = min(2<<20, limits.MaxRequestBytes)
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.

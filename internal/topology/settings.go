@@ -11,7 +11,7 @@ import (
 // The defaults of Settings.
 const (
 	DefaultAttestationTimeout  = 50 * time.Millisecond
-	DefaultBatchInterval       = 3 * time.Millisecond
+	DefaultBatchInterval       = 2 * time.Millisecond
 	DefaultSnapshotLogBytes    = 384 << 20
 	DefaultMaxOpenTransactions = 10_000_000
 	DefaultMaxBacklog          = 16_384
@@ -31,8 +31,8 @@ type Settings struct {
 	// AttestationTimeout is how long a leader that has a majority waits for a healthy replica, beyond two of its
 	// round trips.
 	AttestationTimeout Duration `toml:"attestation_wait,omitempty"`
-	// BatchInterval is the least time between log entries under sustained load. It doubles while the previous entry
-	// is not applied. It also sets GetWorkerBatchInterval.
+	// BatchInterval is the least time between log entries under sustained load. It doubles while two entries are
+	// unapplied. It also sets GetWorkerBatchInterval.
 	BatchInterval Duration `toml:"batch_interval,omitempty"`
 	// SnapshotLogBytes is the least amount of log between two snapshots.
 	SnapshotLogBytes int64 `toml:"snapshot_log_bytes,omitempty"`

@@ -16,7 +16,9 @@ const (
 	entryTargetBytes = 192 << 10
 	// commandOverheadBytes is charged for each command, which bounds their number in an entry.
 	commandOverheadBytes = 64
-	maxUnappliedEntries  = 8
+	maxUnappliedEntries  = 12
+	// pipelineDepth entries do not count as overlapping, because one is replicated while the other is applied.
+	pipelineDepth = 2
 	// entryBurstCount lets the whole path of a few transactions pass without pacing on an idle group.
 	entryBurstCount = 16
 )
@@ -87,7 +89,7 @@ func (q *proposalQueue) sealEntry() {
 func (q *proposalQueue) flushEntries(tryPropose func(entry *enginepb.Entry, commandCount int, now time.Duration) bool) {
 	for q.unapplied.Len() < maxUnappliedEntries {
 		if q.sealed.Len() == 0 {
-			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.hasUnappliedEntries()) {
+			if q.open == nil || !q.pacer.TryAcquire(q.open.commandCount, q.unapplied.Len() >= pipelineDepth) {
 				return
 			}
 			q.sealEntry()

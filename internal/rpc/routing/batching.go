@@ -8,7 +8,7 @@ const (
 	// FullBatchSize writes leave regardless of those in flight.
 	FullBatchSize = 1024
 	// MaxBatchDelay bounds the time for which a large or slow batch in flight holds back the next one.
-	MaxBatchDelay = 5 * time.Millisecond
+	MaxBatchDelay = 2 * time.Millisecond
 	inFlightRatio = 2
 )
 
