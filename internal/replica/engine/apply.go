@@ -151,6 +151,7 @@ func (s *State) finishCommand() {
 // releaseRecords follows a command, and invalidates its records. The memory of a transaction is not reused before the
 // next entry, because the Result may point to it.
 func (s *State) releaseRecords() {
+	s.prefetchStream.Advance()
 	s.transactions.endCommand()
 	if len(s.participations.touched) > 0 {
 		s.participations.endCommand()

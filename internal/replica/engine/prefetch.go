@@ -3,6 +3,7 @@ package engine
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -13,6 +14,9 @@ import (
 
 // PrefetchBatchSize is the number of commands whose records fit into the processor's cache together.
 const PrefetchBatchSize = 32
+
+// transactionPrefixBytes covers the fields that tell what else a command needs.
+const transactionPrefixBytes = unsafe.Offsetof(Transaction{}.Transaction) + unsafe.Offsetof(enginepb.Transaction{}.Pending)
 
 // applyPrefetched is applyEach with a call of prefetch before each batch of commands.
 func applyPrefetched[T any](s *State, commands []T, prefetch func([]T), apply func(T)) {
@@ -146,14 +150,30 @@ func (s *State) prefetchRecords() {
 	queue := &s.prefetches
 	queue.Flush()
 
-	transactions, participations := s.transactions.findPrefetched(queue), s.participations.findPrefetched(queue)
-	s.transactions.addFreePrefetch(queue, len(s.transactions.prefetchedKeys))
+	transactions := s.transactions.findPrefetched(queue, transactionPrefixBytes)
+	participations := s.participations.findPrefetched(queue, unsafe.Sizeof(remoteParticipation{}))
+	storedCount := len(s.transactions.prefetchedKeys)
 	queue.Flush()
 
 	s.transactions.prefetchCells()
 	s.participations.prefetchCells()
+	s.prefetchStream.Reset()
 	for _, t := range transactions {
-		t.prefetchContent(queue)
+		_, rest := memory.GetRegion(t).Split(transactionPrefixBytes)
+		if t.Phase == phaseFinished {
+			queue.Add(rest)
+		} else {
+			s.prefetchStream.Add(rest)
+		}
+		s.prefetchStream.Add(memory.GetSliceRegion(t.Record))
+		s.prefetchStream.Add(memory.GetStringRegion(t.Id))
+		s.prefetchStream.Add(memory.GetSliceRegion(t.Input))
+	}
+	queue.Flush()
+	for _, t := range transactions {
+		if t.Phase == phaseFinished {
+			queue.Add(memory.GetSliceRegion(t.Ending.Completion))
+		}
 	}
 	for _, p := range participations {
 		for _, h := range getFirstElements(p.holds) {
@@ -167,12 +187,22 @@ func (s *State) prefetchRecords() {
 
 	// The next command of a record with effects is usually its commit.
 	for _, t := range transactions {
-		s.addOutcomePrefetch(&t.local)
+		if t.Phase == phaseFinished {
+			s.addOutcomePrefetch(&t.local)
+		}
 	}
 	for _, p := range participations {
 		s.addOutcomePrefetch(&p.participation)
 	}
 	s.accounts.prefetch()
+	s.prefetchFreeRecords(storedCount)
+}
+
+// prefetchFreeRecords adds the memory of recordCount transactions to the stream, and starts that ahead of the commands.
+func (s *State) prefetchFreeRecords(recordCount int) {
+	s.transactions.addFreePrefetch(&s.prefetchStream, recordCount)
+	s.prefetchStream.Advance()
+	s.prefetchStream.Advance()
 }
 
 func (s *State) addOutcomePrefetch(p *participation) {

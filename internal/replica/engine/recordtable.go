@@ -273,12 +273,14 @@ func (t *recordTable[T, P]) addPrefetch(queue *memory.PrefetchQueue, number uint
 	t.prefetchedKeys = append(t.prefetchedKeys, number)
 }
 
-// findPrefetched returns the announced records that are decoded. It queues those, and the index entries of the others.
-func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue) (decoded []P) {
+// findPrefetched returns the announced records that are decoded. It queues their first prefixBytes, and the index
+// entries of the others.
+func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue, prefixBytes uintptr) (decoded []P) {
 	decoded, storedKeys := t.prefetched[:0], t.prefetchedKeys[:0]
 	for _, number := range t.prefetchedKeys {
 		if record := t.cached.Get(number); record != nil {
-			queue.Add(memory.GetRegion(record))
+			first, _ := memory.GetRegion(record).Split(prefixBytes)
+			queue.Add(first)
 			decoded = append(decoded, record)
 		} else {
 			queue.Add(t.cells.GetKeyRegion(number))
@@ -290,9 +292,9 @@ func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue) (decoded
 }
 
 // addFreePrefetch queues the memory of the next recordCount new records.
-func (t *recordTable[T, P]) addFreePrefetch(queue *memory.PrefetchQueue, recordCount int) {
+func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recordCount int) {
 	for _, record := range t.freeList[max(0, len(t.freeList)-recordCount):] {
-		queue.Add(memory.GetRegion((*T)(record)))
+		stream.Add(memory.GetRegion((*T)(record)))
 	}
 }
 

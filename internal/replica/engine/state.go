@@ -83,15 +83,16 @@ type State struct {
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
 	localParticipationCount int
 
-	ended        endedIDs
-	outgoing     []outgoingChunk
-	result       Result
-	prefetches   memory.PrefetchQueue
-	scratch      scratch
-	encodeBuffer []byte
-	recordBytes  allocator.Bytes
-	fetchStates  allocator.Values[enginepb.FetchState]
-	lastEndpoint string
+	ended          endedIDs
+	outgoing       []outgoingChunk
+	result         Result
+	prefetches     memory.PrefetchQueue
+	prefetchStream memory.PrefetchStream
+	scratch        scratch
+	encodeBuffer   []byte
+	recordBytes    allocator.Bytes
+	fetchStates    allocator.Values[enginepb.FetchState]
+	lastEndpoint   string
 }
 
 // New returns the initial state of a group.

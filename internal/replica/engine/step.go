@@ -18,8 +18,8 @@ func (s *State) applyStarts(starts []*enginepb.Start) {
 			s.scratch.steps[i].decodeFields(start.Step.GetProgress())
 			s.addStepPrefetch(&s.scratch.steps[i])
 		}
-		s.transactions.addFreePrefetch(&s.prefetches, len(batch))
 		s.prefetchRecords()
+		s.prefetchFreeRecords(len(batch))
 		for i, start := range batch {
 			number := s.startTransaction(start, &s.scratch.steps[i])
 			s.scratch.startedNumbers = append(s.scratch.startedNumbers, number)

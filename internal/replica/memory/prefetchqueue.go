@@ -48,3 +48,43 @@ func (q *PrefetchQueue) Flush() {
 		q.count = 0
 	}
 }
+
+// streamStepBytes is the size of the regions that one PrefetchStream.Advance prefetches. The processor drops none.
+const streamStepBytes = 1536
+
+// PrefetchStream prefetches a list of regions gradually, while its caller works on the earlier ones. The zero value is
+// empty.
+type PrefetchStream struct {
+	regions   []Region
+	nextIndex int
+}
+
+// Reset empties the stream.
+func (s *PrefetchStream) Reset() {
+	clear(s.regions)
+	s.regions, s.nextIndex = s.regions[:0], 0
+}
+
+// Add appends a region.
+func (s *PrefetchStream) Add(region Region) {
+	if region.byteCount > 0 {
+		s.regions = append(s.regions, region)
+	}
+}
+
+// Advance starts loading the next few regions into the processor's cache.
+func (s *PrefetchStream) Advance() {
+	for byteCount := uintptr(0); byteCount < streamStepBytes && s.nextIndex < len(s.regions); s.nextIndex++ {
+		region := s.regions[s.nextIndex]
+		prefetchLines(region.address, region.byteCount)
+		byteCount += region.byteCount
+	}
+}
+
+// Split returns up to byteCount first bytes of r, and the rest.
+func (r Region) Split(byteCount uintptr) (first, rest Region) {
+	if byteCount >= r.byteCount {
+		return r, Region{}
+	}
+	return Region{r.address, byteCount}, Region{unsafe.Add(r.address, byteCount), r.byteCount - byteCount}
+}
