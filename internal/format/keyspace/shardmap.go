@@ -47,25 +47,38 @@ func (m *ShardMap) GetGroupCount() int { return m.groupCount }
 func (m *ShardMap) GetDigest() uint64 { return m.digest }
 
 // GetOwner returns the group that owns an address.
-func (m *ShardMap) GetOwner(address []byte) int { return int(m.groups[GetShard(address)]) }
+func (m *ShardMap) GetOwner(address []byte) int {
+	if m.groupCount == 1 {
+		return 0
+	}
+	return int(m.groups[GetShard(address)])
+}
 
 // GetHome returns the home group of a transaction ID.
-func (m *ShardMap) GetHome(id string) int { return int(m.groups[GetTransactionShard(id)]) }
+func (m *ShardMap) GetHome(id string) int {
+	if m.groupCount == 1 {
+		return 0
+	}
+	return int(m.groups[GetTransactionShard(id)])
+}
 
 // CheckOwner returns an error unless group owns address.
 func (m *ShardMap) CheckOwner(address []byte, group int) error {
-	return m.checkShard("a key", GetShard(address), group)
+	if m.GetOwner(address) == group {
+		return nil
+	}
+	return m.newOwnershipError("a key", GetShard(address), group)
 }
 
 // CheckHome returns an error unless group is the home of id.
 func (m *ShardMap) CheckHome(id string, group int) error {
-	return m.checkShard("a transaction ID", GetTransactionShard(id), group)
-}
-
-func (m *ShardMap) checkShard(subject string, shard, group int) error {
-	if int(m.groups[shard]) == group {
+	if m.GetHome(id) == group {
 		return nil
 	}
+	return m.newOwnershipError("a transaction ID", GetTransactionShard(id), group)
+}
+
+func (m *ShardMap) newOwnershipError(subject string, shard, group int) error {
 	return fmt.Errorf("%s of shard %d belongs to group %d, not %d, under the shard map of %v",
 		subject, shard, m.groups[shard], group, m)
 }

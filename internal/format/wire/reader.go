@@ -36,44 +36,53 @@ func NewReader(encoded []byte) Reader { return Reader{encoded: encoded} }
 // Next advances to the next field. It returns false at the end, and sets IsMalformed if that is premature.
 func (r *Reader) Next() bool {
 	r.Start = r.End
+	return r.End < len(r.encoded) && r.readField()
+}
+
+func (r *Reader) readField() bool {
 	rest := r.encoded[r.End:]
+	var tag, number uint64
+	length := 2
 	// Most fields have a one-byte tag and a one-byte value or length.
-	if len(rest) < 2 || rest[0]|rest[1] >= 0x80 || rest[0]&5 != 0 {
-		return len(rest) > 0 && r.readLongField(rest)
+	if len(rest) >= 2 && rest[0]&0x85|rest[1]&0x80 == 0 {
+		tag, number = uint64(rest[0]), uint64(rest[1])
+	} else {
+		tag, number, length = readLongHeader(rest)
 	}
-	r.Tag, r.Number = uint64(rest[0]), uint64(rest[1])
-	return r.finishField(rest, 2)
-}
-
-func (r *Reader) readLongField(rest []byte) bool {
-	tag, tagLength := protowire.ConsumeVarint(rest)
-	length := -1
-	r.Tag = tag
-	if tagLength > 0 {
-		switch field, wireType := protowire.DecodeTag(tag); wireType {
-		case protowire.VarintType, protowire.BytesType:
-			r.Number, length = protowire.ConsumeVarint(rest[tagLength:])
-		case protowire.Fixed64Type:
-			r.Number, length = protowire.ConsumeFixed64(rest[tagLength:])
-		default:
-			length = protowire.ConsumeFieldValue(field, wireType, rest[tagLength:])
-		}
+	r.Tag, r.Number = tag, number
+	if length < 0 || (tag%TagStride == BytesTag && number > uint64(len(rest)-length)) {
+		r.IsMalformed = true
+		return false
 	}
-	r.IsMalformed = length < 0
-	return length >= 0 && r.finishField(rest, tagLength+length)
-}
-
-func (r *Reader) finishField(rest []byte, length int) bool {
-	if r.Tag%TagStride == BytesTag {
-		r.IsMalformed = r.Number > uint64(len(rest)-length)
-		if r.IsMalformed {
-			return false
-		}
-		end := length + int(r.Number)
+	if tag%TagStride == BytesTag {
+		end := length + int(number)
 		r.Bytes, length = rest[length:end:end], end
 	}
 	r.End += length
 	return true
+}
+
+// readLongHeader reads a field up to its bytes, if it has any. length is negative if the field is malformed.
+func readLongHeader(encoded []byte) (tag, number uint64, length int) {
+	tag, tagLength := uint64(encoded[0]), 1
+	if tag >= 0x80 {
+		tag, tagLength = protowire.ConsumeVarint(encoded)
+	}
+	if tagLength < 0 {
+		return tag, 0, tagLength
+	}
+	switch field, wireType := protowire.DecodeTag(tag); wireType {
+	case protowire.VarintType, protowire.BytesType:
+		number, length = protowire.ConsumeVarint(encoded[tagLength:])
+	case protowire.Fixed64Type:
+		number, length = protowire.ConsumeFixed64(encoded[tagLength:])
+	default:
+		length = protowire.ConsumeFieldValue(field, wireType, encoded[tagLength:])
+	}
+	if length < 0 {
+		return tag, 0, length
+	}
+	return tag, number, tagLength + length
 }
 
 // AppendNumber appends a varint field unless number is zero. tag is as in Reader.Tag, and below 128.

@@ -37,6 +37,7 @@ func (s *State) prefetchDirectories(entry *enginepb.Entry) {
 	s.prefetches.Add(s.indexes.waiters.byAddress.GetDirectoryRegion())
 	s.prefetches.Add(s.indexes.messages.originals.GetDirectoryRegion())
 	s.prefetches.Add(memory.GetRegion(&s.scratch))
+	s.prefetches.Add(memory.GetRegion(s.shardMap))
 	s.prefetches.Flush()
 }
 
