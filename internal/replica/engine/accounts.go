@@ -41,6 +41,7 @@ type accountTable struct {
 	// hash is the sum of the checksums of the accounts, as of the last endEntry.
 	hash              uint64
 	prefetchAddresses []memory.HashedKey
+	prefetches        memory.PrefetchQueue
 	// The buffers hold the encodings of one counter.
 	previousBuffer, currentBuffer [2 * binary.MaxVarintLen64]byte
 }
@@ -171,6 +172,7 @@ func (t *accountTable) getAccount(address []byte) *account {
 func (t *accountTable) findAccount(address memory.HashedKey) *account {
 	for a := t.byHash.Get(address.Hash); a != nil; a = a.nextWithHash {
 		if !a.isTouched {
+			memory.PrefetchSlice(a.prepared.items[a.prepared.firstIndex:])
 			a.verifyChecksum()
 		}
 		if bytes.Equal(a.address, address.Bytes) {
@@ -230,17 +232,20 @@ func (t *accountTable) removeAccount(a *account) {
 
 // endEntry checks, writes and hashes each account that the entry has used, once.
 func (t *accountTable) endEntry() {
+	queue := &t.prefetches
 	// The rest of a large entry has displaced the accounts and their stored values from the processor's cache.
 	for batch := range slices.Chunk(t.touched, accountBatchSize) {
 		for _, a := range batch {
-			memory.Prefetch(a)
+			queue.Add(memory.GetRegion(a))
 		}
+		queue.Flush()
 		for _, a := range batch {
-			t.byHash.Prefetch(a.addressHash)
+			queue.Add(t.byHash.GetRegion(a.addressHash))
 			if a.isModified() {
 				t.prefetchAddresses = append(t.prefetchAddresses, a.getKey())
 			}
 		}
+		queue.Flush()
 		t.prefetchStored(t.prefetchAddresses)
 		for _, a := range batch {
 			t.writeAccount(a)
@@ -278,25 +283,27 @@ func (t *accountTable) assertValid(a *account) {
 }
 
 // addPrefetch announces a call of getAccount soon after the next prefetch.
-func (t *accountTable) addPrefetch(address []byte) {
+func (t *accountTable) addPrefetch(queue *memory.PrefetchQueue, address []byte) {
 	key := memory.HashKey(address)
-	t.byHash.Prefetch(key.Hash)
+	queue.Add(t.byHash.GetRegion(key.Hash))
 	t.prefetchAddresses = append(t.prefetchAddresses, key)
 }
 
 // prefetch loads the announced accounts, or else their stored values, into the processor's cache.
 func (t *accountTable) prefetch() {
+	queue := &t.prefetches
 	absent := t.prefetchAddresses[:0]
 	for _, key := range t.prefetchAddresses {
 		if a := t.byHash.Get(key.Hash); a != nil {
-			memory.Prefetch(a)
+			queue.Add(memory.GetRegion(a))
 		} else {
 			absent = append(absent, key)
 		}
 	}
 	for _, unused := range t.freeList[max(0, len(t.freeList)-len(absent)):] {
-		memory.Prefetch(unused)
+		queue.Add(memory.GetRegion(unused))
 	}
+	queue.Flush()
 	t.prefetchStored(absent)
 }
 

@@ -64,7 +64,12 @@ func (a *account) addPrepared(timestamp int64, transaction uint64) {
 // removePrepared removes the prepare at timestamp, if there is one.
 func (a *account) removePrepared(timestamp int64) {
 	q := &a.prepared
-	remaining := q.items[q.firstIndex:]
+	// The search is exponential, because the item is usually among the first.
+	remaining, length := q.items[q.firstIndex:], 1
+	for length < len(remaining) && remaining[length-1].timestamp < timestamp {
+		length *= 2
+	}
+	remaining = remaining[length/2 : min(length, len(remaining))]
 	index, exists := slices.BinarySearchFunc(remaining, timestamp, func(item preparedItem, timestamp int64) int {
 		return cmp.Compare(item.timestamp, timestamp)
 	})

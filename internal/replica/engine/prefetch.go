@@ -142,7 +142,7 @@ func (s *State) addEffectPrefetch(effects []effect) {
 
 func (s *State) addAccountPrefetch(address []byte) {
 	if s.getOwner(address) == s.group {
-		s.accounts.addPrefetch(address)
+		s.accounts.addPrefetch(&s.prefetches, address)
 	}
 }
 
@@ -195,6 +195,7 @@ func (s *State) prefetchRecords() {
 	for _, p := range participations {
 		s.addOutcomePrefetch(&p.participation)
 	}
+	queue.Flush()
 	s.accounts.prefetch()
 	s.prefetchFreeRecords(storedCount)
 }
@@ -209,7 +210,7 @@ func (s *State) prefetchFreeRecords(recordCount int) {
 func (s *State) addOutcomePrefetch(p *participation) {
 	for i := range getFirstElements(p.effects) {
 		if e := &p.effects[i]; e.changesAccount() {
-			s.accounts.addPrefetch(e.address)
+			s.accounts.addPrefetch(&s.prefetches, e.address)
 		}
 	}
 }

@@ -95,13 +95,6 @@ func (m *PointerMap[T]) GetRegion(key uint64) (region Region) {
 // GetCount returns the number of keys.
 func (m *PointerMap[T]) GetCount() int { return m.count }
 
-// Prefetch starts loading the slot of key into the processor's cache.
-func (m *PointerMap[T]) Prefetch(key uint64) {
-	if m.count > 0 {
-		Prefetch(&m.slots[m.getHome(key)])
-	}
-}
-
 // Sweep appends the next valueCount values in a rotation through the map, or all of them.
 func (m *PointerMap[T]) Sweep(values []*T, valueCount int) []*T {
 	for length := len(values) + min(valueCount, m.count); len(values) < length; {
