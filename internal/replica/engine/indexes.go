@@ -44,7 +44,7 @@ func (x *recordIndexes) prefetchTransaction(queue *memory.PrefetchQueue, t *Tran
 func (x *recordIndexes) prefetchParticipation(queue *memory.PrefetchQueue, p *participation) {
 	for _, h := range getFirstElements(p.holds) {
 		for c := range h.visitCases {
-			queue.Add(x.waiters.byAddress.GetRegion(x.waiters.hasher.getCaseKey(&c)))
+			x.waiters.addPrefetch(queue, &c)
 		}
 	}
 }

@@ -159,6 +159,11 @@ func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 }
 
 func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCase) {
+	// The command has prefetched only the case that it has matched.
+	for i := 0; i < len(cases) && len(cases) > 1; i++ {
+		s.indexes.waiters.addPrefetch(&s.prefetches, &cases[i])
+	}
+	s.prefetches.Flush()
 	s.indexes.waiters.removeWaiter(p.getReference(), h, cases)
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {

@@ -123,9 +123,8 @@ func (s *State) addStepPrefetch(step *decodedStep) {
 
 func (s *State) addRequestPrefetch(requested *request, cases []selectCase) {
 	for i := range cases {
-		addressHash := s.getCaseKey(&cases[i])
-		s.prefetches.Add(s.indexes.waiters.byAddress.GetRegion(addressHash))
-		s.prefetches.Add(s.indexes.messages.getReceivable(cases[i].address).GetRegion(addressHash))
+		s.indexes.waiters.addPrefetch(&s.prefetches, &cases[i])
+		s.prefetches.Add(s.indexes.messages.getReceivable(cases[i].address).GetRegion(s.getCaseKey(&cases[i])))
 	}
 	if requested.kind == operationReserve {
 		s.addAccountPrefetch(requested.address)

@@ -29,6 +29,21 @@ func (x *waiterIndex) listSelectors(storage *termStorage, addressHash uint64, c 
 	return terms[:min(len(terms), len(storage))]
 }
 
+// addPrefetch queues the memory for adding or removing a waiter with the case c. Usually only topics have several.
+func (x *waiterIndex) addPrefetch(queue *memory.PrefetchQueue, c *selectCase) {
+	addressHash := x.hasher.getCaseKey(c)
+	queue.Add(x.byAddress.GetRegion(addressHash))
+	if !isTopic(c.address) {
+		return
+	}
+	queue.Add(x.byAddress.GetTailRegion(addressHash))
+	var storage termStorage
+	for _, key := range x.listSelectors(&storage, addressHash, c) {
+		queue.Add(x.bySelector.GetRegion(key))
+		queue.Add(x.bySelector.GetTailRegion(key))
+	}
+}
+
 // addWaiter chooses the selectors of h and inserts it. h is the latest waiter, or is in byAddress already.
 func (x *waiterIndex) addWaiter(transaction reference, h *hold, cases []selectCase) {
 	var storage [8]byte

@@ -1,7 +1,7 @@
 package memory
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 )
 
@@ -11,7 +11,7 @@ import (
 type Multimap struct {
 	// heads has the least item of each key, and tails the other items of the keys that have any.
 	heads hashIndex[head]
-	tails map[uint64]*rankList
+	tails PointerMap[rankList]
 	count int
 	hash  uint64
 }
@@ -31,6 +31,9 @@ func (h *head) setFields(least Item, count uint64) {
 func (item Item) removeKey() rankedValue { return rankedValue{item.Rank, item.Value} }
 
 func (v rankedValue) addKey(key uint64) Item { return Item{key, v.rank, v.value} }
+
+// getTailKey is a bijection that clients cannot predict.
+func getTailKey(key uint64) uint64 { return (key ^ key>>32) * (positionSeed | 1) }
 
 // Insert adds item if it is absent.
 func (m *Multimap) Insert(item Item) {
@@ -58,13 +61,10 @@ func (m *Multimap) insertItem(item Item) (wasAbsent bool) {
 }
 
 func (m *Multimap) findOrAddTail(key uint64) *rankList {
-	tail := m.tails[key]
+	tail := m.tails.Get(getTailKey(key))
 	if tail == nil {
-		if m.tails == nil {
-			m.tails = map[uint64]*rankList{}
-		}
-		tail = newRankList()
-		m.tails[key] = tail
+		tail = newRankList(key)
+		m.tails.Insert(getTailKey(key), tail)
 	}
 	return tail
 }
@@ -89,7 +89,7 @@ func (m *Multimap) deleteItem(item Item) (wasPresent bool) {
 		}
 		return item == least
 	}
-	tail := m.tails[item.Key]
+	tail := m.tails.Get(getTailKey(item.Key))
 	if item == least {
 		least = tail.blocks[0][0].addKey(item.Key)
 		item = least
@@ -99,7 +99,7 @@ func (m *Multimap) deleteItem(item Item) (wasPresent bool) {
 	}
 	h.setFields(least, h.getCount()-1)
 	if h.getCount() == 1 {
-		delete(m.tails, item.Key)
+		m.tails.Delete(getTailKey(item.Key))
 	}
 	return true
 }
@@ -117,7 +117,7 @@ func (m *Multimap) GetFirst(key uint64) (least Item, count int) {
 func (m *Multimap) Seek(pivot Item) (Item, bool) {
 	least, count := m.GetFirst(pivot.Key)
 	if count > 1 && isLess(least, pivot) {
-		first, exists := m.tails[pivot.Key].seekElement(pivot.removeKey())
+		first, exists := m.tails.Get(getTailKey(pivot.Key)).seekElement(pivot.removeKey())
 		return first.addKey(pivot.Key), exists
 	}
 	return least, count > 0 && !isLess(least, pivot)
@@ -127,7 +127,7 @@ func (m *Multimap) Seek(pivot Item) (Item, bool) {
 func (m *Multimap) SeekBefore(pivot Item) (Item, bool) {
 	least, count := m.GetFirst(pivot.Key)
 	if count > 1 {
-		if last, exists := m.tails[pivot.Key].seekBefore(pivot.removeKey()); exists {
+		if last, exists := m.tails.Get(getTailKey(pivot.Key)).seekBefore(pivot.removeKey()); exists {
 			return last.addKey(pivot.Key), true
 		}
 	}
@@ -142,6 +142,9 @@ func (m *Multimap) SeekKey(key, minimumRank uint64) (Item, bool) {
 // GetRegion returns the memory that has the least item of key.
 func (m *Multimap) GetRegion(key uint64) Region { return m.heads.getRegion(key) }
 
+// GetTailRegion returns the memory that leads to the other items of key.
+func (m *Multimap) GetTailRegion(key uint64) Region { return m.tails.GetRegion(getTailKey(key)) }
+
 // GetCount returns the number of items.
 func (m *Multimap) GetCount() int { return m.count }
 
@@ -150,9 +153,11 @@ func (m *Multimap) GetHash() uint64 { return m.hash }
 
 // ScanTails is Set.Scan for the items that are not the least of their key.
 func (m *Multimap) ScanTails(visit func(Item) bool) {
-	for _, key := range slices.Sorted(maps.Keys(m.tails)) {
-		for _, element := range slices.Concat(m.tails[key].blocks...) {
-			if !visit(element.addKey(key)) {
+	tails := m.tails.Sweep(nil, m.tails.GetCount())
+	slices.SortFunc(tails, func(a, b *rankList) int { return cmp.Compare(a.key, b.key) })
+	for _, tail := range tails {
+		for _, element := range slices.Concat(tail.blocks...) {
+			if !visit(element.addKey(tail.key)) {
 				return
 			}
 		}

@@ -5,6 +5,8 @@ import "slices"
 // maxBlockLength bounds the elements of a rankList that an insertion or a deletion moves.
 const maxBlockLength = 256
 
+const minBlockCapacity = 4
+
 // rankedValue is an Item without its key.
 type rankedValue struct{ rank, value uint64 }
 
@@ -12,15 +14,16 @@ func (v rankedValue) precedes(other rankedValue) bool {
 	return v.rank < other.rank || (v.rank == other.rank && v.value < other.value)
 }
 
-// rankList is an ordered set that is cheapest as a queue: it usually grows at its end and shrinks at its beginning.
+// rankList is the ordered set of the items of one key. It is cheapest as a queue that grows at its end.
 type rankList struct {
+	key uint64
 	// blocks has the elements in order. No block is empty.
 	blocks       [][]rankedValue
 	blockStorage [1][]rankedValue
 }
 
-func newRankList() *rankList {
-	l := &rankList{}
+func newRankList(key uint64) *rankList {
+	l := &rankList{key: key}
 	l.blocks = l.blockStorage[:0]
 	return l
 }
@@ -29,7 +32,9 @@ func newRankList() *rankList {
 func (l *rankList) findPosition(pivot rankedValue) (blockIndex, index int) {
 	for end := len(l.blocks); blockIndex < end; {
 		middle := (blockIndex + end) / 2
-		if block := l.blocks[middle]; block[len(block)-1].precedes(pivot) {
+		block := l.blocks[middle]
+		PrefetchSlice(block)
+		if block[len(block)-1].precedes(pivot) {
 			blockIndex = middle + 1
 		} else {
 			end = middle
@@ -46,7 +51,7 @@ func (l *rankList) insertElement(added rankedValue) bool {
 	blockIndex, index := l.findPosition(added)
 	switch {
 	case len(l.blocks) == 0:
-		l.blocks = append(l.blocks, nil)
+		l.blocks = append(l.blocks, make([]rankedValue, 0, minBlockCapacity))
 	case blockIndex == len(l.blocks):
 		blockIndex, index = blockIndex-1, len(l.blocks[blockIndex-1])
 	case l.blocks[blockIndex][index] == added:

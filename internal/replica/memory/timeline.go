@@ -86,13 +86,18 @@ func (t *Timeline) queueChange(event Event, delta int) {
 	}
 }
 
-// findBucket is a binary search without a branch on the comparison, which would be unpredictable.
+// halveRange is one step of a binary search among length buckets from index on. It has no branch on the comparison,
+// which would be unpredictable.
+func (t *Timeline) halveRange(event Event, index, length int) (nextIndex int) {
+	bound := &t.bounds[index+length/2]
+	_, borrow := bits.Sub64(event.Subject, bound.Subject, 0)
+	_, borrow = bits.Sub64(event.Time, bound.Time, borrow)
+	return index + length/2&(int(borrow)-1)
+}
+
 func (t *Timeline) findBucket(event Event) (index int) {
 	for length := len(t.bounds); length > 1; length -= length / 2 {
-		bound := &t.bounds[index+length/2]
-		_, borrow := bits.Sub64(event.Subject, bound.Subject, 0)
-		_, borrow = bits.Sub64(event.Time, bound.Time, borrow)
-		index += length / 2 & (int(borrow) - 1)
+		index = t.halveRange(event, index, length)
 	}
 	return index
 }
@@ -101,9 +106,11 @@ func (t *Timeline) distributeChanges() {
 	if t.bounds == nil {
 		t.bounds, t.buckets = make([]Event, 1), make([]eventBucket, 1)
 	}
-	for i := range t.queue {
-		change := &t.queue[i]
-		change.bucketIndex = t.findBucket(change.event)
+	for length := len(t.bounds); length > 1; length -= length / 2 {
+		for i := range t.queue {
+			change := &t.queue[i]
+			change.bucketIndex = t.halveRange(change.event, change.bucketIndex, length)
+		}
 	}
 	for _, change := range t.queue {
 		changes := t.buckets[change.bucketIndex].changes
