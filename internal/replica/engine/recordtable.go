@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -293,7 +295,7 @@ func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue, prefixBy
 
 // addFreePrefetch queues the memory of the next recordCount new records.
 func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recordCount int) {
-	for _, record := range t.freeList[max(0, len(t.freeList)-recordCount):] {
+	for _, record := range slices.Backward(t.freeList[max(0, len(t.freeList)-recordCount):]) {
 		stream.Add(memory.GetRegion((*T)(record)))
 	}
 }
