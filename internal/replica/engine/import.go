@@ -150,7 +150,8 @@ func (im *Importer) fillParticipation(p *participation, source *importedParticip
 
 // AddSubscription adds this group's subscription to a topic key.
 func (im *Importer) AddSubscription(address []byte, subscription *enginepb.Subscription) {
-	im.state.storeRecord(&im.state.subscriptions, address, subscription)
+	im.state.storeRecord(&im.state.subscriptions, address,
+		&enginepb.Subscription{Generation: subscription.Generation, IdleTimeoutTime: subscription.IdleTimeoutTime})
 	if subscription.WaiterCount == 0 {
 		im.state.addIdleSubscription(address, subscription)
 	}
