@@ -54,10 +54,10 @@ func (x *waiterIndex) addWaiter(transaction reference, h *hold, cases []selectCa
 	for i := range cases {
 		item := memory.Item{Key: x.hasher.getCaseKey(&cases[i]), Rank: h.position, Value: transaction}
 		selectors = append(selectors, 0)
-		if first, count := x.byAddress.GetFirst(item.Key); count > 0 && first != item {
+		first := x.byAddress.InsertAndGetFirst(item)
+		if first != item {
 			selectors[i], hasSelector = x.addSelector(item, &cases[i]), true
 		}
-		x.byAddress.Insert(item)
 	}
 	if hasSelector {
 		h.selectors = string(selectors)

@@ -17,7 +17,7 @@ const (
 	payloadMask  = occupiedFlag - 1
 	parityShift  = 56
 	// prefetchedEntryCount entries cover most probe runs.
-	prefetchedEntryCount = 8
+	prefetchedEntryCount = 6
 )
 
 var (
@@ -45,8 +45,9 @@ func mixKey(key uint64) uint64 {
 }
 
 func foldWords[E indexEntry](entry *E) (folded uint64) {
-	for i := range len(*entry) {
-		folded ^= (*entry)[i]
+	folded = (*entry)[0] ^ (*entry)[1]
+	if last := len(*entry) - 1; last > 1 {
+		folded ^= (*entry)[last-1] ^ (*entry)[last]
 	}
 	return folded
 }

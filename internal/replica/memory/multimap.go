@@ -36,28 +36,33 @@ func (v rankedValue) addKey(key uint64) Item { return Item{key, v.rank, v.value}
 func getTailKey(key uint64) uint64 { return (key ^ key>>32) * (positionSeed | 1) }
 
 // Insert adds item if it is absent.
-func (m *Multimap) Insert(item Item) {
-	if m.insertItem(item) {
+func (m *Multimap) Insert(item Item) { m.InsertAndGetFirst(item) }
+
+// InsertAndGetFirst is Insert that returns the least item of the key.
+func (m *Multimap) InsertAndGetFirst(item Item) Item {
+	least, wasAbsent := m.insertItem(item)
+	if wasAbsent {
 		m.count, m.hash = m.count+1, m.hash+item.getHash()
 	}
+	return least
 }
 
-func (m *Multimap) insertItem(item Item) (wasAbsent bool) {
+func (m *Multimap) insertItem(item Item) (least Item, wasAbsent bool) {
 	s, position := m.heads.findEntry(item.Key, nil)
 	if s == nil {
 		m.heads.insertEntry(head{item.Key, 1, item.Rank, item.Value})
-		return true
+		return item, true
 	}
 	h := &s.entries[position]
-	least := h.getItem()
+	least = h.getItem()
 	if isLess(item, least) {
 		item, least = least, item
 	}
 	if item == least || !m.findOrAddTail(item.Key).insertElement(item.removeKey()) {
-		return false
+		return least, false
 	}
 	h.setFields(least, h.getCount()+1)
-	return true
+	return least, true
 }
 
 func (m *Multimap) findOrAddTail(key uint64) *rankList {
