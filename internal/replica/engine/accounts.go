@@ -283,15 +283,16 @@ func (t *accountTable) assertValid(a *account) {
 }
 
 // addPrefetch announces a call of getAccount soon after the next prefetch.
-func (t *accountTable) addPrefetch(queue *memory.PrefetchQueue, address []byte) {
+func (t *accountTable) addPrefetch(address []byte) {
 	key := memory.HashKey(address)
-	queue.Add(t.byHash.GetRegion(key.Hash))
+	t.prefetches.Add(t.byHash.GetRegion(key.Hash))
 	t.prefetchAddresses = append(t.prefetchAddresses, key)
 }
 
 // prefetch loads the announced accounts, or else their stored values, into the processor's cache.
 func (t *accountTable) prefetch() {
 	queue := &t.prefetches
+	queue.Flush()
 	absent := t.prefetchAddresses[:0]
 	for _, key := range t.prefetchAddresses {
 		if a := t.byHash.Get(key.Hash); a != nil {

@@ -141,7 +141,7 @@ func (s *State) addEffectPrefetch(effects []effect) {
 
 func (s *State) addAccountPrefetch(address []byte) {
 	if s.getOwner(address) == s.group {
-		s.accounts.addPrefetch(&s.prefetches, address)
+		s.accounts.addPrefetch(address)
 	}
 }
 
@@ -194,7 +194,6 @@ func (s *State) prefetchRecords() {
 	for _, p := range participations {
 		s.addOutcomePrefetch(&p.participation)
 	}
-	queue.Flush()
 	s.accounts.prefetch()
 	s.prefetchFreeRecords(storedCount)
 }
@@ -209,7 +208,7 @@ func (s *State) prefetchFreeRecords(recordCount int) {
 func (s *State) addOutcomePrefetch(p *participation) {
 	for i := range getFirstElements(p.effects) {
 		if e := &p.effects[i]; e.changesAccount() {
-			s.accounts.addPrefetch(&s.prefetches, e.address)
+			s.accounts.addPrefetch(e.address)
 		}
 	}
 }
