@@ -3,8 +3,10 @@ package engine
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
@@ -29,7 +31,7 @@ type Result struct {
 	StartChecks []uint64
 	// Changes lists the committed writes to counters and maps.
 	Changes []Change
-	// Block is the entry's addition to the history, without the audits. It is empty if EncodedBlock is nil.
+	// Block is the entry's addition to the history. It is empty if EncodedBlock is nil.
 	Block        historypb.Block
 	EncodedBlock []byte
 	// FullyAttestedCommitCount is the number of commits in Block that every replica attested.
@@ -175,7 +177,7 @@ func (s *State) beginEntry() {
 	r.Runnable, r.Resumed, r.Replays = truncateSlice(r.Runnable), truncateSlice(r.Resumed), truncateSlice(r.Replays)
 	r.Fetches, r.Claimed, r.Changes = truncateSlice(r.Fetches), truncateSlice(r.Claimed), truncateSlice(r.Changes)
 	r.Block.Outcomes, r.Block.Messages = truncateSlice(r.Block.Outcomes), truncateSlice(r.Block.Messages)
-	r.EndedFetches = truncateSlice(r.EndedFetches)
+	r.Block.Audits, r.EndedFetches = truncateSlice(r.Block.Audits), truncateSlice(r.EndedFetches)
 	r.EncodedBlock, r.LastHeld, r.DeploymentsChanged = nil, nil, false
 	r.FullyAttestedCommitCount = 0
 }
@@ -193,6 +195,8 @@ func (s *State) endEntry() {
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
-		s.result.EncodedBlock, s.root.HistoryHash = s.blockBuilder.finishBlock(block)
+		block.DetailsHash = historyhash.HashDetails(block)
+		s.root.HistoryHash = historyhash.HashBlock(block)
+		s.result.EncodedBlock = wire.Encode(block)
 	}
 }
