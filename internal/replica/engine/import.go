@@ -150,8 +150,7 @@ func (im *Importer) fillParticipation(p *participation, source *importedParticip
 
 // AddSubscription adds this group's subscription to a topic key.
 func (im *Importer) AddSubscription(address []byte, subscription *enginepb.Subscription) {
-	im.state.storeRecord(&im.state.subscriptions, address,
-		&enginepb.Subscription{Generation: subscription.Generation, IdleTimeoutTime: subscription.IdleTimeoutTime})
+	im.state.storeRecord(&im.state.subscriptions, address, subscription)
 	if subscription.WaiterCount == 0 {
 		im.state.addIdleSubscription(address, subscription)
 	}

@@ -56,9 +56,9 @@ type hashedContainer interface {
 }
 
 // The order of listHashed is part of the state hash.
-func (x *recordIndexes) listHashed() [7]hashedContainer {
+func (x *recordIndexes) listHashed() [6]hashedContainer {
 	return [...]hashedContainer{
-		&x.deadlines, &x.waiters.byAddress, &x.waiters.bySelector, &x.waiters.topics,
+		&x.deadlines, &x.waiters.byAddress, &x.waiters.bySelector,
 		&x.messages.originals, &x.messages.copies, &x.messages.byTerm,
 	}
 }

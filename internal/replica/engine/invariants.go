@@ -17,10 +17,11 @@ type invariantChecker struct {
 	actual *State
 	// expected holds the derived containers.
 	expected *State
-	// heldCounts is keyed by message sequence.
-	heldCounts map[uint64]uint32
-	prepared   []*participation
-	violations []error
+	// heldCounts is keyed by message sequence, and topicWaiterCounts by address.
+	heldCounts        map[uint64]uint32
+	topicWaiterCounts map[string]uint64
+	prepared          []*participation
+	violations        []error
 }
 
 // CheckInvariants returns an error that describes each broken invariant, or nil. It visits the whole state, and is
@@ -28,7 +29,7 @@ type invariantChecker struct {
 func (s *State) CheckInvariants() error {
 	s.flushRecords()
 	c := &invariantChecker{
-		actual: s, expected: &State{}, heldCounts: map[uint64]uint32{},
+		actual: s, expected: &State{}, heldCounts: map[uint64]uint32{}, topicWaiterCounts: map[string]uint64{},
 	}
 	c.expected.addressHasher = s.addressHasher
 	c.expected.accounts.attachData(nil)
@@ -170,6 +171,9 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			describeAddress(h.address))
 	case operationSelect:
 		for selected := range h.visitCases {
+			if isTopic(selected.address) {
+				c.topicWaiterCounts[string(selected.address)]++
+			}
 			c.requireCondition(s.HasWakeUps() || s.findMessage(p, h, &selected) == nil,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
@@ -208,22 +212,22 @@ func (c *invariantChecker) checkMessages() {
 }
 
 func (c *invariantChecker) checkSubscriptions() {
-	activeCount, topics := 0, &c.expected.indexes.waiters.topics
+	activeCount := 0
 	c.actual.subscriptions.Scan(func(address, encoded []byte) {
 		var subscription enginepb.Subscription
 		decodeMessage(encoded, &subscription)
-		hasWaiters := topics.Contains(address)
-		c.requireCondition(hasWaiters == (subscription.IdleTimeoutTime == 0),
-			"the subscription to %s has idle_timeout_time=%d, but hasWaiters=%t", describeAddress(address),
-			subscription.IdleTimeoutTime, hasWaiters)
-		if hasWaiters {
+		expectedCount := c.topicWaiterCounts[string(address)]
+		c.requireCondition(subscription.WaiterCount == expectedCount,
+			"the subscription to %s counts %d waiters, expected %d", describeAddress(address), subscription.WaiterCount,
+			expectedCount)
+		if expectedCount > 0 {
 			activeCount++
 		} else {
 			c.requireTimer(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 		}
 	})
-	c.requireCondition(activeCount == topics.GetCount(),
-		"%d topic keys have waiters, but %d of them a subscription", topics.GetCount(), activeCount)
+	c.requireCondition(activeCount == len(c.topicWaiterCounts),
+		"%d topic keys have waiters, but %d of them a subscription", len(c.topicWaiterCounts), activeCount)
 }
 
 func (c *invariantChecker) checkStreams() {

@@ -15,32 +15,28 @@ const subscriptionIdleTimeout = 10 * time.Second
 
 // addSubscriptionWaiter subscribes this group to a topic key when it gets its first waiter.
 func (s *State) addSubscriptionWaiter(address []byte) {
-	waiterCount := s.indexes.waiters.topics.Add(address, 1)
-	if waiterCount > 1 {
-		return
-	}
 	var subscription enginepb.Subscription
 	if !loadRecord(&s.subscriptions, address, &subscription) {
 		subscription.Generation = s.takeSequence()
 		s.sendSubscriptionChange(kindSubscribe, address, subscription.Generation)
-	} else {
+	} else if subscription.WaiterCount == 0 {
 		var key numberKey
 		s.idleSubscriptions.Delete(key.encodeKey(subscription.Generation))
 		s.timers.Delete(newTimer(subscription.IdleTimeoutTime, timerSubscription, 0, subscription.Generation))
 		subscription.IdleTimeoutTime = 0
 	}
+	subscription.WaiterCount++
 	s.storeRecord(&s.subscriptions, address, &subscription)
 }
 
 func (s *State) removeSubscriptionWaiter(address []byte) {
-	waiterCount := s.indexes.waiters.topics.Add(address, -1)
-	if waiterCount > 0 {
-		return
-	}
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, address, &subscription)
-	subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
-	s.addIdleSubscription(address, &subscription)
+	subscription.WaiterCount--
+	if subscription.WaiterCount == 0 {
+		subscription.IdleTimeoutTime = s.root.Time + subscriptionIdleTimeout.Microseconds()
+		s.addIdleSubscription(address, &subscription)
+	}
 	s.storeRecord(&s.subscriptions, address, &subscription)
 }
 

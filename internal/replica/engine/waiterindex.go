@@ -19,8 +19,6 @@ import (
 type waiterIndex struct {
 	hasher                addressHasher
 	byAddress, bySelector memory.Multimap
-	// topics counts the waiting cases by topic address, so that only the first and the last change the subscription.
-	topics memory.Multiset
 }
 
 func (x *waiterIndex) listSelectors(storage *termStorage, addressHash uint64, c *selectCase) []uint64 {
@@ -38,7 +36,6 @@ func (x *waiterIndex) addPrefetch(queue *memory.PrefetchQueue, c *selectCase) {
 	if !isTopic(c.address) {
 		return
 	}
-	queue.Add(x.topics.GetRegion(c.address))
 	queue.Add(x.byAddress.GetTailRegion(addressHash))
 	var storage termStorage
 	for _, key := range x.listSelectors(&storage, addressHash, c) {
@@ -79,13 +76,7 @@ func (x *waiterIndex) addSelector(item memory.Item, c *selectCase) (selector byt
 // restoreWaiter inserts a hold with the selectors that it has. The order of the calls has no effect.
 func (x *waiterIndex) restoreWaiter(transaction reference, h *hold) {
 	var storage [2]selectCase
-	cases := h.appendCases(storage[:0])
-	x.updateItems(transaction, h, cases, (*memory.Multimap).Insert)
-	for i := range cases {
-		if isTopic(cases[i].address) {
-			x.topics.Add(cases[i].address, 1)
-		}
-	}
+	x.updateItems(transaction, h, h.appendCases(storage[:0]), (*memory.Multimap).Insert)
 }
 
 func (x *waiterIndex) removeWaiter(transaction reference, h *hold, cases []selectCase) {
