@@ -67,7 +67,7 @@ func (t *Transaction) decodeCell(content []byte) {
 		t.Pending = append(t.Pending, pending)
 	}
 	if flags&transactionHasEnding != 0 {
-		t.Ending = &t.endingStorage
+		t.Ending = t.resetEnding()
 		decodeMessage(r.readBytes(), t.Ending)
 	}
 	if flags&transactionHasExtension != 0 {

@@ -21,6 +21,8 @@ func isTopic(address []byte) bool { return keyspace.GetKind(address) == keyspace
 
 func (m *storedMessage) isCold() bool { return m.Listed && !m.Waking }
 
+func (m *storedMessage) clearFields() { m.StoredMessage = enginepb.StoredMessage{} }
+
 func (*storedMessage) initializeFields() {}
 
 func (m *storedMessage) appendCell(buffer []byte) []byte { return wire.Append(buffer, m) }

@@ -58,6 +58,8 @@ type ownedMessage struct {
 	hasDefaultTTL          bool
 }
 
+func (p *participation) clearFields() { p.index, p.prepareTimestamp, p.createdHoldCount = nil, 0, 0 }
+
 func (p *participation) initializeLists(record *recordHeader) {
 	p.record, p.holds, p.effects = record, p.holdPointers[:0], p.effectStorage[:0]
 }
@@ -68,7 +70,7 @@ func (p *participation) getReference() reference { return newReference(p.home, p
 func (p *participation) allocateHold() *hold {
 	p.createdHoldCount++
 	if p.createdHoldCount <= len(p.holdStorage) {
-		return &p.holdStorage[p.createdHoldCount-1]
+		return clearValue(&p.holdStorage[p.createdHoldCount-1])
 	}
 	return &hold{}
 }

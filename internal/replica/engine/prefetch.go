@@ -18,6 +18,9 @@ const PrefetchBatchSize = 32
 // transactionPrefixBytes covers the fields that tell what else a command needs.
 const transactionPrefixBytes = unsafe.Offsetof(Transaction{}.Transaction) + unsafe.Offsetof(enginepb.Transaction{}.Pending)
 
+// runningTransactionBytes covers the fields that a transaction needs until its program ends.
+const runningTransactionBytes = unsafe.Offsetof(Transaction{}.local) + unsafe.Offsetof(participation{}.effectStorage)
+
 // applyPrefetched is applyEach with a call of prefetch before each batch of commands.
 func applyPrefetched[T any](s *State, commands []T, prefetch func([]T), apply func(T)) {
 	for batch := range slices.Chunk(commands, PrefetchBatchSize) {
@@ -163,7 +166,8 @@ func (s *State) prefetchRecords() {
 		if t.Phase == phaseFinished {
 			queue.Add(rest)
 		} else {
-			s.prefetchStream.Add(rest)
+			running, _ := rest.Split(runningTransactionBytes - transactionPrefixBytes)
+			s.prefetchStream.Add(running)
 		}
 		s.prefetchStream.Add(memory.GetSliceRegion(t.Record))
 		s.prefetchStream.Add(memory.GetStringRegion(t.Id))
@@ -200,7 +204,7 @@ func (s *State) prefetchRecords() {
 
 // prefetchFreeRecords adds the memory of recordCount transactions to the stream, and starts that ahead of the commands.
 func (s *State) prefetchFreeRecords(recordCount int) {
-	s.transactions.addFreePrefetch(&s.prefetchStream, recordCount)
+	s.transactions.addFreePrefetch(&s.prefetchStream, recordCount, runningTransactionBytes)
 	s.prefetchStream.Advance()
 	s.prefetchStream.Advance()
 }

@@ -33,7 +33,9 @@ func (h *recordHeader) getHeader() *recordHeader { return h }
 type decodedRecord[T any] interface {
 	*T
 	getHeader() *recordHeader
-	// initializeFields prepares a record that is zero apart from its header.
+	// clearFields zeroes the record, except for storage that is zeroed when it is first used.
+	clearFields()
+	// initializeFields prepares a record that is cleared apart from its header.
 	initializeFields()
 	// decodeCell fills an initialized record, which then shares memory with content.
 	decodeCell(content []byte)
@@ -76,8 +78,7 @@ func (t *recordTable[T, P]) createRecord(number uint64) (record P) {
 	if last := len(t.freeList) - 1; last >= 0 {
 		record, t.freeList = t.freeList[last], t.freeList[:last]
 		header.isUnflushed = record.getHeader().isUnflushed
-		var zero T
-		*record = zero
+		record.clearFields()
 	} else {
 		record = new(T)
 	}
@@ -294,9 +295,10 @@ func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue, prefixBy
 }
 
 // addFreePrefetch queues the memory of the next recordCount new records.
-func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recordCount int) {
+func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recordCount int, prefixBytes uintptr) {
 	for _, record := range slices.Backward(t.freeList[max(0, len(t.freeList)-recordCount):]) {
-		stream.Add(memory.GetRegion((*T)(record)))
+		first, _ := memory.GetRegion((*T)(record)).Split(prefixBytes)
+		stream.Add(first)
 	}
 }
 

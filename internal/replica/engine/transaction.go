@@ -49,9 +49,14 @@ type Transaction struct {
 	participantStorage, awaitedStorage [3]uint32
 	groupStorage                       [2]uint32
 	pendingStorage                     enginepb.PendingOperation
-	endingStorage                      enginepb.Ending
 	// local is what the transaction holds and waits for in this group.
-	local participation
+	local         participation
+	endingStorage enginepb.Ending
+}
+
+func (t *Transaction) clearFields() {
+	t.Transaction, t.recordBuffer, t.stored, t.pendingStorage.Kind = enginepb.Transaction{}, nil, transactionSummary{}, 0
+	t.local.clearFields()
 }
 
 func (t *Transaction) initializeFields() {
