@@ -10,10 +10,6 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
-func newCounterAddress(key string) []byte {
-	return keyspace.NewAddress(keyspace.Counter, settlement.AccountsCounter, key)
-}
-
 // A remote prepare is a promise, so the home group's own credit yields to it, even if its program ended first.
 func TestHomeGroupChecksOverflowAtTheCommit(t *testing.T) {
 	c := newCluster(t, 2)

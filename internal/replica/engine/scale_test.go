@@ -3,6 +3,10 @@ package engine
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,26 +14,103 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
-// requireLinearCost compares the times of run at two sizes. Quadratic work would take 16 times longer per element.
-func requireLinearCost(t *testing.T, largeCount int, run func(c *cluster, count int)) {
-	const sizeFactor, maxCostFactor, attemptCount = 16, 5, 3
-	measureCost := func(count int) (leastCost time.Duration) {
-		leastCost = time.Hour
-		for range attemptCount {
-			c, meter := newCluster(t, 1), &applyMeter{}
-			c.states[0].AttachData(&tableData{})
-			c.applyEntry = meter.measureEntry
-			run(c, count)
-			leastCost = min(leastCost, meter.duration/time.Duration(count))
+// scaleRunVariable makes TestApplyDoesLinearWork run one scenario. Its value is the index and the element count.
+const scaleRunVariable = "REPRISE_TEST_SCALE_RUN"
+
+// scaleScenario is a workload whose cost must be linear in count.
+type scaleScenario struct {
+	name       string
+	largeCount int
+	run        func(c *cluster, count int)
+}
+
+func listScaleScenarios() []scaleScenario {
+	scenarios := []scaleScenario{{"locks", 9000, runManyLocks}, {"waiters", 9000, runManyWaiters}}
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		for _, messagesComeFirst := range []bool{false, true} {
+			scenarios = append(scenarios, scaleScenario{
+				fmt.Sprintf("receivers of kind %c, messagesComeFirst=%t", kind, messagesComeFirst), 16_000,
+				func(c *cluster, count int) { runFilteredReceivers(c, kind, messagesComeFirst, count) },
+			})
 		}
-		return leastCost
 	}
-	smallCost, largeCost := measureCost(largeCount/sizeFactor), measureCost(largeCount)
-	t.Logf("Apply takes %v per element of %d, and %v of %d", smallCost, largeCount/sizeFactor, largeCost, largeCount)
-	if largeCost > maxCostFactor*smallCost {
-		t.Errorf("the cost per element grows by more than a factor of %d", maxCostFactor)
+	return scenarios
+}
+
+// Quadratic work would execute sizeFactor times more statements per element. A build with coverage counts them.
+func TestApplyDoesLinearWork(t *testing.T) {
+	const sizeFactor, maxCostFactor = 16, 3
+	if value := os.Getenv(scaleRunVariable); value != "" {
+		var index, count int
+		_, err := fmt.Sscan(value, &index, &count)
+		testkit.RequireNoError(t, err)
+		listScaleScenarios()[index].runOnOneGroup(t, count)
+		return
+	}
+	executable := filepath.Join(t.TempDir(), "engine.test")
+	runCommand(t, exec.Command("go", "test", "-c", "-o", executable, "-covermode=atomic", "-coverpkg=.,../memory"))
+	for index, scenario := range listScaleScenarios() {
+		t.Run(scenario.name, func(t *testing.T) {
+			t.Parallel()
+			smallCost := countStatementsPerElement(t, executable, index, scenario.largeCount/sizeFactor)
+			largeCost := countStatementsPerElement(t, executable, index, scenario.largeCount)
+			t.Logf("the statements per element grow from %d to %d", smallCost, largeCost)
+			if smallCost == 0 || largeCost > maxCostFactor*smallCost {
+				t.Errorf("expected a factor of at most %d", maxCostFactor)
+			}
+		})
+	}
+}
+
+func runCommand(t *testing.T, command *exec.Cmd) {
+	output, err := command.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+}
+
+func countStatementsPerElement(t *testing.T, executable string, scenarioIndex, elementCount int) int {
+	profilePath := filepath.Join(t.TempDir(), "profile")
+	command := exec.Command(executable, "-test.run=^TestApplyDoesLinearWork$", "-test.coverprofile="+profilePath)
+	command.Env = append(os.Environ(), fmt.Sprintf("%s=%d %d", scaleRunVariable, scenarioIndex, elementCount))
+	runCommand(t, command)
+	profile, err := os.ReadFile(profilePath)
+	testkit.RequireNoError(t, err)
+	_, blocks, _ := strings.Cut(string(profile), "\n")
+	totalCount := 0
+	for line := range strings.Lines(blocks) {
+		var statementCount, executionCount int
+		_, err = fmt.Sscan(line, new(string), &statementCount, &executionCount)
+		testkit.RequireNoError(t, err)
+		totalCount += statementCount * executionCount
+	}
+	return totalCount / elementCount
+}
+
+// runOnOneGroup returns the time that Apply has taken.
+func (s scaleScenario) runOnOneGroup(t testing.TB, count int) time.Duration {
+	c, meter := newCluster(t, 1), &applyMeter{}
+	c.states[0].AttachData(&tableData{})
+	c.applyEntry = meter.measureEntry
+	s.run(c, count)
+	return meter.duration
+}
+
+// BenchmarkScale also covers the work that is no statement of the engine, such as moving the elements of a slice.
+func BenchmarkScale(b *testing.B) {
+	for _, scenario := range listScaleScenarios() {
+		for _, count := range []int{1000, scenario.largeCount} {
+			b.Run(fmt.Sprintf("%s/count=%d", scenario.name, count), func(b *testing.B) {
+				var duration time.Duration
+				for b.Loop() {
+					duration += scenario.runOnOneGroup(b, count)
+				}
+				b.ReportMetric(float64(duration)/float64(b.N*count), "ns/element")
+			})
+		}
 	}
 }
 
@@ -92,49 +173,33 @@ func runFilteredReceivers(c *cluster, kind keyspace.Kind, messagesComeFirst bool
 	c.requireCommitCount(receiverCount)
 }
 
-func TestFilteredReceiversOnOneKeyTakeLinearTime(t *testing.T) {
-	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
-		for _, messagesComeFirst := range []bool{false, true} {
-			t.Run(fmt.Sprintf("kind %c, messagesComeFirst=%t", kind, messagesComeFirst), func(t *testing.T) {
-				requireLinearCost(t, 16_000, func(c *cluster, count int) {
-					runFilteredReceivers(c, kind, messagesComeFirst, count)
-				})
-			})
-		}
+func runManyLocks(c *cluster, count int) {
+	var operations []*programpb.Operation
+	var effects []*programpb.Effect
+	for index := range count {
+		address := keyspace.NewAddress(keyspace.Map, "name", fmt.Sprint(index))
+		operations = append(operations,
+			&programpb.Operation{Kind: operationLock, Address: address, Exclusive: true, Timeout: second})
+		effects = append(effects, &programpb.Effect{Kind: effectWrite, Address: address, Value: []byte("value")})
 	}
+	c.completeWith(effects...)
+	// The second transaction waits for every lock.
+	c.startWithOperations("first", operations...)
+	c.startWithOperations("second", operations...)
+	c.runUntilIdle()
+	c.requireCommitCount(2)
 }
 
-func TestTransactionsWithManyLocksTakeLinearTime(t *testing.T) {
-	requireLinearCost(t, 9000, func(c *cluster, count int) {
-		var operations []*programpb.Operation
-		var effects []*programpb.Effect
-		for index := range count {
-			address := keyspace.NewAddress(keyspace.Map, "name", fmt.Sprint(index))
-			operations = append(operations,
-				&programpb.Operation{Kind: operationLock, Address: address, Exclusive: true, Timeout: second})
-			effects = append(effects, &programpb.Effect{Kind: effectWrite, Address: address, Value: []byte("value")})
-		}
-		c.completeWith(effects...)
-		// The second transaction waits for every lock.
-		c.startWithOperations("first", operations...)
-		c.startWithOperations("second", operations...)
-		c.runUntilIdle()
-		c.requireCommitCount(2)
-	})
-}
-
-func TestTransactionWithManyWaitersTakesLinearTime(t *testing.T) {
-	requireLinearCost(t, 9000, func(c *cluster, count int) {
-		var operations []*programpb.Operation
-		for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(count) {
-			address := keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(len(operations)))
-			cases := []*programpb.SelectCase{{Address: address}}
-			operations = append(operations, &programpb.Operation{Kind: operationSelect, Cases: cases, Timeout: second})
-			c.sendMessage(keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(index)), "", 0)
-		}
-		c.completeWith()
-		c.startWithOperations("receiver", operations...)
-		c.runUntilIdle()
-		c.requireCommitCount(1)
-	})
+func runManyWaiters(c *cluster, count int) {
+	var operations []*programpb.Operation
+	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(count) {
+		address := keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(len(operations)))
+		cases := []*programpb.SelectCase{{Address: address}}
+		operations = append(operations, &programpb.Operation{Kind: operationSelect, Cases: cases, Timeout: second})
+		c.sendMessage(keyspace.NewAddress(keyspace.Channel, "name", fmt.Sprint(index)), "", 0)
+	}
+	c.completeWith()
+	c.startWithOperations("receiver", operations...)
+	c.runUntilIdle()
+	c.requireCommitCount(1)
 }
