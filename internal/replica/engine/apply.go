@@ -148,8 +148,8 @@ func (s *State) finishCommand() {
 	s.scratch.resetMessages()
 }
 
-// releaseRecords follows a command, and invalidates its records. The memory of a transaction is not reused before the
-// next entry, because the Result may point to it.
+// releaseRecords invalidates the records of a command, and prefetches those of a later one. The memory of a transaction
+// is not reused before the next entry, because the Result may point to it.
 func (s *State) releaseRecords() {
 	s.prefetchStream.Advance()
 	s.transactions.endCommand()

@@ -58,6 +58,7 @@ type ownedMessage struct {
 	hasDefaultTTL          bool
 }
 
+// clearFields omits the fields that initializeFields sets.
 func (p *participation) clearFields() { p.index, p.prepareTimestamp, p.createdHoldCount = nil, 0, 0 }
 
 func (p *participation) initializeLists(record *recordHeader) {

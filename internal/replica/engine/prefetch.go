@@ -16,7 +16,8 @@ import (
 const PrefetchBatchSize = 32
 
 // transactionPrefixBytes covers the fields that tell what else a command needs.
-const transactionPrefixBytes = unsafe.Offsetof(Transaction{}.Transaction) + unsafe.Offsetof(enginepb.Transaction{}.Pending)
+const transactionPrefixBytes = unsafe.Offsetof(Transaction{}.Transaction) +
+	unsafe.Offsetof(enginepb.Transaction{}.Pending)
 
 // runningTransactionBytes covers the fields that a transaction needs until its program ends.
 const runningTransactionBytes = unsafe.Offsetof(Transaction{}.local) + unsafe.Offsetof(participation{}.effectStorage)

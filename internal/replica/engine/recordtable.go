@@ -14,6 +14,9 @@ const (
 	maxSweepCount = 256
 	// maxFreeRecords bounds the memory that a burst leaves behind.
 	maxFreeRecords = 8192
+	// A record that was decoded from more than maxColdCellBytes is evicted only when it is idle. Each of many short
+	// commands could otherwise decode and encode it.
+	maxColdCellBytes = 16 << 10
 )
 
 // recordHeader is embedded in each record of a recordTable.
@@ -227,7 +230,7 @@ func (t *recordTable[T, P]) endCommand() {
 		case header.deleted:
 			t.releaseRecord(record)
 		// A record that was only read may be that of a prediction, whose command follows in a later entry.
-		case header.modified && record.isCold():
+		case header.modified && header.cell.GetSize() <= maxColdCellBytes && record.isCold():
 			t.evictRecord(record)
 		case header.modified && !header.isUnflushed:
 			header.isUnflushed, t.unflushed = true, append(t.unflushed, record)
@@ -294,7 +297,7 @@ func (t *recordTable[T, P]) findPrefetched(queue *memory.PrefetchQueue, prefixBy
 	return decoded
 }
 
-// addFreePrefetch queues the memory of the next recordCount new records.
+// addFreePrefetch streams the first prefixBytes of the next recordCount new records.
 func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recordCount int, prefixBytes uintptr) {
 	for _, record := range slices.Backward(t.freeList[max(0, len(t.freeList)-recordCount):]) {
 		first, _ := memory.GetRegion((*T)(record)).Split(prefixBytes)
@@ -302,7 +305,7 @@ func (t *recordTable[T, P]) addFreePrefetch(stream *memory.PrefetchStream, recor
 	}
 }
 
-// prefetchCells starts loading the cells of the announced records that are not decoded.
+// prefetchCells loads the cells of the announced records that are not decoded.
 func (t *recordTable[T, P]) prefetchCells() {
 	t.cells.PrefetchCells(t.prefetchedKeys)
 	t.prefetchedKeys = t.prefetchedKeys[:0]

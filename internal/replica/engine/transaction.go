@@ -50,12 +50,14 @@ type Transaction struct {
 	groupStorage                       [2]uint32
 	pendingStorage                     enginepb.PendingOperation
 	// local is what the transaction holds and waits for in this group.
-	local         participation
+	local participation
+	// endingStorage is last, because a running transaction does not load it; see runningTransactionBytes.
 	endingStorage enginepb.Ending
 }
 
 func (t *Transaction) clearFields() {
-	t.Transaction, t.recordBuffer, t.stored, t.pendingStorage.Kind = enginepb.Transaction{}, nil, transactionSummary{}, 0
+	t.Transaction, t.recordBuffer, t.stored = enginepb.Transaction{}, nil, transactionSummary{}
+	t.runnableIndex, t.pendingStorage.Kind = 0, 0
 	t.local.clearFields()
 }
 

@@ -57,6 +57,9 @@ type Cell struct {
 	size   uint32
 }
 
+// GetSize returns the number of bytes of the cell.
+func (c Cell) GetSize() int { return int(c.size) }
+
 // parseCell returns a nil cell if the one at the start of slot is damaged.
 func parseCell(slot []byte) (cell []byte, hash uint64) {
 	size := int(binary.LittleEndian.Uint32(slot[cellSizeOffset:]))
@@ -169,7 +172,7 @@ func (t *CellTable) GetKeyRegion(key uint64) Region { return t.index.GetRegion(k
 // GetDirectoryRegion returns the memory that GetKeyRegion reads.
 func (t *CellTable) GetDirectoryRegion() Region { return t.index.GetDirectoryRegion() }
 
-// PrefetchCells starts loading the cells of keys, whose index entries have been prefetched.
+// PrefetchCells loads the cells of keys, whose index entries have been prefetched.
 func (t *CellTable) PrefetchCells(keys []uint64) {
 	handles := make([]handle, 0, 64)
 	for _, key := range keys {

@@ -71,3 +71,20 @@ func TestEveryFlippedBitOfACellIsDetected(t *testing.T) {
 		requireDamagePanic(t, func() { table.Get(7) })
 	}
 }
+
+func TestSpareSlotsAreInNoScan(t *testing.T) {
+	const cellCount = 5000
+	var table CellTable
+	for key := range uint64(cellCount) {
+		table.Return(key, table.Put(key, Cell{}, make([]byte, key%100)))
+	}
+	for key := uint64(0); key < cellCount; key += 2 {
+		_, cell := table.Take(key)
+		table.Delete(cell)
+	}
+	scannedCount := 0
+	table.Scan(func(uint64, []byte) { scannedCount++ })
+	if scannedCount != cellCount/2 {
+		t.Errorf("Scan visited %d cells, expected %d", scannedCount, cellCount/2)
+	}
+}

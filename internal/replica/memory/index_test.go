@@ -73,3 +73,19 @@ func prefetchRegion(region Region) {
 	queue.Add(region)
 	queue.Flush()
 }
+
+func TestPointerMapSweepRotates(t *testing.T) {
+	var pointers PointerMap[int]
+	for key := range 100 {
+		pointers.Insert(uint64(key), &key)
+	}
+	visited := map[int]bool{}
+	for range 10 {
+		for _, value := range pointers.Sweep(nil, 10) {
+			visited[*value] = true
+		}
+	}
+	if sweptCount := len(pointers.Sweep(nil, 1000)); len(visited) != 100 || sweptCount != 100 {
+		t.Errorf("ten sweeps returned %d values and a full one %d, expected 100", len(visited), sweptCount)
+	}
+}

@@ -2,6 +2,9 @@ package memory
 
 import "unsafe"
 
+// maxQueuedRegions is enough for one batch of commands.
+const maxQueuedRegions = 192
+
 // Region is a range of memory to prefetch, within one allocation. The zero value is empty.
 type Region struct {
 	address   unsafe.Pointer
@@ -24,12 +27,11 @@ func GetStringRegion(text string) Region {
 	return Region{unsafe.Pointer(unsafe.StringData(text)), min(maxPrefetchBytes, uintptr(len(text)))}
 }
 
-// PrefetchQueue collects regions and prefetches them in one loop. A prefetch instruction does not wait for its cache
-// line, but does wait for the translation of its address, which in a virtual machine takes longer. The processor
-// overlaps the translations only of instructions that are close together. The zero value is empty.
+// PrefetchQueue collects regions and loads them in one loop, in which their cache misses overlap best. The zero value
+// is empty.
 type PrefetchQueue struct {
 	count   int
-	regions [192]Region
+	regions [maxQueuedRegions]Region
 }
 
 // Add queues a region. A full queue drops it.
@@ -49,7 +51,7 @@ func (q *PrefetchQueue) Flush() {
 	}
 }
 
-// streamStepBytes is the size of the regions that one PrefetchStream.Advance prefetches. The processor drops none.
+// streamStepBytes is the size of the regions that one PrefetchStream.Advance prefetches.
 const streamStepBytes = 1536
 
 // PrefetchStream prefetches a list of regions gradually, while its caller works on the earlier ones. The zero value is

@@ -16,7 +16,7 @@ const (
 	// maxBucketChanges unsorted changes cause a merge.
 	maxBucketChanges = 128
 	// maxQueuedChanges changes are assigned to their buckets together, so that the cache misses overlap.
-	maxQueuedChanges = 192
+	maxQueuedChanges = maxQueuedRegions
 )
 
 // Event is an element of a Timeline. Events are ordered by Time, then Subject.

@@ -25,6 +25,7 @@ func TestTimelineMatchesSet(t *testing.T) {
 			}
 			if random.IntN(200) == 0 || len(events) < 3 {
 				compareTimeline(t, &timeline, &set, Event{random.Uint64N(timeCount), random.Uint64N(100_000)})
+				compareTimeline(t, &timeline, &set, Event{})
 			}
 		}
 		if timeline.GetHash() != 0 || len(timeline.buckets) != 1 {
