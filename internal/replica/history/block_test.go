@@ -80,10 +80,11 @@ func FuzzParseBlock(f *testing.F) {
 				t.Fatalf("%v does not match ErrCorrupt", err)
 			}
 		}
-		// Apply writes only the canonical encoding.
+		// Apply writes only the canonical encoding, with one audit per outcome.
 		block := &historypb.Block{}
 		err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, block)
-		if err != nil || block.Sequence != 7 || !bytes.Equal(encodeProto(block), encoded) {
+		hasValidAudits := len(block.Audits) == 0 || len(block.Audits) == len(block.Outcomes)
+		if err != nil || block.Sequence != 7 || !hasValidAudits || !bytes.Equal(encodeProto(block), encoded) {
 			return
 		}
 		testkit.RequireNoError(t, errors.Join(buildError, copyError))
