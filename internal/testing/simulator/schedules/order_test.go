@@ -116,3 +116,22 @@ func TestRejectionKeepsTimeoutTimeWithMargin(t *testing.T) {
 		s.requireReceiptCount(receiver, 1)
 	})
 }
+
+// The owner keeps no record of a free lock, so it cannot tell whether that was held at the timeout of a late request.
+func TestOnlyTheFirstLateRequestGetsAFreeLock(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: waitTimeout}
+		holder, queued := s.startSuspended(1, update, newSelect(2*waitTimeout)), s.startSuspended(0, update)
+		s.dropChunks(0, 1)
+		firstLate, secondLate := s.startSuspended(0, update), s.startSuspended(0, update)
+		stopNodes(s.GetGroup(0)...)
+		s.requireOutcome(holder, committed)
+		s.World.SetMessageFilter(nil)
+		restartNodes(s.GetGroup(0)...)
+
+		for _, id := range []string{queued, firstLate, secondLate} {
+			hasLocked := len(s.requireReport(id).LockedReads) > 0
+			s.require(hasLocked == (id == firstLate), "hasLocked is %t for %s", hasLocked, id)
+		}
+	})
+}
