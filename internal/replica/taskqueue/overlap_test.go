@@ -7,8 +7,9 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
-func TestOnlyPacedPartialBatchesOverlapBeforeTheOverlapDelay(t *testing.T) {
-	for interval, expectedCount := range map[time.Duration]int{0: 1, time.Millisecond: maxPacedBatches} {
+func TestFewPartialBatchesOverlapBeforeTheOverlapDelay(t *testing.T) {
+	const expectedCount = maxPacedBatches
+	for _, interval := range []time.Duration{0, time.Millisecond} {
 		m := &manualPlatform{}
 		queue := New(Config{
 			Loop: m, Executor: m, Interval: interval, IsRemoved: func(uint32) bool { return false },

@@ -50,8 +50,7 @@ type Config struct {
 	FindExecutable func(deployment uint32) (string, bool)
 	// IsRemoved reports whether a deployment no longer exists.
 	IsRemoved func(deployment uint32) bool
-	// Interval is the time between partial batches under sustained load. With zero, a partial batch starts when no
-	// other is running.
+	// Interval is the time between partial batches under sustained load. It may be zero.
 	Interval time.Duration
 }
 
@@ -175,7 +174,7 @@ func (q *Queue) Flush() {
 }
 
 func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
-	if d.runningCount == 0 || q.config.Interval > 0 && d.runningCount < maxPacedBatches {
+	if d.runningCount < maxPacedBatches {
 		return d.pacer.TryAcquire(len(d.open.callbacks), false)
 	}
 	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
