@@ -60,6 +60,8 @@ func (m Member) isHealthy() bool { return m.SkipReason == NotSkipped }
 type attesterSet struct {
 	attestationTimeout time.Duration
 	attesters          [platform.GroupSize]attester
+	// attestationTimes holds when each replica last attested a transaction or a fetch.
+	attestationTimes [platform.GroupSize]time.Duration
 	// intervalEndTime is when the present interval of attester.minLags ends.
 	intervalEndTime time.Duration
 }
@@ -115,7 +117,7 @@ func (s *attesterSet) updateMembers(describeMember func(slot int) Member, now ti
 // recordAttestation gets the lag of each attestation. hasTimedOut means that recordTimeout has already counted it.
 func (s *attesterSet) recordAttestation(slot int, lag, now time.Duration, hasTimedOut bool) {
 	a := &s.attesters[slot]
-	a.minLags[0] = min(a.minLags[0], lag)
+	a.minLags[0], s.attestationTimes[slot] = min(a.minLags[0], lag), now
 	if !hasTimedOut {
 		s.recordLag(slot, lag, now)
 	}

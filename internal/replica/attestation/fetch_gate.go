@@ -30,6 +30,8 @@ const (
 	fetchReplayInterval = 200 * time.Millisecond
 	// attesterPenalty is for how long other followers are preferred to one that was late or mismatched.
 	attesterPenalty = 2 * time.Second
+	// roundTripTolerance is the difference up to which two followers count as equally near.
+	roundTripTolerance = 2 * time.Millisecond
 	// maxFetchReplayRequests applies to each queue in each tick.
 	maxFetchReplayRequests = 1024
 )
@@ -80,10 +82,10 @@ type FetchGate[Job FetchJob] struct {
 	bufferedAttestations      []bufferedFetchAttestation
 	appliedIndex              uint64
 	appliedTime, lastTickTime time.Duration
-	// hedgeTimers has a further timer for each new fetch. attestationTimes holds when each replica last attested any.
-	hedgeTimers      fifo.Queue[fetchTimer[Job]]
-	attestationTimes [platform.GroupSize]time.Duration
-	// attesterRoundTrip belongs to the follower that was selected last.
+	// hedgeTimers has a further timer for each new fetch.
+	hedgeTimers fifo.Queue[fetchTimer[Job]]
+	// attesterRoundTrip belongs to lastAttester, the follower that was selected last.
+	lastAttester      int
 	attesterRoundTrip time.Duration
 	penaltyEndTimes   [platform.GroupSize]time.Duration
 }
@@ -128,10 +130,12 @@ func NewFetchGate[Job FetchJob](config FetchGateConfig[Job]) *FetchGate[Job] {
 	}
 }
 
-// SelectAttester returns the bit mask for Entry.FetchAttesters.
+// SelectAttester returns the bit mask for Entry.FetchAttesters. Equally suitable followers take turns, because each
+// decision waits for the busiest one.
 func (g *FetchGate[Job]) SelectAttester() uint32 {
 	var selected slotSet
 	selected, g.attesterRoundTrip = g.findAttester(0)
+	g.lastAttester = selected.getFirstSlot()
 	return uint32(selected)
 }
 
@@ -139,7 +143,8 @@ func (g *FetchGate[Job]) SelectAttester() uint32 {
 // if there is any. A follower that decisions do not await has the whole attesterPenalty.
 func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, roundTrip time.Duration) {
 	now, shortestPenalty, awaited := g.config.Loop.Now(), time.Duration(0), g.attesters.getAwaited()
-	for slot := range platform.GroupSize {
+	for offset := range platform.GroupSize {
+		slot := (g.lastAttester + 1 + offset) % platform.GroupSize
 		member, penalty := g.config.DescribeMember(slot), max(0, g.penaltyEndTimes[slot]-now)
 		if slot == g.config.Self.Slot || excluded.containsSlot(slot) || !member.isHealthy() {
 			continue
@@ -147,7 +152,7 @@ func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, round
 		if !awaited.containsSlot(slot) {
 			penalty = attesterPenalty
 		}
-		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip-roundTrip) < 0 {
+		if selected == 0 || cmp.Or(penalty-shortestPenalty, member.RoundTrip+roundTripTolerance-roundTrip) < 0 {
 			selected, shortestPenalty, roundTrip = 1<<slot, penalty, member.RoundTrip
 		}
 	}
@@ -202,7 +207,7 @@ func (g *FetchGate[Job]) ReceiveAttestation(slot int, attestation *peerpb.FetchA
 		len(attestation.RequestHashes) != count {
 		return
 	}
-	g.attestationTimes[slot] = g.config.Loop.Now()
+	g.attesters.attestationTimes[slot] = g.config.Loop.Now()
 	if attestation.Index > g.appliedIndex && len(g.bufferedAttestations) < maxBufferedAttestations {
 		g.bufferedAttestations = append(g.bufferedAttestations, bufferedFetchAttestation{slot, attestation})
 	}
@@ -249,7 +254,7 @@ func (g *FetchGate[Job]) hedgeFetches(now time.Duration) {
 			continue
 		}
 		slot := unanswered.getFirstSlot()
-		if now-g.attestationTimes[slot] < hedgeDelay || budget == 0 {
+		if now-g.attesters.attestationTimes[slot] < hedgeDelay || budget == 0 {
 			break
 		}
 		budget--
