@@ -24,10 +24,16 @@ func HashBlock(block *historypb.Block) uint64 {
 // a replica whose state had diverged differs even if its tombstones do not. An audit includes the result.
 func HashDetails(block *historypb.Block) (hash uint64) {
 	for i, outcome := range block.Outcomes {
-		hash = xxh3.HashSeed(block.Audits[i], xxh3.HashStringSeed(outcome.ErrorMessage, hash))
-		if outcome.ReleasePending {
-			hash++
-		}
+		hash = HashOutcomeDetails(hash, outcome, block.Audits[i])
+	}
+	return hash
+}
+
+// HashOutcomeDetails extends the HashDetails of a block's preceding outcomes, which starts at 0.
+func HashOutcomeDetails(hash uint64, outcome *historypb.Outcome, audit []byte) uint64 {
+	hash = xxh3.HashSeed(audit, xxh3.HashStringSeed(outcome.ErrorMessage, hash))
+	if outcome.ReleasePending {
+		hash++
 	}
 	return hash
 }

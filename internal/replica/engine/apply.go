@@ -3,10 +3,8 @@ package engine
 import (
 	"slices"
 
-	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
 // Result tells a replica what an entry did. Everything in it, except EncodedBlock, is valid only until
@@ -195,8 +193,6 @@ func (s *State) endEntry() {
 	if block := &s.result.Block; len(block.Outcomes)+len(block.Messages) > 0 {
 		s.root.HistorySequence++
 		block.Sequence, block.Time, block.PreviousHash = s.root.HistorySequence, s.root.Time, s.root.HistoryHash
-		block.DetailsHash = historyhash.HashDetails(block)
-		s.root.HistoryHash = historyhash.HashBlock(block)
-		s.result.EncodedBlock = wire.Encode(block)
+		s.result.EncodedBlock, s.root.HistoryHash = s.blockBuilder.finishBlock(block)
 	}
 }

@@ -48,7 +48,6 @@ type scratch struct {
 	steps         [PrefetchBatchSize]decodedStep
 	messageBatch  [PrefetchBatchSize]*groupMessage
 	audit         historypb.Audit
-	audits        []byte
 	// startedNumbers has the transaction for each Step.StartPosition of the entry, or zero.
 	startedNumbers []uint64
 	// predictedRecord is the last result of predictRecord.
@@ -74,7 +73,6 @@ func (s *scratch) releaseElements() {
 	s.resetMessages()
 	s.outcomes.releaseElements()
 	s.receipts.releaseElements()
-	s.audits = s.audits[:0]
 }
 
 func (s *State) newGroupMessage(kind enginepb.GroupMessageKind, transaction uint64) *groupMessage {

@@ -7,7 +7,6 @@ import (
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
-	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -134,8 +133,9 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.applyEffects(&t.local, commit.timestamp, commit.mayHaveRunInSource)
 	s.releaseHolds(&t.local, true)
 	s.deleteDeadline(t)
-	outcome := s.recordOutcome(t)
+	outcome := s.scratch.outcomes.allocateElement()
 	outcome.Timestamp, outcome.Result = commit.timestamp, findResult(t.Ending.Completion)
+	s.recordOutcome(t, outcome)
 	if t.Ending.Attesters == 1<<platform.GroupSize-1 {
 		s.result.FullyAttestedCommitCount++
 	}
@@ -196,14 +196,15 @@ func (s *State) handleAborted(source int, number uint64) {
 
 func (s *State) reportAbort(t *Transaction) {
 	s.timers.Delete(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))
-	outcome := s.recordOutcome(t)
+	outcome := s.scratch.outcomes.allocateElement()
 	outcome.ErrorCode, outcome.ErrorMessage = t.Ending.Failure.Code, t.Ending.Failure.Message
 	outcome.ReleasePending = len(t.Ending.Awaited) > 0
+	s.recordOutcome(t, outcome)
 }
 
-// recordOutcome moves a transaction from memory to the history, and returns its outcome for the caller to fill.
-func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
-	outcome, audit := s.scratch.outcomes.allocateElement(), &s.scratch.audit
+// recordOutcome moves a transaction from memory to the history. It sets the ID of outcome.
+func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
+	audit := &s.scratch.audit
 	outcome.Id = t.Id
 	audit.Program, audit.Input, audit.Record, audit.StartTime = t.Program, t.Input, t.Record, t.StartTime
 	audit.Completion, audit.Attesters, audit.Deployment = t.Ending.Completion, t.Ending.Attesters, nil
@@ -211,10 +212,8 @@ func (s *State) recordOutcome(t *Transaction) *historypb.Outcome {
 		deployment.OpenTransactionCount--
 		audit.Deployment = deployment.Digest
 	}
-	auditStart, block := len(s.scratch.audits), &s.result.Block
-	s.scratch.audits = wire.Append(s.scratch.audits, audit)
-	block.Outcomes, block.Audits = append(block.Outcomes, outcome), append(block.Audits, s.scratch.audits[auditStart:])
+	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
+	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
 	s.transactions.deleteRecord(t)
 	s.ended.addTransaction(t)
-	return outcome
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/payload"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
@@ -185,6 +186,16 @@ func (c *cluster) applyNext(group int) {
 	}
 	if c.checksInvariants {
 		testkit.RequireNoError(c, c.states[group].CheckInvariants())
+		c.checkBlock(result, c.states[group].root.HistoryHash)
+	}
+}
+
+// checkBlock compares the work of blockBuilder with that of the functions for a whole block.
+func (c *cluster) checkBlock(result *Result, historyHash uint64) {
+	block := &result.Block
+	if result.EncodedBlock != nil && (!slices.Equal(result.EncodedBlock, wire.Encode(block)) ||
+		block.DetailsHash != historyhash.HashDetails(block) || historyHash != historyhash.HashBlock(block)) {
+		c.Fatalf("the encoding or a hash of block %d does not match its fields", block.Sequence)
 	}
 }
 

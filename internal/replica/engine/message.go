@@ -53,6 +53,7 @@ func (s *State) acceptClientMessage(message *enginepb.Message) {
 		s.acceptMessage(message.Content, message.Ttl, message.Consumers, message.PublicationSequence)
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
+	s.blockBuilder.addReceipt(receipt)
 }
 
 // acceptMessage stores a message for a key that this group owns, and returns its expiry time. A publication gets

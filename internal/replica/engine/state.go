@@ -88,6 +88,7 @@ type State struct {
 	result         Result
 	prefetches     memory.PrefetchQueue
 	prefetchStream memory.PrefetchStream
+	blockBuilder   blockBuilder
 	scratch        scratch
 	encodeBuffer   []byte
 	recordBytes    allocator.Bytes

@@ -166,7 +166,11 @@ func TestDecodeEntryKeepsNothingOfThePreviousEntry(t *testing.T) {
 		for _, reply := range expected.FetchReplies {
 			reply.Choice = cmp.Or(reply.Choice, &programpb.Choice{})
 		}
-		if err := DecodeEntry(&entry, wire.Encode(expected)); err != nil || !proto.Equal(&entry, expected) {
+		encoded := wire.Encode(expected)
+		if len(encoded) > 0 && DecodeEntry(&entry, encoded[:len(encoded)-1]) == nil {
+			t.Fatalf("seed %d: DecodeEntry accepts a truncated entry", seed)
+		}
+		if err := DecodeEntry(&entry, encoded); err != nil || !proto.Equal(&entry, expected) {
 			t.Fatalf("seed %d: DecodeEntry returned %v and %v, expected %v", seed, err, &entry, expected)
 		}
 	}
