@@ -1,5 +1,7 @@
 # Batches in the API: their clock, their encoding, and forwarded writes
 
+[tail-latency.md](tail-latency.md) has since shortened the longest delay to 2 ms.
+
 ## Problem
 
 Under load the Go client sent one batch per 5 ms ([client-batching.md](client-batching.md)), the first of three timers in a proof's

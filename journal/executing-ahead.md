@@ -1,5 +1,7 @@
 # Executing ahead of answers and buffered messages
 
+[tail-latency.md](tail-latency.md) has since added publications, and reservations in the home group.
+
 ## Problem
 
 The p99 stayed 30-50 ms above the median at every load, also with idle processors. I had put that down to steal time and the collector. But 2% of the main job's proofs

@@ -1,5 +1,7 @@
 # Self-clocked entries
 
+[tail-latency.md](tail-latency.md) has since shortened the intervals, and added the prediction of arrivals.
+
 ## Problem
 
 A proof waited for a timer of 6 ms before each of its three entries, and for one of 2 ms before each of its two steps. [batch-interval.md](batch-interval.md) had found that a short
