@@ -37,15 +37,15 @@ The cluster's figures are single runs. They lack the last change below, and the 
 | Load the regions of a batch in one loop (`PrefetchQueue`) | 1-4% in six runs |
 | Prefetch records while earlier commands run (`PrefetchStream`) | 3%* |
 | A list per key instead of one B-tree for further waiters | 0%*, 3%* |
-| Reuse the slots of ended cells, and prepare them in batches | 3%* |
-| Prefetch the indexes' directories; hash a request when it is issued | 2.5%* |
+| Reuse the slots of ended cells, and prepare them in batches | 4-6% |
+| Prefetch the indexes' directories | 2% |
 | One call per field in `wire.Reader`; no shard hash on one group | 2.5%* |
-| Interleave the searches for deadline buckets; prefetch a topic's waiters | 2%* |
+| Interleave the searches for deadline buckets, and cache the first deadline | 1% |
 | One probe less per waiter, and an unrolled parity | 0-2% |
 | Clear and prefetch a record's storage only for its use | 0-4% in six runs |
 | Decode an entry in one pass; encode and hash each outcome when it is recorded | 2.5-3% together, within the noise apart |
-| Sweep only the decoded records; cache the first deadline; load accounts through the queue | each within the noise* |
-| Search an account's prepares from the front | 0-1.5% on two groups |
+| Sweep only the decoded records; hash a request when it is issued; prefetch a topic's waiters; load accounts through the queue | each within the noise* |
+| Search an account's prepares from the front | not known: the machine ran out of memory during the comparison |
 
 The last two rows were not removed again. The sweep replaces a list and a flag.
 
