@@ -32,6 +32,10 @@ var (
 // garbagePercent trades memory for speed: a schedule's live heap is only a few megabytes.
 const garbagePercent = 800
 
+// workerMemoryBytes bounds the heap. The coroutines of a finished schedule keep part of it live for one more
+// collection, so garbagePercent alone would multiply the heap in every cycle.
+const workerMemoryBytes = 512 << 20
+
 func main() {
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 {
@@ -39,6 +43,7 @@ func main() {
 		os.Exit(2)
 	}
 	debug.SetGCPercent(garbagePercent)
+	debug.SetMemoryLimit(int64(*workerCount) * workerMemoryBytes)
 	run := runRange
 	if *replaySeed != 0 {
 		run = replaySchedule
