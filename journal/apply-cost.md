@@ -1,5 +1,7 @@
 # The cost of Apply
 
+[one-record-per-transaction.md](one-record-per-transaction.md) has since replaced this layout of the state and its benchmark.
+
 ## Problem
 
 The baseline passed 6,250 contracts/s on one group. A profile at 10,000/s had `Apply` at 37% of all CPU, about 45 µs per contract

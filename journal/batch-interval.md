@@ -1,5 +1,7 @@
 # The interval between log entries
 
+[self-clocked-entries.md](self-clocked-entries.md) has since replaced the fixed interval.
+
 ## Problem
 
 Two rates on four groups at 3 ms gave 1,092 µs per contract at 15,000/s and 638 µs at 30,000/s. That is a fixed cost of about 3.4 cores per group, or 10 ms per entry: five

@@ -1,5 +1,7 @@
 # Catch-up behind 3 million contracts
 
+[log-compression.md](log-compression.md) has since compressed the log and the snapshots.
+
 One group at 15,000 contracts/s, one run each. The target is 30 s, with the p99 holding.
 
 | Snapshot interval, and loading | Restarted | Empty | p99 of the run |

@@ -1,5 +1,7 @@
 # Committing across groups
 
+[home-commit.md](home-commit.md) has since removed the prepare in the home group.
+
 This entry was written afterwards, from the commits and the entries that it names. Nothing was measured for it.
 
 ## Problem

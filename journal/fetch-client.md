@@ -1,5 +1,7 @@
 # The HTTP client for fetches
 
+[socket-loops.md](socket-loops.md) has since replaced the goroutine per connection.
+
 ## Problem
 
 Each contract makes one request to a feed with 5 ms latency, 30,000 to 100,000 times a second. A request must

@@ -1,5 +1,7 @@
 # The replicated format version
 
+[version-2-conversion.md](version-2-conversion.md) has since replaced the rolling upgrade from version 2. The mechanism stays for later versions.
+
 ## Problem
 
 Replicas compare state hashes, and one that differs is rebuilt. A release that changed `Apply` would therefore

@@ -1,5 +1,7 @@
 # The leader's components
 
+[scheduling-stage.md](scheduling-stage.md) has since moved most of these components to a stage of their own.
+
 Each component embedded `*Leader`. The proposer read from five components, and nearly all components wrote to it.
 
 | Cycle | Resolution |

@@ -1,5 +1,7 @@
 # Transport between nodes
 
+[wake-ups.md](wake-ups.md) has since removed the goroutine for each TLS write.
+
 ## Problem
 
 With 48 groups a leader exchanges small messages with 47 other leaders and four followers, so the cost per

@@ -1,5 +1,7 @@
 # Driving raft: writes, messages and timers
 
+[log-stage.md](log-stage.md) has since moved Raft off the loop that applies entries.
+
 ## Problem
 
 On small machines the fixed cost of an entry dominates: an earlier probe put one fdatasync at 460-890 µs of CPU and one round

@@ -1,5 +1,7 @@
 # The recorded log of format version 2
 
+[version-2-conversion.md](version-2-conversion.md) has since replaced the guards by a frozen package, which the recording now tests.
+
 ## Problem
 
 Format version 3 changes `Apply` in many places, and a group at version 2 must still compute the release's bytes. An
