@@ -1,14 +1,12 @@
 package localcluster
 
 import (
-	"io/fs"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/diskusage"
 )
 
 const (
@@ -16,8 +14,6 @@ const (
 	clockTick = 10 * time.Millisecond
 	// forkedWithoutExecFlag is the kernel's PF_FORKNOEXEC.
 	forkedWithoutExecFlag = 0x40
-	// statBlockBytes is the unit of syscall.Stat_t.Blocks.
-	statBlockBytes = 512
 )
 
 // Usage is the resource usage of nodes together with their workers.
@@ -53,20 +49,8 @@ func (c *Cluster) GetUsage() ClusterUsage {
 
 // MeasureDiskUsage returns the bytes that the data directories of all nodes occupy.
 func (c *Cluster) MeasureDiskUsage() (byteCount int64) {
-	// Snapshots share files with the live database through hard links.
-	isCounted := map[uint64]bool{}
 	for _, node := range c.nodes {
-		// Errors are ignored, because files are deleted during the walk.
-		_ = filepath.Walk(c.GetPaths(node.id).DataDirectory, func(_ string, information fs.FileInfo, err error) error {
-			if err != nil {
-				return nil
-			}
-			if status := information.Sys().(*syscall.Stat_t); !isCounted[status.Ino] {
-				isCounted[status.Ino] = true
-				byteCount += status.Blocks * statBlockBytes
-			}
-			return nil
-		})
+		byteCount += diskusage.MeasureDirectory(c.GetPaths(node.id).DataDirectory)
 	}
 	return byteCount
 }
