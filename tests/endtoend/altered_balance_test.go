@@ -56,7 +56,7 @@ func (h *harness) stopAfterSnapshot(node platform.NodeID) storedSnapshot {
 // openCopy returns a copy of the checkpoint, with the key and the amount of alice's balance in it.
 func (s storedSnapshot) openCopy() (database kv.Database, key []byte, balance int64) {
 	s.Helper()
-	database, err := pebblekv.NewEngine(nil).Restore(s.checkpointDirectory, filepath.Join(s.TempDir(), "copy"), kv.ProfileRandom)
+	database, err := pebblekv.NewEngine(nil).Restore(s.checkpointDirectory, filepath.Join(s.TempDir(), "copy"))
 	s.requireNoError(err)
 	s.Cleanup(func() { _ = database.Close() })
 	s.requireNoError(database.Scan(nil, nil, func(storedKey, value []byte) bool {

@@ -21,17 +21,15 @@ import (
 
 type fixture struct {
 	*testing.T
-	engine  kv.Engine
-	profile kv.Profile
-	root    string
-	random  *rand.Rand
+	engine kv.Engine
+	root   string
+	random *rand.Rand
 }
 
 func runWithEachEngine(t *testing.T, test func(*fixture)) {
 	for name, f := range map[string]*fixture{
-		"pebble-random":     {engine: pebblekv.NewEngine(nil), profile: kv.ProfileRandom},
-		"pebble-sequential": {engine: pebblekv.NewEngine(nil), profile: kv.ProfileSequential},
-		"memory":            {engine: memorykv.NewEngine(disk.OS{})},
+		"pebble": {engine: pebblekv.NewEngine(nil)},
+		"memory": {engine: memorykv.NewEngine(disk.OS{})},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +50,7 @@ func (f *fixture) getPath(name string) string { return filepath.Join(f.root, nam
 
 func (f *fixture) openDatabase(name string) kv.Database {
 	f.Helper()
-	database, err := f.engine.Open(f.getPath(name), f.profile)
+	database, err := f.engine.Open(f.getPath(name))
 	f.checkError(err)
 	return database
 }
@@ -105,7 +103,7 @@ func TestWriteSortedIsOrderedWithOtherWrites(t *testing.T) {
 			f.checkContents(database, model)
 		}
 		f.checkError(errors.Join(database.Checkpoint(f.getPath("checkpoint")), database.Close()))
-		restored, err := f.engine.Restore(f.getPath("checkpoint"), f.getPath("restored"), f.profile)
+		restored, err := f.engine.Restore(f.getPath("checkpoint"), f.getPath("restored"))
 		f.checkError(err)
 		f.checkContents(restored, model)
 		f.checkError(restored.Close())
@@ -231,7 +229,7 @@ func TestCheckpointIsIndependentOfItsSourceAndItsCopies(t *testing.T) {
 			f.writeFiles("copy", files)
 
 			for _, name := range []string{"checkpoint", "copy"} {
-				restored, err := f.engine.Restore(f.getPath(name), f.getPath("restored"), f.profile)
+				restored, err := f.engine.Restore(f.getPath(name), f.getPath("restored"))
 				f.checkError(err)
 				f.checkContents(restored, model)
 				changed := maps.Clone(model)
@@ -254,7 +252,7 @@ func TestOpenDatabaseCannotBeOpenedOrRemoved(t *testing.T) {
 		path := f.getPath("database")
 		f.checkError(f.engine.Remove(path))
 		database := f.openDatabase("database")
-		if _, err := f.engine.Open(path, f.profile); !errors.Is(err, kv.ErrInUse) {
+		if _, err := f.engine.Open(path); !errors.Is(err, kv.ErrInUse) {
 			f.Fatalf("a second Open returned %v", err)
 		}
 		if err := f.engine.Remove(path); !errors.Is(err, kv.ErrInUse) {
@@ -282,7 +280,7 @@ func TestDamagedCheckpointIsReportedAsCorrupt(t *testing.T) {
 		checkDamage := func(name, description string, damagedFiles map[string]string) {
 			f.writeFiles("damaged", damagedFiles)
 			var items map[string]string
-			restored, err := f.engine.Restore(f.getPath("damaged"), f.getPath("restored"), f.profile)
+			restored, err := f.engine.Restore(f.getPath("damaged"), f.getPath("restored"))
 			if err == nil {
 				items, err = readItems(restored)
 				_ = restored.Close()

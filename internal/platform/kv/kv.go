@@ -23,26 +23,15 @@ func IsPermanent(err error) bool {
 	return errors.Is(err, ErrFailed) || errors.Is(err, platform.ErrCorrupt)
 }
 
-// Profile names the access pattern that a database is tuned for. It has no effect on results.
-type Profile uint8
-
-// The access patterns.
-const (
-	// ProfileRandom is for small values that are read and overwritten in any order.
-	ProfileRandom Profile = iota
-	// ProfileSequential is for large values that are written in key order and seldom read.
-	ProfileSequential
-)
-
 // Engine creates databases. It is safe for concurrent use, and its methods block.
 type Engine interface {
 	// Open opens the database in directory, and creates it if necessary. The caller makes the parent of directory
 	// durable, as for Database.Checkpoint.
-	Open(directory string, profile Profile) (Database, error)
+	Open(directory string) (Database, error)
 	// Restore creates a database with the contents of a checkpoint in directory, which must not exist.
 	// It shares immutable files by hard links and never modifies the checkpoint, which may be removed
 	// afterwards. An incomplete checkpoint gives an error that matches platform.ErrCorrupt.
-	Restore(checkpointDirectory, directory string, profile Profile) (Database, error)
+	Restore(checkpointDirectory, directory string) (Database, error)
 	// Remove deletes the database in directory unless it is open. A missing directory is no error.
 	Remove(directory string) error
 }

@@ -37,9 +37,9 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 		writeback: writeback{open: &batch{number: 1}},
 	}
 	if checkpointDirectory == "" {
-		s.database, err = config.Engine.Open(directory, kv.ProfileRandom)
+		s.database, err = config.Engine.Open(directory)
 	} else {
-		s.database, err = config.Engine.Restore(checkpointDirectory, directory, kv.ProfileRandom)
+		s.database, err = config.Engine.Restore(checkpointDirectory, directory)
 	}
 	if err != nil {
 		return nil, err

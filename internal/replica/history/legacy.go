@@ -49,7 +49,7 @@ func openLegacyDatabases(config Config, ranges rangeSet) (*legacyDatabases, erro
 		return l, l.removeDirectories()
 	}
 	for _, name := range legacyDirectoryNames {
-		database, err := config.Engine.Open(filepath.Join(config.Directory, name), kv.ProfileSequential)
+		database, err := config.Engine.Open(filepath.Join(config.Directory, name))
 		if err != nil {
 			return nil, errors.Join(err, l.closeDatabases())
 		}

@@ -29,12 +29,12 @@ func (n *Node) newDatabaseEngine(fileSystem platform.FileSystem) kv.Engine {
 	return checkedEngine{memorykv.NewEngine(fileSystem), n}
 }
 
-func (e checkedEngine) Open(directory string, profile kv.Profile) (kv.Database, error) {
-	return e.wrapDatabase(e.Engine.Open(directory, profile))
+func (e checkedEngine) Open(directory string) (kv.Database, error) {
+	return e.wrapDatabase(e.Engine.Open(directory))
 }
 
-func (e checkedEngine) Restore(checkpointDirectory, directory string, profile kv.Profile) (kv.Database, error) {
-	return e.wrapDatabase(e.Engine.Restore(checkpointDirectory, directory, profile))
+func (e checkedEngine) Restore(checkpointDirectory, directory string) (kv.Database, error) {
+	return e.wrapDatabase(e.Engine.Restore(checkpointDirectory, directory))
 }
 
 func (e checkedEngine) wrapDatabase(database kv.Database, err error) (kv.Database, error) {

@@ -22,7 +22,7 @@ func TestPowerLossKeepsPrefixOfBatches(t *testing.T) {
 	var spontaneousCount, lossCount int
 	for seed := range 200 {
 		simulatedDisk := simulation.NewDisk(uint64(seed))
-		database, err := memorykv.NewEngine(simulatedDisk.Mount()).Open("/data/database", kv.ProfileRandom)
+		database, err := memorykv.NewEngine(simulatedDisk.Mount()).Open("/data/database")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -40,7 +40,7 @@ func TestPowerLossKeepsPrefixOfBatches(t *testing.T) {
 			}
 		}
 
-		database, err = memorykv.NewEngine(simulatedDisk.Mount()).Open("/data/database", kv.ProfileRandom)
+		database, err = memorykv.NewEngine(simulatedDisk.Mount()).Open("/data/database")
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

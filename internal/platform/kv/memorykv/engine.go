@@ -28,7 +28,7 @@ func NewEngine(fileSystem platform.FileSystem) kv.Engine {
 	return &engine{fileSystem: fileSystem}
 }
 
-func (e *engine) Open(directory string, _ kv.Profile) (kv.Database, error) {
+func (e *engine) Open(directory string) (kv.Database, error) {
 	unlock, err := e.lockDirectory(directory)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (e *engine) Open(directory string, _ kv.Profile) (kv.Database, error) {
 	return opened, nil
 }
 
-func (e *engine) Restore(checkpointDirectory, directory string, profile kv.Profile) (kv.Database, error) {
+func (e *engine) Restore(checkpointDirectory, directory string) (kv.Database, error) {
 	if err := createNewDirectory(e.fileSystem, directory); err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (e *engine) Restore(checkpointDirectory, directory string, profile kv.Profi
 	}
 	var restored kv.Database
 	if err == nil {
-		restored, err = e.Open(directory, profile)
+		restored, err = e.Open(directory)
 	}
 	if err != nil {
 		err = fmt.Errorf("restore checkpoint %s: %w", checkpointDirectory, err)

@@ -36,11 +36,11 @@ func NewEngine(logger *slog.Logger) kv.Engine {
 	return &engine{logger: logger, fileSystem: vfs.Default}
 }
 
-func (e *engine) Open(directory string, profile kv.Profile) (kv.Database, error) {
-	return e.openDatabase(directory, newOptions(profile))
+func (e *engine) Open(directory string) (kv.Database, error) {
+	return e.openDatabase(directory, newOptions())
 }
 
-func (e *engine) Restore(checkpointDirectory, directory string, profile kv.Profile) (kv.Database, error) {
+func (e *engine) Restore(checkpointDirectory, directory string) (kv.Database, error) {
 	if err := os.MkdirAll(filepath.Dir(directory), directoryMode); err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (e *engine) Restore(checkpointDirectory, directory string, profile kv.Profi
 		err = fmt.Errorf("restore checkpoint %s: %w", checkpointDirectory, classifyOpenError(err))
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	options := newOptions(profile)
+	options := newOptions()
 	options.ErrorIfNotExists = true
 	restored, err := e.openDatabase(directory, options)
 	if err != nil {

@@ -42,7 +42,7 @@ func newFaultyEngineOn(fileSystem vfs.FS, errno syscall.Errno, isAffected func(e
 
 func openDatabase(t *testing.T, e kv.Engine, directory string) kv.Database {
 	t.Helper()
-	opened, err := e.Open(directory, kv.ProfileRandom)
+	opened, err := e.Open(directory)
 	testkit.RequireNoError(t, err)
 	return opened
 }
@@ -81,7 +81,7 @@ func TestCompactionsRunWithoutPeriodicScheduler(t *testing.T) {
 		testkit.RequireNoError(t, opened.Flush())
 	}
 	waitUntil(t, "level 0 is compacted", func() bool {
-		return opened.(*database).db.Metrics().Levels[0].Sublevels < randomWritesPerCompaction
+		return opened.(*database).db.Metrics().Levels[0].Sublevels < writesPerCompaction
 	})
 }
 

@@ -3,22 +3,19 @@ package pebblekv
 import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-
-	"github.com/gendry-freight/reprise/internal/platform/kv"
 )
 
 const (
 	memtableBytes = 8 << 20
-	// randomWritesPerCompaction is the number of overlapping tables in level 0 at which ProfileRandom compacts.
-	randomWritesPerCompaction = 8
+	// writesPerCompaction is the number of overlapping tables in level 0 that starts a compaction.
+	writesPerCompaction = 8
 	// unreachableThreshold disables one of Pebble's write stalls, from which a write cannot return an error.
 	unreachableThreshold = 1000
 )
 
-// newOptions returns the tuning of a profile; journal/history-layout.md has the measurements. Memtables
-// start at 256 KiB and the cache fills on demand, so an idle database is small. Pebble subtracts the
-// memtables from CacheSize.
-func newOptions(profile kv.Profile) *pebble.Options {
+// newOptions returns the tuning for small values that are read and overwritten in any order. Memtables start at
+// 256 KiB and the cache fills on demand, so an idle database is small. Pebble subtracts the memtables from CacheSize.
+func newOptions() *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true,
 		// The version is fixed so that an upgrade of the library does not change the stored format.
@@ -33,25 +30,14 @@ func newOptions(profile kv.Profile) *pebble.Options {
 		BytesPerSync: 16 << 20,
 	}
 	options.Experimental.FileCacheShards = 1
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	switch profile {
-	case kv.ProfileRandom:
-		options.CacheSize = 64 << 20
-		// Each write spans all keys, so a compaction rewrites the whole next level. It therefore waits for several
-		// writes, and up to a gigabyte has only one further level (journal/committed-data-cache.md).
-		options.L0CompactionThreshold = 2 * randomWritesPerCompaction // Pebble counts each sublevel twice.
-		options.LBaseMaxBytes = 1 << 30
-		options.Experimental.ReadSamplingMultiplier = -1
-		// The table format removes common prefixes of keys, and counters are incompressible.
-		options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-		options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	case kv.ProfileSequential:
-		options.CacheSize = 24 << 20
-		// One table per flush, which overlaps no other and is moved to its final level without a rewrite.
-		options.TargetFileSizes[0] = 16 << 20
-		options.L0CompactionThreshold = 2
-		// Reads must not trigger compactions of old tables.
-		options.Experimental.ReadSamplingMultiplier = -1
-	}
+	options.CacheSize = 64 << 20
+	// Each write spans all keys, so a compaction rewrites the whole next level. It therefore waits for several
+	// writes, and up to a gigabyte has only one further level (journal/committed-data-cache.md).
+	options.L0CompactionThreshold = 2 * writesPerCompaction // Pebble counts each sublevel twice.
+	options.LBaseMaxBytes = 1 << 30
+	options.Experimental.ReadSamplingMultiplier = -1
+	// The table format removes common prefixes of keys, and counters are incompressible.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return options
 }

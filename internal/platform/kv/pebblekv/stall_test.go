@@ -91,7 +91,7 @@ func TestOpenOnFullDiskGivesError(t *testing.T) {
 	e.isFailing.Store(true)
 	openErrors := make(chan error, 1)
 	go func() {
-		_, err := e.Open(directory, kv.ProfileRandom)
+		_, err := e.Open(directory)
 		openErrors <- err
 	}()
 	if err := testkit.Receive(t, openErrors); !errors.Is(err, syscall.ENOSPC) {
@@ -112,7 +112,7 @@ func TestFailedOpenLeavesNoCompaction(t *testing.T) {
 		}
 		return operation.Kind == errorfs.OpRename
 	})
-	directory, options := t.TempDir(), newOptions(kv.ProfileRandom)
+	directory, options := t.TempDir(), newOptions()
 	options.DisableAutomaticCompactions = true
 	opened, err := e.openDatabase(directory, options)
 	testkit.RequireNoError(t, err)
@@ -122,7 +122,7 @@ func TestFailedOpenLeavesNoCompaction(t *testing.T) {
 	testkit.RequireNoError(t, opened.Close())
 
 	e.isFailing.Store(true)
-	_, err = e.Open(directory, kv.ProfileRandom)
+	_, err = e.Open(directory)
 	time.Sleep(100 * time.Millisecond)
 	if !errors.Is(err, syscall.EIO) || hasCreatedTable.Load() {
 		t.Fatalf("Open returned %v and created a table: %t, expected EIO and no table", err, hasCreatedTable.Load())

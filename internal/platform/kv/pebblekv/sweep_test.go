@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/platform/kv"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -59,10 +58,12 @@ func newMemoryFileSystem(t *testing.T, directory string) *vfs.MemFS {
 }
 
 // runEachMethod continues after errors, and returns all of them with the keys that must be durable, by directory.
-func runEachMethod(e kv.Engine, directory string) (durableKeys map[string][]string, err error) {
+func runEachMethod(e *faultyEngine, directory string) (durableKeys map[string][]string, err error) {
 	durableKeys = map[string][]string{directory: nil}
 	for round := range 2 {
-		database, openError := e.Open(directory, kv.ProfileSequential)
+		options := newOptions()
+		options.L0CompactionThreshold = 2 // The errors then also reach compactions.
+		database, openError := e.openDatabase(directory, options)
 		if openError != nil {
 			err = errors.Join(err, openError)
 			continue
@@ -100,7 +101,8 @@ func TestDropRangeKeepsOtherKeysAfterFailedRead(t *testing.T) {
 		e := newFaultyEngine(syscall.EIO, func(operation errorfs.Op) bool {
 			return operation.Kind == errorfs.OpFileReadAt && readCount.Add(1) == failingNumber
 		})
-		directory, options := t.TempDir(), newOptions(kv.ProfileSequential)
+		directory, options := t.TempDir(), newOptions()
+		options.L0CompactionThreshold = 2
 		options.DisableTableStats = true // They would read the table concurrently.
 		database, err := e.openDatabase(directory, options)
 		testkit.RequireNoError(t, err)
