@@ -23,8 +23,12 @@ test:
 	@$(GO) test -v -run '^TestBrowserIsInstalled$$' ./tests/endtoend | grep 'tests are skipped' || true
 
 # The packages whose code or tests run several goroutines.
-RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/,admin/backup platform/disk platform/eventloop program/execution node/fetch admin/inspection \
-	platform/kv/pebblekv localcluster replica/memory node/monitoring node auth/registry admin/restore rpc/routing node/server consensus/transfer node/transport consensus/wal program/workerpool)
+RACE_PACKAGES := . ./client ./reprisetest $(addprefix ./internal/, \
+	admin/backup admin/inspection admin/restore auth/registry consensus/transfer consensus/wal \
+	freight/checker freight/feed freight/parallel freight/player freight/trace localcluster \
+	node node/fetch node/monitoring node/server node/transport \
+	platform/disk platform/eventloop platform/kv/pebblekv platform/socketloop platform/timerslack \
+	program/execution program/workerpool replica/memory rpc/routing)
 # These cover load, fetches, failover, a rebuild, metrics, a backup and a restore. A test that deploys a directory
 # cannot be listed, because that builds without cgo.
 RACE_CLUSTER_TESTS := TestBackupUnderLoadRestores|TestJSONLogOfFailoverAndRebuild|TestMetricsCountEachEventOnce
