@@ -96,7 +96,6 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_SUBSCRIBE   GroupMessageKind = 9
 	GroupMessageKind_GROUP_MESSAGE_KIND_UNSUBSCRIBE GroupMessageKind = 10
 	GroupMessageKind_GROUP_MESSAGE_KIND_PUBLICATION GroupMessageKind = 11
-	// The remaining kinds are sent from format version 3.
 	// The home group reports that an operation's timeout has passed. The owner confirms that no answer follows.
 	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRE  GroupMessageKind = 12
 	GroupMessageKind_GROUP_MESSAGE_KIND_EXPIRED GroupMessageKind = 13
@@ -224,10 +223,9 @@ type Entry struct {
 	// The source of the seeds that programs ask for in this entry.
 	RandomSeed []byte `protobuf:"bytes,20,opt,name=random_seed,json=randomSeed,proto3" json:"random_seed,omitempty"`
 	// The audit includes the records of open transactions, which costs a write-back of the caches.
-	FullAudit  bool        `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
-	BackupCut  *BackupCut  `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
-	Resumption *Resumption `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
-	// From format version 3.
+	FullAudit     bool           `protobuf:"varint,21,opt,name=full_audit,json=fullAudit,proto3" json:"full_audit,omitempty"`
+	BackupCut     *BackupCut     `protobuf:"bytes,22,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
+	Resumption    *Resumption    `protobuf:"bytes,23,opt,name=resumption,proto3" json:"resumption,omitempty"`
 	ShardMap      *ShardMap      `protobuf:"bytes,24,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,25,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	StartChecks   []*StartCheck  `protobuf:"bytes,26,rep,name=start_checks,json=startChecks,proto3" json:"start_checks,omitempty"`
@@ -886,7 +884,7 @@ type Start struct {
 	Deployment uint32                 `protobuf:"varint,5,opt,name=deployment,proto3" json:"deployment,omitempty"`
 	// The first step. Its transaction and record_hash are not set.
 	Step *Step `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
-	// See Transaction. From format version 3.
+	// See Transaction.
 	MayHaveRunInSource bool `protobuf:"varint,7,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -979,7 +977,7 @@ type Message struct {
 	Ttl       int64                  `protobuf:"varint,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	Consumers uint32                 `protobuf:"varint,3,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	Digest    []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Identifies the payload, attributes and consumers. From format version 3.
+	// Identifies the payload, attributes and consumers.
 	ContentDigest uint64 `protobuf:"fixed64,5,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// The sequence that the leader predicts for a publication. Apply uses it if it is above every earlier one.
 	PublicationSequence uint64 `protobuf:"varint,6,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
@@ -1276,7 +1274,7 @@ type GroupMessage struct {
 	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// For COMMIT, from format version 3: Transaction.may_have_run_in_source of the prepared starts.
+	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1941,7 +1939,6 @@ type Decision struct {
 	// If not empty, a replica's replay differed, and the transaction aborts.
 	Mismatch string `protobuf:"bytes,3,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// If set, mismatch concerns this fetch of an unfinished transaction, and is void unless the fetch is pending.
-	// From format version 3.
 	FetchOperation *uint32 `protobuf:"varint,4,opt,name=fetch_operation,json=fetchOperation,proto3,oneof" json:"fetch_operation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -110,8 +110,7 @@ type Root struct {
 	// The latest one.
 	BackupCut *BackupCut `protobuf:"bytes,15,opt,name=backup_cut,json=backupCut,proto3" json:"backup_cut,omitempty"`
 	// Set if the group was restored from a backup.
-	Restoration *Restoration `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
-	// From format version 3.
+	Restoration   *Restoration   `protobuf:"bytes,16,opt,name=restoration,proto3" json:"restoration,omitempty"`
 	ShardMap      *ShardMap      `protobuf:"bytes,17,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,18,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The value of sequence when the format version reached 3. Holds up to this position may lack their timeout_time.
@@ -315,12 +314,12 @@ type Restoration struct {
 	RepeatsRequests bool `protobuf:"varint,5,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
 	// Root.sequence when holds_timers was cleared. The source cluster may have run the transactions up to it.
 	LastSequence uint64 `protobuf:"varint,6,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
-	// Root.history_sequence in the backup, from format version 3.
+	// Root.history_sequence in the backup.
 	HistorySequence uint64 `protobuf:"varint,7,opt,name=history_sequence,json=historySequence,proto3" json:"history_sequence,omitempty"`
 	// Until this time, a transaction that the source cluster may have run passes that on to the transactions that it
-	// starts. From format version 3.
+	// starts.
 	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
-	// The value of Root.clock at the resumption. From format version 3.
+	// The value of Root.clock at the resumption.
 	LastClock     int64 `protobuf:"varint,9,opt,name=last_clock,json=lastClock,proto3" json:"last_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -632,7 +631,6 @@ type Transaction struct {
 	Ending *Ending `protobuf:"bytes,15,opt,name=ending,proto3" json:"ending,omitempty"`
 	// Covers the IDs of the cancellation_count cancelled operations, in order.
 	CancellationHash uint64 `protobuf:"fixed64,20,opt,name=cancellation_hash,json=cancellationHash,proto3" json:"cancellation_hash,omitempty"`
-	// From format version 3.
 	// The timers of the SELECT operations that were answered since the last step, which may reject their messages.
 	StoppedTimers []*StoppedTimer `protobuf:"bytes,21,rep,name=stopped_timers,json=stoppedTimers,proto3" json:"stopped_timers,omitempty"`
 	// The operations whose messages the present deployment has rejected.
@@ -1042,13 +1040,12 @@ type PendingOperation struct {
 	Kind   programpb.OperationKind `protobuf:"varint,2,opt,name=kind,proto3,enum=reprise.program.v1.OperationKind" json:"kind,omitempty"`
 	Digest uint64                  `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The groups that were sent a request for it.
-	Groups      []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	TimeoutTime int64    `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
-	Endpoint    string   `protobuf:"bytes,6,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Body        []byte   `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
-	Claimed     bool     `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
-	// From format version 3.
-	Fetch *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Groups      []uint32    `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	TimeoutTime int64       `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	Endpoint    string      `protobuf:"bytes,6,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Body        []byte      `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
+	Claimed     bool        `protobuf:"varint,8,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Fetch       *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
 	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1228,7 +1225,7 @@ type Hold struct {
 	BlockingTimestamp int64 `protobuf:"varint,3,opt,name=blocking_timestamp,json=blockingTimestamp,proto3" json:"blocking_timestamp,omitempty"`
 	// The sequence of the channel message that a SELECT was granted.
 	Message uint64 `protobuf:"varint,4,opt,name=message,proto3" json:"message,omitempty"`
-	// From format version 3. A message that is accepted, or a lock that becomes free, from this time on is too late.
+	// A message that is accepted, or a lock that becomes free, from this time on is too late.
 	TimeoutTime int64 `protobuf:"varint,5,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	// The transaction has rejected message, and no longer holds it.
 	IsRejected    bool `protobuf:"varint,6,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
@@ -1374,11 +1371,11 @@ type StoredMessage struct {
 	Waking bool `protobuf:"varint,6,opt,name=waking,proto3" json:"waking,omitempty"`
 	// New waiters can find it, and its expiry timer is set.
 	Listed bool `protobuf:"varint,7,opt,name=listed,proto3" json:"listed,omitempty"`
-	// From format version 3. The time that is compared with Hold.timeout_time. Zero precedes every timeout.
+	// The time that is compared with Hold.timeout_time. Zero precedes every timeout.
 	AcceptTime int64 `protobuf:"varint,8,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
-	// From format version 3. The message outlasts expiry_time while a part of its key is the ID of an open transaction.
+	// The message outlasts expiry_time while a part of its key is the ID of an open transaction.
 	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
-	// From format version 3. The lowest position of a waiter that has not taken a message of this key because of this
+	// The lowest position of a waiter that has not taken a message of this key because of this
 	// message's wake-up, or zero.
 	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
 	// For a publication at its owner: its sequence minus its number.

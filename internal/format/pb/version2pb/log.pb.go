@@ -11,14 +11,12 @@
 package version2pb
 
 import (
+	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
 const (

@@ -7,14 +7,12 @@ package version2pb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	unsafe "unsafe"
-
+	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	programpb "github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	io "io"
+	unsafe "unsafe"
 )
 
 const (
