@@ -173,6 +173,6 @@ var bugs = []bug{
 		"r.confirmation.awaitConfirmation(r.appliedIndex, frozen.GetHash(), finishPart)", "finishPart(nil)"},
 	{"commit-after-monotonic-deadline", "replica/engine/transaction.go",
 		"if s.isMonotonicTimerDue(timerDeadline, t.Number) {", "if false {"},
-	{"keep-history-of-damaged-state", "replica/engine/apply.go",
-		"block.DetailsHash = historyhash.HashDetails(block)", ""},
+	{"keep-history-of-damaged-state", "replica/engine/blockbuilder.go",
+		"block.DetailsHash = b.detailsHash", ""},
 }
