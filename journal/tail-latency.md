@@ -23,7 +23,7 @@ than the 32 waiters of a wake-up's first turn, so they were paced like a mass wa
 ## Results
 
 One group at 30,000/s with 100,000 suspended, three alternating runs of 10 s on 32 otherwise idle cores. Both variants were one executable with tracing and switches.
-"After" has the predictions, the two intervals and the 32 KiB. Neither has the rotation, and both have the other two rows.
+"After" has the predictions, the two intervals and the 32 KiB. Neither has the rotation or the queued replays. Both have the changes to validation and to late fetches.
 
 | | Before | After |
 |---|---|---|
@@ -61,6 +61,11 @@ At 45,000/s on one group and 32 idle cores, the leader's state stage is about 90
 
 Two groups at 60,000/s had a p50 of 75 ms and a p99 of 123 ms before the rotation, in one run with 2.4 s of steal time and 24 busy cores. The only run on three groups lost 32 s
 to the host, and had a p99 of 397 ms. The effect of fewer repeated replays was not measured.
+
+On two groups at 15,000/s, one local run each with 8 and 4 s of steal time showed no net gain: the p99 went from 60 to 64 ms, and the CPU from 542 to 611 µs. The shorter intervals
+thus cost about half a core per group. Arrivals were 3 ms slower than proofs instead of 9 ms, and early proofs 6.5 ms instead of 9.5 ms.
+
+On an idle group, a start took 3.5 and 3.5 ms without its predicted steps, and 3.9 and 3.2 ms with them (`-bench Idle`, local).
 
 ## What remains
 
