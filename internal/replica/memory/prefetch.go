@@ -22,9 +22,6 @@ func PrefetchSlice[T any](elements []T) {
 	}
 }
 
-// PrefetchString starts loading the first bytes of text.
-func PrefetchString(text string) { PrefetchSlice(unsafe.Slice(unsafe.StringData(text), len(text))) }
-
 type prefetcher struct {
 	probes  []probe
 	handles []handle

@@ -18,6 +18,8 @@ var scriptedTests = map[string]scriptedTest{
 	"unaudited-conflict":                {schedules, "TestRetryIsNoConflictWithDamagedInput"},
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
+	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
+	"unverified-cached-value":           {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
 }
 
 // bugs lists what the simulator must catch. The last ones undo fixes that the simulator has led to.
