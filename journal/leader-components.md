@@ -28,4 +28,4 @@ starts, cancellations, duplicates, failures and earlier formats. Cells are files
 | Everything that `admitMessage` reaches in the module | 40 / 85 / 45 | 61 / 147 / 86 | 57 / 147 / 90 |
 
 The stages are now in one file and in order. A walk that also enters the other components has no fewer returns, because each
-call to one adds a return, and accessors have replaced reads of fields. No variant reproduced the review's 16 / 45 / 29.
+call to one adds a return, and accessors have replaced reads of fields. No variant reproduced an earlier measurement's 16 / 45 / 29.
