@@ -18,6 +18,8 @@ var scriptedTests = map[string]scriptedTest{
 	"unaudited-conflict":                {schedules, "TestRetryIsNoConflictWithDamagedInput"},
 	"unverified-record-index":           {schedules, "TestDamagedIndexOfTheLeaderHidesNoRecord"},
 	"unverified-cache-index":            {schedules, "TestDamagedIndexOfTheDataCacheHidesNoValue"},
+	"skip-colliding-publication":        {"replica/engine", "TestEqualAddressHashesHideNoPublication"},
+	"drop-refused-proposal":             {"consensus", "TestProposalsThatMeetAFailedTransferLeaveNoGap"},
 	"unverified-record":                 {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
 	"unverified-cached-value":           {schedules, "TestValueThatIsDamagedDuringAReadIsNotReturned"},
 }
