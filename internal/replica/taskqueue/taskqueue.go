@@ -84,9 +84,11 @@ type deploymentQueue struct {
 	failure      error
 	failingSince time.Duration
 
-	open, reusable batch
-	sealed         fifo.Queue[*batch]
-	pacer          *pacer.Pacer
+	open batch
+	// reusable holds the buffers of finished batches.
+	reusable []batch
+	sealed   fifo.Queue[*batch]
+	pacer    *pacer.Pacer
 	// runningCount includes batches that wait for a retry.
 	runningCount  int
 	taskCount     int
@@ -153,7 +155,10 @@ func (q *Queue) HasTasks(deployment uint32) bool {
 // sealBatch continues with the buffers of a finished batch, which are still in the processor's cache.
 func (d *deploymentQueue) sealBatch() {
 	d.sealed.Push(new(d.open))
-	d.open, d.reusable = d.reusable, batch{}
+	d.open = batch{}
+	if last := len(d.reusable) - 1; last >= 0 {
+		d.open, d.reusable = d.reusable[last], d.reusable[:last]
+	}
 }
 
 // Flush starts the batches that are due.
@@ -246,8 +251,9 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 			done(result)
 		}
 	}
-	if isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes {
-		d.reusable = batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]}
+	isReusable := isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes
+	if isReusable && len(d.reusable) < maxRunningBatches {
+		d.reusable = append(d.reusable, batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]})
 	}
 }
 
