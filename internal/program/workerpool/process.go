@@ -108,7 +108,7 @@ func trySpawnProcess(ctx context.Context, path string, settings protocol.Setting
 	command.Env, command.Dir, command.SysProcAttr = workerEnvironment, "/", getProcessAttributes()
 	command.Stdout, command.Stderr, command.WaitDelay = child.output, child.output, outputDrainTimeout
 	command.ExtraFiles = []*os.File{requestReader, responseWriter} // Descriptors 3 and 4.
-	if err := command.Start(); err != nil {
+	if err := startCommand(command); err != nil {
 		return nil, err
 	}
 	child.command = command

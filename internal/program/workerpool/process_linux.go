@@ -1,13 +1,37 @@
 package workerpool
 
 import (
+	"os/exec"
+	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // requestPipeBytes holds a batch of about 1,000 small tasks.
 const requestPipeBytes = 256 << 10
+
+// workerTimerSlack keeps the monitor thread of a worker's runtime from polling every 20 µs (journal/wake-ups.md). A
+// worker's only timer is its watchdog's, which counts CPU time and samples.
+const workerTimerSlack = 2 * time.Millisecond
+
+// startCommand starts command with workerTimerSlack, which a process inherits from the thread that forks it.
+func startCommand(command *exec.Cmd) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	ownSlack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	if err == nil {
+		setTimerSlack(workerTimerSlack)
+		defer setTimerSlack(time.Duration(ownSlack))
+	}
+	return command.Start()
+}
+
+// setTimerSlack ignores a refusal, which only costs CPU time.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+}
 
 // getProcessAttributes makes the kernel kill a worker with its node, even one that is stopped or has
 // not reached Serve. The signal also comes if the forking thread ends, and the worker is then replaced.

@@ -2,7 +2,12 @@
 
 package workerpool
 
-import "syscall"
+import (
+	"os/exec"
+	"syscall"
+)
+
+func startCommand(command *exec.Cmd) error { return command.Start() }
 
 // getProcessAttributes sets nothing. A worker detects the end of its node by the end of its requests,
 // or, while it executes a task, by a failed heartbeat.
