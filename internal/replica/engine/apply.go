@@ -183,9 +183,9 @@ func (s *State) beginEntry() {
 func (s *State) endEntry() {
 	s.result.Runnable = slices.DeleteFunc(s.result.Runnable, func(t *Transaction) bool { return t == nil })
 	s.forgetEndedIDs()
-	s.transactions.endEntry()
-	s.participations.endEntry()
-	s.messages.endEntry()
+	s.transactions.endEntry(s.root.Time)
+	s.participations.endEntry(s.root.Time)
+	s.messages.endEntry(s.root.Time)
 	s.accounts.endEntry()
 	for group := range s.outgoing {
 		s.sealChunk(group)

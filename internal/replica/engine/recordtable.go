@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// A decoded record is evicted once maxIdleEntries entries have not used it.
-	maxIdleEntries = 32
+	// A decoded record is evicted once it has not been used for maxIdleMilliseconds of log time. A number of entries
+	// would evict the transactions in flight whenever a busy group is delayed, and so prolong the delay.
+	maxIdleMilliseconds = 500
+	// sweepPeriod is the number of entries that examine all decoded records for eviction.
+	sweepPeriod = 32
 	// maxSweepCount bounds the records that an entry examines for eviction, beyond twice the number that it has added.
 	maxSweepCount = 256
 	// maxFreeRecords bounds the memory that a burst leaves behind.
@@ -28,7 +31,7 @@ type recordHeader struct {
 	modified, deleted bool
 	// isCached, isTouched and isUnflushed tell whether the record is in those containers of its table.
 	isCached, isTouched, isUnflushed bool
-	lastUsedEntry                    uint32
+	lastUseTime                      uint32
 }
 
 func (h *recordHeader) getHeader() *recordHeader { return h }
@@ -65,7 +68,9 @@ type recordTable[T any, P decodedRecord[T]] struct {
 	// released lists the records that become free at the next reuseRecords.
 	released, freeList []P
 	swept              []*T
-	entryCount         uint32
+	lastEntryTime      int64
+	// time counts milliseconds and wraps around. Each entry adds at least one, since an import has no log time.
+	time uint32
 	// createdCount counts the records that have been created or decoded since the last endEntry.
 	createdCount int
 	copies       allocator.Bytes
@@ -224,7 +229,7 @@ func (t *recordTable[T, P]) reuseRecords() {
 func (t *recordTable[T, P]) endCommand() {
 	for _, record := range t.touched {
 		header := record.getHeader()
-		header.isTouched, header.lastUsedEntry = false, t.entryCount
+		header.isTouched, header.lastUseTime = false, t.time
 		switch {
 		case !header.isCached:
 		case header.deleted:
@@ -239,12 +244,13 @@ func (t *recordTable[T, P]) endCommand() {
 	t.touched = t.touched[:0]
 }
 
-// endEntry evicts some idle records.
-func (t *recordTable[T, P]) endEntry() {
+// endEntry evicts some idle records. entryTime is in microseconds.
+func (t *recordTable[T, P]) endEntry(entryTime int64) {
 	t.endCommand()
 	t.cells.ReclaimRecords()
-	t.evictIdleRecords(min(t.cached.GetCount()/maxIdleEntries+1, maxSweepCount+2*t.createdCount))
-	t.entryCount, t.createdCount = t.entryCount+1, 0
+	t.evictIdleRecords(min(t.cached.GetCount()/sweepPeriod+1, maxSweepCount+2*t.createdCount))
+	t.time += uint32(max(1, (entryTime-t.lastEntryTime)/1000))
+	t.lastEntryTime, t.createdCount = entryTime, 0
 }
 
 // evictIdleRecords examines the next recordCount decoded records.
@@ -254,7 +260,7 @@ func (t *recordTable[T, P]) evictIdleRecords(recordCount int) {
 		memory.Prefetch(P(record).getHeader())
 	}
 	for _, record := range t.swept {
-		if t.entryCount-P(record).getHeader().lastUsedEntry > maxIdleEntries {
+		if t.time-P(record).getHeader().lastUseTime > maxIdleMilliseconds {
 			t.evictRecord(record)
 		}
 	}
