@@ -14,6 +14,9 @@ Standard profile, 15 s, three alternating runs:
 | `f6ee313` | 2 | 45,000 | 77, 83, 82 | 382, 387, 382 | 0.7, 2.3, 1.7 |
 | `f6ee313` | 2 | 30,000 | 47, 50, 50 | 455, 472, 459 | 0.3, 0.4, 0.3 |
 
+One trial of ten minutes on another machine, with one group at 35,000/s, had a p50 of 41 ms, a p99 of 80 ms and a maximum of 501 ms. It used 354 µs per
+contract with 606 s of steal time. Five of its 120 intervals of 5 s had a p99 above 100 ms. The final check of its 24 million contracts took over two minutes.
+
 ## Why 60,000/s is missed
 
 At 55,000/s, two groups use 348 µs per contract, the feed 60 and the player 22. That is 23.6 of 32 vCPUs, and the p99 was 145 ms in the quietest run.
