@@ -66,7 +66,7 @@ func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, wor
 	w := &workspace{directory: directory}
 	buildWorker := buildPresent
 	if workerProtocol == 1 {
-		buildWorker = previousrelease.Build
+		buildWorker = previousrelease.Version2.Build
 	}
 	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)
 	testkit.RequireNoError(t, buildWorker(t.Context(), w.getPath(workerName), workerPackage, "-trimpath"))
@@ -74,7 +74,7 @@ func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, wor
 	return w.bindTest(t)
 }
 
-// buildPresent is previousrelease.Build for this source tree.
+// buildPresent is previousrelease.Version2.Build for this source tree.
 func buildPresent(ctx context.Context, outputPath, packagePath string, flags ...string) error {
 	arguments := append([]string{"build", "-buildvcs=false", "-o", outputPath}, flags...)
 	output, err := exec.CommandContext(ctx, "go", append(arguments, "../../"+packagePath)...).CombinedOutput()

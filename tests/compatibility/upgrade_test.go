@@ -96,12 +96,12 @@ func startPreviousRelease(t *testing.T) *runningCluster {
 	w := (&workspace{directory: t.TempDir()}).bindTest(t)
 	const packagePath, renamed = "tests/compatibility/testdata/upgraded", "-ldflags=-s -X main.variant=renamed"
 	var builds errgroup.Group
-	builds.Go(func() error { return previousrelease.Build(t.Context(), w.getPath("previous"), "cmd/reprise") })
+	builds.Go(func() error { return previousrelease.Version2.Build(t.Context(), w.getPath("previous"), "cmd/reprise") })
 	builds.Go(func() error {
-		return previousrelease.Build(t.Context(), w.getPath(oldBuild), packagePath, "-ldflags=-s")
+		return previousrelease.Version2.Build(t.Context(), w.getPath(oldBuild), packagePath, "-ldflags=-s")
 	})
 	builds.Go(func() error {
-		return previousrelease.Build(t.Context(), w.getPath(oldRenamedBuild), packagePath, renamed)
+		return previousrelease.Version2.Build(t.Context(), w.getPath(oldRenamedBuild), packagePath, renamed)
 	})
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath("reprise"), "cmd/reprise") })
 	builds.Go(func() error { return buildPresent(t.Context(), w.getPath(newBuild), packagePath, "-ldflags=-s") })

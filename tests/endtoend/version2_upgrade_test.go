@@ -30,7 +30,7 @@ func buildPreviousRelease(t *testing.T) string {
 
 func buildPreviousPackage(t *testing.T, packagePath string, flags ...string) string {
 	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	testkit.RequireNoError(t, previousrelease.Build(t.Context(), path, packagePath, flags...))
+	testkit.RequireNoError(t, previousrelease.Version2.Build(t.Context(), path, packagePath, flags...))
 	return path
 }
 

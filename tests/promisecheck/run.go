@@ -110,13 +110,13 @@ func runLocalCluster(ctx context.Context, options localOptions, output io.Writer
 	hasUpgrade := slices.ContainsFunc(options.scenarios, func(s scenario) bool { return s.name == upgradeScenario })
 	if hasUpgrade {
 		firstProgramPath = filepath.Join(options.directory, "program-previous")
-		if err := previousrelease.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
+		if err := previousrelease.Version2.Build(ctx, firstProgramPath, "tests/promisecheck/program"); err != nil {
 			return nil, err
 		}
 		nodeBinary = options.previousBinary
 		if nodeBinary == "" {
 			nodeBinary = filepath.Join(options.directory, "reprise-previous")
-			if err := previousrelease.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
+			if err := previousrelease.Version2.Build(ctx, nodeBinary, "cmd/reprise"); err != nil {
 				return nil, err
 			}
 		}

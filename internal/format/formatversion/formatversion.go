@@ -21,8 +21,10 @@ const (
 	Min = 2
 	// MinActive is the lowest version that package engine implements.
 	MinActive = 3
+	// Version4 corrects what Apply does under version 3.
+	Version4 = 4
 	// Latest is the highest version that this source tree implements.
-	Latest = 3
+	Latest = Version4
 )
 
 // limit, if the linker sets it, is the highest version that the executable supports. Tests of the rolling upgrade

@@ -1,5 +1,5 @@
-// Package previousrelease builds executables from the source of the previous release, for tests of upgrades. It
-// requires git and a clone that contains Commit.
+// Package previousrelease builds executables from the source of previous releases, for tests of upgrades. It
+// requires git and a clone that contains their commits.
 package previousrelease
 
 import (
@@ -12,13 +12,20 @@ import (
 	"path/filepath"
 )
 
-// Commit is the release with format version 2 and worker protocol 1.
-const Commit = "12928a92a8deb8c8d25965e0b4ad583d2e638a58"
+// Release is the commit of a release.
+type Release string
+
+const (
+	// Version2 has format version 2 and worker protocol 1.
+	Version2 Release = "12928a92a8deb8c8d25965e0b4ad583d2e638a58"
+	// Version3 has format version 3 and worker protocol 2.
+	Version3 Release = "cfa96f1cb6f51083d97b7acba85f00278dd1c4f8"
+)
 
 // Build writes the executable of a main package to outputPath. packagePath is relative to the repository's root, such
 // as "cmd/reprise". A package that the release lacks is taken from the working tree, and linked with the release's
 // packages. flags are passed to go build.
-func Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
+func (r Release) Build(ctx context.Context, outputPath, packagePath string, flags ...string) error {
 	outputPath, err := filepath.Abs(outputPath)
 	if err != nil {
 		return err
@@ -28,7 +35,7 @@ func Build(ctx context.Context, outputPath, packagePath string, flags ...string)
 		return err
 	}
 	defer os.RemoveAll(sourceDirectory)
-	if err := extractSource(ctx, sourceDirectory, packagePath); err != nil {
+	if err := r.extractSource(ctx, sourceDirectory, packagePath); err != nil {
 		return err
 	}
 	// With -trimpath, the build cache does not depend on sourceDirectory.
@@ -37,13 +44,13 @@ func Build(ctx context.Context, outputPath, packagePath string, flags ...string)
 	return err
 }
 
-func extractSource(ctx context.Context, sourceDirectory, packagePath string) error {
+func (r Release) extractSource(ctx context.Context, sourceDirectory, packagePath string) error {
 	output, err := runCommand(ctx, "", "git", "rev-parse", "--show-toplevel")
 	if err != nil {
 		return err
 	}
 	rootDirectory := string(bytes.TrimSpace(output))
-	output, err = runCommand(ctx, rootDirectory, "git", "archive", "--format=zip", "-0", Commit)
+	output, err = runCommand(ctx, rootDirectory, "git", "archive", "--format=zip", "-0", string(r))
 	if err != nil {
 		return fmt.Errorf("%w; a shallow clone needs git fetch --unshallow", err)
 	}
