@@ -7,8 +7,12 @@ import (
 )
 
 // ErrCorrupt is matched by errors that mean that stored data is damaged, as opposed to a disk that is
-// full or failing. A replica that meets it discards its data and is rebuilt from its peers.
+// full or failing. A replica that meets it halts, and is rebuilt once its peers have a valid copy.
 var ErrCorrupt = errors.New("stored data is corrupt")
+
+// ErrIrreproducibleState is matched by errors that mean that undamaged files do not yield the state that the group has
+// acknowledged. Such a software defect may affect every replica, so a replica that meets it halts and keeps its data.
+var ErrIrreproducibleState = errors.New("the stored data does not reproduce the acknowledged state")
 
 // ErrUnsupportedFormat is matched by errors that mean that intact data has an unsupported format version
 // or belongs to another cluster or node. A node that meets it stops and leaves the data as it is.

@@ -459,15 +459,17 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
-// Probe asks a peer for its state. A node sends it while it knows no leader.
+// Probe asks a peer for its state. A node sends it while it knows no leader, and before it discards its data.
 type Probe struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	DiskState DiskState              `protobuf:"varint,2,opt,name=disk_state,json=diskState,proto3,enum=reprise.consensus.v1.DiskState" json:"disk_state,omitempty"`
 	// If not 0, the leader is asked to add this ID as a learner.
-	JoinId        uint64 `protobuf:"fixed64,3,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinId uint64 `protobuf:"fixed64,3,opt,name=join_id,json=joinId,proto3" json:"join_id,omitempty"`
+	// The receiver is asked to write a snapshot unless it has one at or after this index.
+	RequiredSnapshotIndex uint64 `protobuf:"varint,4,opt,name=required_snapshot_index,json=requiredSnapshotIndex,proto3" json:"required_snapshot_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -521,6 +523,13 @@ func (x *Probe) GetJoinId() uint64 {
 	return 0
 }
 
+func (x *Probe) GetRequiredSnapshotIndex() uint64 {
+	if x != nil {
+		return x.RequiredSnapshotIndex
+	}
+	return 0
+}
+
 type ProbeReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -536,11 +545,15 @@ type ProbeReply struct {
 	// The sender is a leader that has applied an entry of its own term.
 	IsEstablishedLeader bool `protobuf:"varint,9,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
 	// The last applied entry, and the membership as of it.
-	AppliedTerm   uint64      `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex  uint64      `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Membership    *Membership `protobuf:"bytes,12,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedTerm  uint64      `protobuf:"varint,10,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64      `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Membership   *Membership `protobuf:"bytes,12,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The sender's state is not loaded, not verified yet, or known to be wrong.
+	LacksValidState bool `protobuf:"varint,13,opt,name=lacks_valid_state,json=lacksValidState,proto3" json:"lacks_valid_state,omitempty"`
+	// The index of the sender's latest snapshot if the sender has proven that it loads, and 0 otherwise.
+	VerifiedSnapshotIndex uint64 `protobuf:"varint,14,opt,name=verified_snapshot_index,json=verifiedSnapshotIndex,proto3" json:"verified_snapshot_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -655,6 +668,20 @@ func (x *ProbeReply) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *ProbeReply) GetLacksValidState() bool {
+	if x != nil {
+		return x.LacksValidState
+	}
+	return false
+}
+
+func (x *ProbeReply) GetVerifiedSnapshotIndex() uint64 {
+	if x != nil {
+		return x.VerifiedSnapshotIndex
+	}
+	return 0
 }
 
 // SnapshotReport tells the leader how the download of its snapshot is going.
@@ -885,8 +912,10 @@ type SnapshotManifest struct {
 	Term       uint64      `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Membership *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Paths are relative to the application's directory. Parents precede their children.
-	Directories   []string        `protobuf:"bytes,5,rep,name=directories,proto3" json:"directories,omitempty"`
-	Files         []*SnapshotFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	Directories []string        `protobuf:"bytes,5,rep,name=directories,proto3" json:"directories,omitempty"`
+	Files       []*SnapshotFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	// The last committed entry of each of the latest terms before term, in ascending order.
+	TermEnds      []*LogPosition `protobuf:"bytes,7,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +992,65 @@ func (x *SnapshotManifest) GetFiles() []*SnapshotFile {
 	return nil
 }
 
+func (x *SnapshotManifest) GetTermEnds() []*LogPosition {
+	if x != nil {
+		return x.TermEnds
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type SnapshotFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -975,7 +1063,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1075,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[9]
+	mi := &file_reprise_consensus_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1088,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_reprise_consensus_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotFile) GetPath() string {
@@ -1059,12 +1147,13 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"v\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xae\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
 	"\n" +
 	"disk_state\x18\x02 \x01(\x0e2\x1f.reprise.consensus.v1.DiskStateR\tdiskState\x12\x17\n" +
-	"\ajoin_id\x18\x03 \x01(\x06R\x06joinId\"\xc8\x03\n" +
+	"\ajoin_id\x18\x03 \x01(\x06R\x06joinId\x126\n" +
+	"\x17required_snapshot_index\x18\x04 \x01(\x04R\x15requiredSnapshotIndex\"\xac\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
@@ -1084,7 +1173,9 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x12@\n" +
 	"\n" +
 	"membership\x18\f \x01(\v2 .reprise.consensus.v1.MembershipR\n" +
-	"membership\"\xd8\x01\n" +
+	"membership\x12*\n" +
+	"\x11lacks_valid_state\x18\r \x01(\bR\x0flacksValidState\x126\n" +
+	"\x17verified_snapshot_index\x18\x0e \x01(\x04R\x15verifiedSnapshotIndex\"\xd8\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12@\n" +
@@ -1110,7 +1201,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\araft_id\x18\x04 \x01(\x06R\x06raftId\x12\x1b\n" +
 	"\tjoin_term\x18\x05 \x01(\x04R\bjoinTerm\x12\x1f\n" +
 	"\vclaim_index\x18\x06 \x01(\x04R\n" +
-	"claimIndex\"\xee\x01\n" +
+	"claimIndex\"\xae\x02\n" +
 	"\x10SnapshotManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1119,7 +1210,11 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"membership\x18\x04 \x01(\v2 .reprise.consensus.v1.MembershipR\n" +
 	"membership\x12 \n" +
 	"\vdirectories\x18\x05 \x03(\tR\vdirectories\x128\n" +
-	"\x05files\x18\x06 \x03(\v2\".reprise.consensus.v1.SnapshotFileR\x05files\"R\n" +
+	"\x05files\x18\x06 \x03(\v2\".reprise.consensus.v1.SnapshotFileR\x05files\x12>\n" +
+	"\tterm_ends\x18\a \x03(\v2!.reprise.consensus.v1.LogPositionR\btermEnds\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"R\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
@@ -1144,7 +1239,7 @@ func file_reprise_consensus_v1_consensus_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_consensus_v1_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_reprise_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_reprise_consensus_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_consensus_v1_consensus_proto_goTypes = []any{
 	(DiskState)(0),            // 0: reprise.consensus.v1.DiskState
 	(SnapshotReport_State)(0), // 1: reprise.consensus.v1.SnapshotReport.State
@@ -1157,7 +1252,8 @@ var file_reprise_consensus_v1_consensus_proto_goTypes = []any{
 	(*Membership)(nil),        // 8: reprise.consensus.v1.Membership
 	(*Identity)(nil),          // 9: reprise.consensus.v1.Identity
 	(*SnapshotManifest)(nil),  // 10: reprise.consensus.v1.SnapshotManifest
-	(*SnapshotFile)(nil),      // 11: reprise.consensus.v1.SnapshotFile
+	(*LogPosition)(nil),       // 11: reprise.consensus.v1.LogPosition
+	(*SnapshotFile)(nil),      // 12: reprise.consensus.v1.SnapshotFile
 }
 var file_reprise_consensus_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: reprise.consensus.v1.Envelope.raft_message:type_name -> reprise.consensus.v1.RaftMessage
@@ -1171,12 +1267,13 @@ var file_reprise_consensus_v1_consensus_proto_depIdxs = []int32{
 	8,  // 8: reprise.consensus.v1.ProbeReply.membership:type_name -> reprise.consensus.v1.Membership
 	1,  // 9: reprise.consensus.v1.SnapshotReport.state:type_name -> reprise.consensus.v1.SnapshotReport.State
 	8,  // 10: reprise.consensus.v1.SnapshotManifest.membership:type_name -> reprise.consensus.v1.Membership
-	11, // 11: reprise.consensus.v1.SnapshotManifest.files:type_name -> reprise.consensus.v1.SnapshotFile
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 11: reprise.consensus.v1.SnapshotManifest.files:type_name -> reprise.consensus.v1.SnapshotFile
+	11, // 12: reprise.consensus.v1.SnapshotManifest.term_ends:type_name -> reprise.consensus.v1.LogPosition
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_reprise_consensus_v1_consensus_proto_init() }
@@ -1190,7 +1287,7 @@ func file_reprise_consensus_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_consensus_v1_consensus_proto_rawDesc), len(file_reprise_consensus_v1_consensus_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

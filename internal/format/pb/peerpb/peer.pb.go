@@ -224,6 +224,8 @@ type Status struct {
 	EchoDelay int64 `protobuf:"varint,30,opt,name=echo_delay,json=echoDelay,proto3" json:"echo_delay,omitempty"`
 	// The last log entry that the sender has applied.
 	AppliedIndex *uint64 `protobuf:"varint,31,opt,name=applied_index,json=appliedIndex,proto3,oneof" json:"applied_index,omitempty"`
+	// The sender's attested state hash after the last entry with commands that it has applied.
+	AppliedHash *StateHash `protobuf:"bytes,70,opt,name=applied_hash,json=appliedHash,proto3" json:"applied_hash,omitempty"`
 	// The sender has a snapshot that waits for an entry with full_audit.
 	AwaitsFullAudit bool `protobuf:"varint,32,opt,name=awaits_full_audit,json=awaitsFullAudit,proto3" json:"awaits_full_audit,omitempty"`
 	// The digest of the configuration in the sender's topology file, and its content unless the sender has applied it.
@@ -375,6 +377,13 @@ func (x *Status) GetAppliedIndex() uint64 {
 		return *x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *Status) GetAppliedHash() *StateHash {
+	if x != nil {
+		return x.AppliedHash
+	}
+	return nil
 }
 
 func (x *Status) GetAwaitsFullAudit() bool {
@@ -877,7 +886,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\xb3\a\n" +
+	"\x11_shard_map_digest\"\xf2\a\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -895,7 +904,8 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x15latest_write_duration\x18\x10 \x01(\x03R\x13latestWriteDuration\x12\x1d\n" +
 	"\n" +
 	"echo_delay\x18\x1e \x01(\x03R\techoDelay\x12(\n" +
-	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12*\n" +
+	"\rapplied_index\x18\x1f \x01(\x04H\x00R\fappliedIndex\x88\x01\x01\x12=\n" +
+	"\fapplied_hash\x18F \x01(\v2\x1a.reprise.peer.v1.StateHashR\vappliedHash\x12*\n" +
 	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
 	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
 	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x12.\n" +
@@ -973,13 +983,14 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	7,  // 6: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
 	8,  // 7: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
 	2,  // 8: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	10, // 9: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	6,  // 10: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 9: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	10, // 10: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	6,  // 11: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
