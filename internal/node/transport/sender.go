@@ -22,11 +22,16 @@ func (t *Transport) NewSender() *Sender {
 }
 
 // Send implements platform.Network. The message leaves at the next Flush. It is dropped if the peer is
-// unreachable, or if 32 MiB are already waiting for it.
+// unreachable, if 32 MiB are already waiting for it, or if it exceeds platform.MaxMessageBytes.
 func (s *Sender) Send(to platform.NodeID, channel platform.Channel, payload []byte) {
-	if len(payload) > platform.MaxMessageBytes || channel >= platform.ChannelCount {
-		panic(fmt.Sprintf("message to %v on channel %d has %d bytes; the limits are channel %d and %d bytes",
-			to, channel, len(payload), platform.ChannelCount-1, platform.MaxMessageBytes))
+	if channel >= platform.ChannelCount {
+		panic(fmt.Sprintf("message to %v has channel %d, expected at most %d", to, channel, platform.ChannelCount-1))
+	}
+	// Sizes depend on clients' requests, so a missing limit must not end the process. The simulated network panics.
+	if len(payload) > platform.MaxMessageBytes {
+		s.transport.logWarning("dropped a message that exceeds the size limit",
+			"peer", to, "channel", channel, "bytes", len(payload), "max_bytes", platform.MaxMessageBytes)
+		return
 	}
 	if s.transport.isBlocked(to) {
 		return

@@ -59,6 +59,14 @@ func TestMessagesOfAllSizesArriveIntactAndInOrder(t *testing.T) {
 	}
 }
 
+func TestOversizedMessageIsDropped(t *testing.T) {
+	cluster := newTopology(t, 1)
+	first, second := startNode(t, cluster, firstID, nil), startNode(t, cluster, secondID, nil)
+	first.Send(secondID, platform.ChannelReplica, make([]byte, platform.MaxMessageBytes+1))
+	first.sendText(secondID, "next")
+	second.expectText(t, firstID, "next")
+}
+
 func TestReplyUsesTheAcceptedConnection(t *testing.T) {
 	cluster := newTopology(t, 1)
 	first, second := startNode(t, cluster, firstID, nil), startNode(t, cluster, secondID, nil)

@@ -201,7 +201,7 @@ func (c *Coordinator) ReceiveReply(group int, reply *peerpb.ReadReply) {
 	switch {
 	case part == nil:
 	case reply.IsFinal:
-		delete(c.attempts, pending.id)
+		c.abandonSessions(pending)
 		pending.done(nil, request.NewError(request.InvalidArgument, "keys: %s", reply.Failure))
 	case reply.Failure == ErrNoLeader.Error():
 		c.handleUnreachableLeader(pending, group)

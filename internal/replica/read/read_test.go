@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -249,5 +250,33 @@ func TestExportReturnsTheValuesAtItsTimestamp(t *testing.T) {
 	f.world.RunFor(time.Second)
 	if page == nil || page.Changed[string(accounts[0])] != 105 {
 		t.Errorf("the page is %+v and the error %v, expected the amount 105", page, f.err)
+	}
+}
+
+func TestReadOfValuesThatGrowAfterTheSampleIsLimited(t *testing.T) {
+	const valueBytes = 64 << 10
+	address := keyspace.NewAddress(keyspace.Map, "values", "0")
+	for _, copyCount := range []int{limits.MaxRequestBytes / valueBytes, limits.MaxRequestBytes/valueBytes + 1} {
+		f := newFixture(t)
+		f.startRead(append(slices.Repeat([][]byte{address}, copyCount), accounts[1]), sampleDelay)
+		f.groups[0].server.HandleApplied([]engine.Change{{Address: address, Value: make([]byte, valueBytes), Timestamp: 15}})
+		f.world.RunFor(time.Second)
+		if copyCount*valueBytes > limits.MaxRequestBytes {
+			if f.err.GetCode() != request.InvalidArgument {
+				t.Errorf("%d copies give the error %v, expected InvalidArgument", copyCount, f.err)
+			}
+		} else if f.snapshot == nil || len(f.snapshot.Values[0].Stored) != valueBytes {
+			t.Errorf("%d copies give no value of %d bytes, and the error %v", copyCount, valueBytes, f.err)
+		}
+	}
+}
+
+func TestRefusedReadClosesItsOtherSessions(t *testing.T) {
+	f := newFixture(t)
+	address := keyspace.NewAddress(keyspace.Map, "values", "0")
+	f.groups[0].data.Put(address, make([]byte, limits.MaxPayloadBytes))
+	f.startRead(append(slices.Repeat([][]byte{address}, 200), accounts[1]), time.Second)
+	if sessionCount := len(f.groups[1].server.sessions); f.err.GetCode() != request.InvalidArgument || sessionCount > 0 {
+		t.Errorf("the error is %v with %d open sessions, expected InvalidArgument with none", f.err, sessionCount)
 	}
 }

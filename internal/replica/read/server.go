@@ -212,8 +212,7 @@ func (s *Server) loadValues(session *readSession) {
 		}
 		switch {
 		case errors.Is(err, datastore.ErrTooLarge):
-			failure := fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes)
-			s.closeSession(session, &peerpb.ReadReply{Failure: failure, IsFinal: true})
+			s.refuseOversizedSession(session)
 		case err != nil:
 			s.failSession(session, err.Error())
 		case session.isOnlyGroup:
@@ -243,12 +242,23 @@ func (s *Server) sampleValues(session *readSession) error {
 	return nil
 }
 
+// completeSession measures the values again, because they can have grown since the sample.
 func (s *Server) completeSession(session *readSession) {
-	values := make([][]byte, len(session.samples))
+	values, byteCount := make([][]byte, len(session.samples)), 0
 	for i := range values {
 		values[i] = session.samples[i].getValueAt(session.timestamp)
+		byteCount += len(values[i])
+	}
+	if byteCount > limits.MaxRequestBytes {
+		s.refuseOversizedSession(session)
+		return
 	}
 	s.closeSession(session, &peerpb.ReadReply{Clock: session.timestamp, Values: values})
+}
+
+func (s *Server) refuseOversizedSession(session *readSession) {
+	failure := fmt.Sprintf("the values have more than the limit of %d bytes per group", limits.MaxRequestBytes)
+	s.closeSession(session, &peerpb.ReadReply{Failure: failure, IsFinal: true})
 }
 
 // HandleApplied must be called with the changes of each applied entry.
