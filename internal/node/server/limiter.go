@@ -3,11 +3,9 @@ package server
 import (
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/rpc"
@@ -20,39 +18,24 @@ const (
 	maxDeployRequestBytes = limits.MaxExecutableBytes/3*4 + maxSmallRequestBytes
 )
 
-// requestPool bounds the requests of one class that are in progress, and the bytes of their bodies.
-type requestPool struct {
-	name                                string
-	maxRequests, maxBytes, maxBodyBytes int64
-	requests, bytes                     *semaphore.Weighted
-}
-
-func newRequestPool(name string, maxRequests, maxBytes, maxBodyBytes int64) *requestPool {
-	return &requestPool{
-		name: name, maxRequests: maxRequests, maxBytes: maxBytes, maxBodyBytes: maxBodyBytes,
-		requests: semaphore.NewWeighted(maxRequests), bytes: semaphore.NewWeighted(maxBytes),
-	}
-}
-
-func (p *requestPool) newOverloadError(limit int64, unit string) error {
-	return rpc.EncodeError(reprisev1.NewError(rpc.Overloaded, "the node has reached its limit of %d %s in %s", limit, unit, p.name))
-}
-
 // requestLimiter refuses requests that exceed their pool before they are decoded. Each class has its own
 // pool, so that long polls cannot displace writes, and nothing can displace the probes of clients.
+// Routes that need no token share no pool with those that do.
 type requestLimiter struct {
-	next             http.Handler
-	defaultPool      *requestPool
-	poolsByProcedure map[string]*requestPool
+	routes                  *Routes
+	defaultPool, publicPool *requestPool
+	poolsByProcedure        map[string]*requestPool
 }
 
-func newRequestLimiter(next http.Handler) *requestLimiter {
+func newRequestLimiter(routes *Routes) *requestLimiter {
 	longPolls := newRequestPool("waits and streams", 32768, 64<<20, maxSmallRequestBytes)
 	uploads := newRequestPool("uploads of executables", 16, 2*maxDeployRequestBytes, maxDeployRequestBytes)
 	probes := newRequestPool("status requests", 4096, 16<<20, maxSmallRequestBytes)
 	exchanges := newRequestPool("exchanges of the registry", 1024, 64<<20, limits.MaxRequestBytes)
+	healthChecks := newRequestPool("health checks", 4096, 16<<20, maxSmallRequestBytes)
 	return &requestLimiter{
-		next:        next,
+		routes:      routes,
+		publicPool:  newRequestPool("pages of the console", 4096, 16<<20, maxSmallRequestBytes),
 		defaultPool: newRequestPool("writes and reads", 8192, 128<<20, limits.MaxRequestBytes),
 		poolsByProcedure: map[string]*requestPool{
 			reprisev1connect.RepriseServiceWaitProcedure:           longPolls,
@@ -66,86 +49,124 @@ func newRequestLimiter(next http.Handler) *requestLimiter {
 			reprisev1connect.MonitoringServiceGetNodeReportProcedure:    probes,
 			reprisev1connect.MonitoringServiceGetClusterStatusProcedure: probes,
 
-			"/metrics": probes, "/livez": probes, "/readyz": probes, "/safe-to-stop": probes,
+			"/metrics": probes, "/livez": healthChecks, "/readyz": healthChecks, "/safe-to-stop": healthChecks,
 
 			reprisev1connect.RegistryServiceExchangeEntriesProcedure: exchanges,
 		},
 	}
 }
 
-func (l *requestLimiter) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	pool, hasOwnPool := l.poolsByProcedure[request.URL.Path]
-	if !hasOwnPool {
-		pool = l.defaultPool
+func (l *requestLimiter) selectPool(request *http.Request) *requestPool {
+	if pool, hasOwnPool := l.poolsByProcedure[request.URL.Path]; hasOwnPool {
+		return pool
 	}
-	body := &meteredBody{ReadCloser: request.Body, pool: pool}
-	defer func() { pool.bytes.Release(body.reservedBytes) }()
-	err := body.reserveBytes(request.ContentLength)
-	if err == nil && !pool.requests.TryAcquire(1) {
-		err = pool.newOverloadError(pool.maxRequests, "requests")
+	if _, pattern := l.routes.mux.Handler(request); l.routes.accessByPattern[pattern] == accessPublic {
+		return l.publicPool
+	}
+	return l.defaultPool
+}
+
+func (l *requestLimiter) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	pool, controller := l.selectPool(request), http.NewResponseController(response)
+	share := &poolShare{pool: pool}
+	defer share.releaseCharges()
+	err := checkBodySize(request.ContentLength, pool.maxBodyBytes)
+	if err == nil {
+		err = share.addCharge(1, 0)
 	}
 	if err != nil {
 		refuseRequest(response, request, err, pool.maxBodyBytes)
 		return
 	}
-	defer pool.requests.Release(1)
-	admitted := *request
+	admitted, body := *request, &meteredBody{source: request.Body, share: share, controller: controller}
 	admitted.Body = body
-	l.next.ServeHTTP(deadlineWriter{response}, &admitted)
+	l.routes.mux.ServeHTTP(deadlineWriter{response, share, controller}, &admitted)
+	if body.isOverloaded {
+		share.releaseCharges()
+		discardBody(request, pool.maxBodyBytes)
+	}
 }
 
-// refuseRequest first discards a body of up to maxBodyBytes, because a caller whose upload is cut off cannot
-// tell that its request was refused.
-func refuseRequest(response http.ResponseWriter, request *http.Request, err error, maxBodyBytes int64) {
-	if request.ContentLength <= maxBodyBytes {
-		_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes)
+func checkBodySize(byteCount, maxBodyBytes int64) error {
+	if byteCount > maxBodyBytes {
+		return rpc.EncodeError(validation.NewError("request body", "%d bytes exceed the limit of %d", byteCount, maxBodyBytes))
 	}
-	_ = errorWriter.Write(response, request, err)
-}
-
-// meteredBody charges a request's body to its pool. A body of unknown length, as in gRPC, is charged as
-// it is read.
-type meteredBody struct {
-	io.ReadCloser
-	pool                     *requestPool
-	readBytes, reservedBytes int64
-	err                      error
-}
-
-// reserveBytes raises the reservation to totalBytes.
-func (b *meteredBody) reserveBytes(totalBytes int64) error {
-	if totalBytes <= b.reservedBytes {
-		return nil
-	}
-	if totalBytes > b.pool.maxBodyBytes {
-		return rpc.EncodeError(validation.NewError("request body", "%d bytes exceed the limit of %d", totalBytes, b.pool.maxBodyBytes))
-	}
-	if !b.pool.bytes.TryAcquire(totalBytes - b.reservedBytes) {
-		return b.pool.newOverloadError(b.pool.maxBytes, "bytes")
-	}
-	b.reservedBytes = totalBytes
 	return nil
 }
 
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	if b.err != nil {
-		return 0, b.err
+func refuseRequest(response http.ResponseWriter, request *http.Request, err error, maxBodyBytes int64) {
+	discardBody(request, maxBodyBytes)
+	_ = errorWriter.Write(response, request, err)
+}
+
+// discardBody reads a body of up to maxBodyBytes, because a caller whose upload is cut off cannot tell that its request
+// was refused.
+func discardBody(request *http.Request, maxBodyBytes int64) {
+	if request.ContentLength <= maxBodyBytes {
+		_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes)
 	}
-	count, err := b.ReadCloser.Read(buffer)
+}
+
+// meteredBody charges a request's body to its pool as it arrives. The announced length costs the caller nothing.
+type meteredBody struct {
+	source       io.Reader
+	share        *poolShare
+	controller   *http.ResponseController
+	readBytes    int64
+	refusal      error
+	isOverloaded bool
+}
+
+func (b *meteredBody) Read(buffer []byte) (count int, err error) {
+	if b.refusal != nil {
+		return 0, b.refusal
+	}
+	isEvicted := b.share.runTransfer(b.controller.SetReadDeadline, func() int {
+		count, err = b.source.Read(buffer)
+		return count
+	})
 	b.readBytes += int64(count)
-	b.err = b.reserveBytes(b.readBytes)
-	if b.err != nil {
-		return 0, b.err
+	b.refusal = checkBodySize(b.readBytes, b.share.pool.maxBodyBytes)
+	if isEvicted {
+		b.refusal = b.share.pool.newEvictionError()
+	} else if b.refusal == nil {
+		b.refusal = b.share.addCharge(0, int64(count))
+		b.isOverloaded = b.refusal != nil
+	}
+	if b.refusal != nil {
+		return 0, b.refusal
 	}
 	return count, err
 }
 
-// deadlineWriter applies writeTimeout to each write. http.Server.WriteTimeout would end long polls.
-type deadlineWriter struct{ http.ResponseWriter }
+// Close leaves the source open for discardBody. Package http closes it after the handler.
+func (*meteredBody) Close() error { return nil }
 
-func (w deadlineWriter) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout))
-	return w.ResponseWriter.Write(data)
+// deadlineWriter applies writeTimeout to each write. http.Server.WriteTimeout would end long polls.
+type deadlineWriter struct {
+	http.ResponseWriter
+	share      *poolShare
+	controller *http.ResponseController
 }
 
-func (w deadlineWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() }
+func (w deadlineWriter) Write(data []byte) (writtenBytes int, err error) {
+	_ = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
+	for part := range slices.Chunk(data, progressBytes) {
+		w.share.runTransfer(w.controller.SetWriteDeadline, func() (count int) {
+			count, err = w.ResponseWriter.Write(part)
+			writtenBytes += count
+			return count
+		})
+		if err != nil {
+			break
+		}
+	}
+	return writtenBytes, err
+}
+
+func (w deadlineWriter) Flush() {
+	w.share.runTransfer(w.controller.SetWriteDeadline, func() int {
+		_ = w.controller.Flush()
+		return 0
+	})
+}

@@ -13,7 +13,8 @@ import (
 
 func TestRequestLimiterBoundsRequestsAndBytes(t *testing.T) {
 	var whileHandling func()
-	handler := newRequestLimiter(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	routes := &Routes{mux: http.NewServeMux(), accessByPattern: map[string]access{}}
+	routes.Handle("/", http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if _, err := io.ReadAll(request.Body); err != nil {
 			_ = errorWriter.Write(response, request, err)
 		} else if action := whileHandling; action != nil {
@@ -21,6 +22,7 @@ func TestRequestLimiterBoundsRequestsAndBytes(t *testing.T) {
 			action()
 		}
 	}))
+	handler := newRequestLimiter(routes)
 	handler.defaultPool = newRequestPool("tests", 2, 100, 80)
 	requireResponse := func(path string, byteCount int, hasLength bool, expectedStatus int, expectedText string) {
 		t.Helper()

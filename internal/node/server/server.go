@@ -78,6 +78,7 @@ func New(config Config) *Server {
 		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(config.Interceptors...),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(encodeContextErrors)),
 	)
 	routes.Local, routes.LocalOnly = nil, false
 	table := &Routes{Router: routing.New(routes), HandlerOptions: options, mux: http.NewServeMux(), accessByPattern: map[string]access{}}
@@ -99,7 +100,7 @@ func New(config Config) *Server {
 	}
 	server.routers = []*routing.Router{api.forwardingRouter, table.Router}
 	server.guard = newRequestGuard(routes.Topology, config.Self.Group, &authenticator{
-		next: newRequestLimiter(table.mux), routes: table, credentials: config.Credentials, registry: server.registry,
+		next: newRequestLimiter(table), routes: table, credentials: config.Credentials, registry: server.registry,
 	})
 	return server
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,6 +167,20 @@ func TestOversizedProtobufRequestsAreRefused(t *testing.T) {
 	requireError(t, rpc.DecodeError(err), rpc.InvalidArgument, "bytes exceed the limit of 8388608")
 	_, err = client.Submit(t.Context(), &reprisev1.SubmitRequest{Starts: make([]*reprisev1.StartRequest, 100_000)})
 	requireError(t, rpc.DecodeError(err), rpc.InvalidArgument, "more than 20000 items")
+}
+
+func TestCallThatIsCancelledBeforeItsHandlerIsUnavailable(t *testing.T) {
+	node := servertest.NewCluster(t, servertest.Config{GroupCount: 1}).Groups[0].Nodes[0]
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost,
+		"http://localhost"+reprisev1connect.RepriseServiceWaitProcedure, strings.NewReader(`{"id":"c"}`))
+	request.Header.Set("Content-Type", "application/json")
+	response := httptest.NewRecorder()
+	node.ServeHTTP(response, request)
+	if response.Code != http.StatusServiceUnavailable {
+		t.Errorf("got %d %s; expected 503", response.Code, response.Body)
+	}
 }
 
 func TestShutdownEndsLongPolls(t *testing.T) {

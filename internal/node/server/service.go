@@ -79,6 +79,18 @@ func EncodeError(err error) error {
 	return rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "the call was interrupted: %v", err))
 }
 
+// encodeContextErrors covers a context that ends before its handler is called, as at a shutdown. Connect would answer
+// CANCELED, which is no code of the API.
+func encodeContextErrors(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err != nil && err == ctx.Err() {
+			err = EncodeError(preferTokenError(ctx, err))
+		}
+		return response, err
+	}
+}
+
 func (s *service) Wait(ctx context.Context, request *reprisev1.WaitRequest) (*reprisev1.Transaction, error) {
 	if err := validation.CheckWait(request); err != nil {
 		return nil, rpc.EncodeError(err)
