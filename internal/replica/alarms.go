@@ -23,13 +23,14 @@ const (
 	alarmEndpointMissing
 	alarmEndpointFailing
 	alarmSignature
+	alarmStalled
 	alarmKindCount
 )
 
 // AlarmKinds holds the name of each kind of alarm.
 var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
-	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature",
+	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "stalled",
 }
 
 const (

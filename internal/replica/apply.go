@@ -141,9 +141,13 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	if len(result.Fetches) > 0 && entry.FetchAttesters&(1<<r.config.Self.Slot) != 0 {
 		r.replayer.ReplayFetches(index, stateview.ListFetchKeys(result.Fetches))
 	}
-	if len(result.Replays) > 0 && (!r.IsLeading() || !attestation.HasExecuted(entry)) {
+	if count := len(result.Replays); count > 0 {
 		replays := stateview.NewReader(state).ViewReplays(result)
-		r.replayer.ReplayTransactions(index, stateHash, len(result.Replays), replays)
+		if r.IsLeading() && attestation.HasExecuted(entry) {
+			r.replayer.RecordExecutions(count, replays)
+		} else {
+			r.replayer.ReplayTransactions(index, stateHash, count, replays)
+		}
 	}
 	r.replayTasks.Flush()
 	if serving := r.leadership.leader; serving != nil {

@@ -19,3 +19,11 @@ func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, 
 func (s replayedState) GetDeploymentDigest(number uint32) []byte {
 	return s.machine.state.GetDeployment(number).GetDigest()
 }
+
+func (s replayedState) IsUndecided(number uint64) bool {
+	if s.machine.state == nil || !s.isIntact() {
+		return false
+	}
+	t, _ := stateview.NewReader(s.machine.state).FindTransaction(number)
+	return t.Status == stateview.Undecided
+}

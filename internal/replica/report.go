@@ -159,6 +159,7 @@ func (l *alarmList) addGroupAlarms(state *engine.State, serving *leader.Leader) 
 				deployment.Digest, deployment.OpenTransactionCount))
 		}
 	}
+	l.addCause(alarmStalled, serving.GetReport().Stall)
 	for fault, kind := range [leader.EndpointFaultCount]alarmKind{
 		leader.EndpointMissing: alarmEndpointMissing, leader.EndpointFailing: alarmEndpointFailing,
 		leader.EndpointSignatureInvalid: alarmSignature,

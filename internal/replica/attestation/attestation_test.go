@@ -51,6 +51,7 @@ func (s *fakeState) FindFetch(stateview.FetchKey) (stateview.Fetch, bool) {
 	return s.fetch, s.isPending
 }
 func (s *fakeState) GetDeploymentDigest(uint32) []byte { return nil }
+func (s *fakeState) IsUndecided(uint64) bool           { return true }
 func (s *fakeState) GetFetch() *stateview.Fetch        { return &s.fetch }
 func (s *fakeState) GetRequestHash() uint64            { return s.fetch.HashRequest() }
 func (s *fakeState) IsPending() bool                   { return s.isPending }
@@ -95,7 +96,7 @@ func newFixture(results replayResults) *fixture {
 	}
 	f.collector = NewCollector(CollectorConfig{
 		AttestationTimeout: testTimeout, Loop: fakePlatform{now: &f.now}, State: &f.state.Summary,
-		RequestReplays:           func(numbers []uint64) { f.entry.ReplayRequests = append(f.entry.ReplayRequests, numbers...) },
+		RequestReplay:            func(number uint64, _ int) { f.entry.ReplayRequests = append(f.entry.ReplayRequests, number) },
 		Logger:                   slog.New(slog.DiscardHandler),
 		DescribeMember:           func(int) Member { return Member{} },
 		ReserveEntry:             func(int) *enginepb.Entry { return &f.entry },

@@ -20,7 +20,10 @@ import (
 const (
 	// replayRequestDelay is when undecided transactions are replayed again, in case attestations were lost.
 	replayRequestDelay = time.Second
-	// roundTimeout is for how long late attestations can still decide a round.
+	// maxBackoffSteps is how often that delay doubles for one transaction.
+	maxBackoffSteps = 2
+	// roundTimeout is for how long late attestations can still decide a retried round. A replay that takes longer
+	// also answers the later rounds of its transaction.
 	roundTimeout = 10 * time.Second
 	// maxCountedTickInterval is how much of the time since the previous tick counts towards a replica's timeout.
 	maxCountedTickInterval = 10 * time.Millisecond
@@ -37,8 +40,8 @@ type CollectorConfig struct {
 	Logger             *slog.Logger
 	// State is kept current by the caller.
 	State *stateview.Summary
-	// RequestReplays makes every replica attest those of the transactions again that still need a decision.
-	RequestReplays func(transactions []uint64)
+	// RequestReplay adds a transaction of byteCount bytes to the ReplayRequests of an entry.
+	RequestReplay func(transaction uint64, byteCount int)
 	// DescribeMember returns the health and the distance of the replica in slot.
 	DescribeMember func(slot int) Member
 	// ReserveEntry returns the next log entry, to which the caller adds one command of about byteCount bytes.
@@ -53,10 +56,14 @@ type CollectorConfig struct {
 type Collector struct {
 	config CollectorConfig
 	rounds map[uint64]*attestationRound
-	// activeRounds and retriedRounds hold the rounds before and after their replayRequestDelay, in order of index.
-	activeRounds, retriedRounds fifo.Queue[*attestationRound]
-	bufferedAttestations        []bufferedAttestation
-	appliedIndex                uint64
+	// activeRounds holds the rounds that are not yet retried, by retryCount, and retriedRounds the others.
+	activeRounds  [maxBackoffSteps + 1]fifo.Queue[*attestationRound]
+	retriedRounds fifo.Queue[*attestationRound]
+	// requestedReplays has the next retryCount of each transaction whose replay request is not yet applied.
+	requestedReplays     map[uint64]int
+	decisionCount        uint64
+	bufferedAttestations []bufferedAttestation
+	appliedIndex         uint64
 	// undecidedCount covers activeRounds.
 	undecidedCount int
 	attesters      attesterSet
@@ -77,10 +84,11 @@ type bufferedAttestation struct {
 // NewCollector returns a Collector without rounds.
 func NewCollector(config CollectorConfig) *Collector {
 	return &Collector{
-		config:    config,
-		rounds:    map[uint64]*attestationRound{},
-		attesters: attesterSet{attestationTimeout: config.AttestationTimeout},
-		exclusion: newExclusionPolicy(config.Loop, config.Logger, config.State, config.ReserveEntryWithCallback),
+		config:           config,
+		rounds:           map[uint64]*attestationRound{},
+		requestedReplays: map[uint64]int{},
+		attesters:        attesterSet{attestationTimeout: config.AttestationTimeout},
+		exclusion:        newExclusionPolicy(config.Loop, config.Logger, config.State, config.ReserveEntryWithCallback),
 	}
 }
 
@@ -89,8 +97,23 @@ func (c *Collector) SetAttestationTimeout(timeout time.Duration) {
 	c.config.AttestationTimeout, c.attesters.attestationTimeout = timeout, timeout
 }
 
-// GetUndecidedCount returns the number of transactions that wait for attestations, except in retried rounds.
-func (c *Collector) GetUndecidedCount() int { return c.undecidedCount }
+// GetUndecidedCount returns the number of transactions that wait for attestations.
+func (c *Collector) GetUndecidedCount() int { return c.undecidedCount + len(c.requestedReplays) }
+
+// GetDecisionCount returns the number of decisions that the Collector has proposed.
+func (c *Collector) GetDecisionCount() uint64 { return c.decisionCount }
+
+// AddInherited opens a round for a transaction of byteCount bytes whose attestations went to an earlier leader.
+func (c *Collector) AddInherited(transaction uint64, byteCount int) {
+	c.requestReplay(transaction, byteCount, 0)
+}
+
+func (c *Collector) requestReplay(transaction uint64, byteCount, retryCount int) {
+	if _, isRequested := c.requestedReplays[transaction]; !isRequested {
+		c.requestedReplays[transaction] = retryCount
+		c.config.RequestReplay(transaction, byteCount)
+	}
+}
 
 // HasExecuted reports whether the leader's own steps produced all the completions that entry asks to
 // replay. Those executions are then its attestation; otherwise it replays like a follower.
@@ -103,7 +126,7 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 	c.appliedIndex = index
 	if count := len(applied.Replays); count > 0 {
 		r := &attestationRound{
-			index: index, stateHash: stateHash, startTime: c.config.Loop.Now(), undecidedCount: count,
+			index: index, stateHash: stateHash, retryCount: maxBackoffSteps, undecidedCount: count,
 			candidates: make([]candidate, count),
 		}
 		own := &peerpb.Attestation{Index: index, StateHash: stateHash, Hashes: make([]byte, 0, count*sha256.Size)}
@@ -113,15 +136,21 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 			hash := engine.HashTransaction(executionHash, t.Completion)
 			r.candidates[i] = candidate{
 				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
+				byteCount: t.GetByteCount(),
 			}
+			r.retryCount = min(r.retryCount, c.requestedReplays[t.Number])
 			own.Hashes = append(own.Hashes, hash[:]...)
 		}
 		c.rounds[index] = r
-		c.activeRounds.Push(r)
+		r.dueTime = c.config.Loop.Now() + replayRequestDelay<<r.retryCount
+		c.activeRounds[r.retryCount].Push(r)
 		c.undecidedCount += r.undecidedCount
 		if HasExecuted(entry) {
 			c.ReceiveAttestation(c.config.Self.Slot, own)
 		}
+	}
+	for _, transaction := range entry.ReplayRequests {
+		delete(c.requestedReplays, transaction)
 	}
 	buffered := c.bufferedAttestations
 	c.bufferedAttestations = nil
@@ -225,6 +254,7 @@ func (c *Collector) decideRound(r *attestationRound) {
 			continue
 		}
 		candidate.isDecided = true
+		c.decisionCount++
 		r.undecidedCount--
 		if !r.isRetried {
 			c.undecidedCount--
@@ -256,20 +286,30 @@ func (c *Collector) HandleTick(now time.Duration) {
 		return c.checkTimeouts(r, expiryTime)
 	})
 	c.lastTickTime = now
-	retryAge, maxAge := replayRequestDelay+c.config.AttestationTimeout, roundTimeout+c.config.AttestationTimeout
-	for c.activeRounds.Len() > 0 && now-c.activeRounds.Peek().startTime >= retryAge {
-		r := c.activeRounds.Pop()
-		if r.undecidedCount == 0 {
-			delete(c.rounds, r.index)
-			continue
+	dueTime := now - c.config.AttestationTimeout
+	for i := range c.activeRounds {
+		for rounds := &c.activeRounds[i]; rounds.Len() > 0 && rounds.Peek().dueTime <= dueTime; {
+			c.retryRound(rounds.Pop())
 		}
-		c.undecidedCount -= r.undecidedCount
-		r.isRetried = true
-		c.retriedRounds.Push(r)
-		c.config.RequestReplays(r.listUndecided())
 	}
-	for c.retriedRounds.Len() > 0 && now-c.retriedRounds.Peek().startTime >= maxAge {
+	for c.retriedRounds.Len() > 0 && c.retriedRounds.Peek().dueTime <= now {
 		delete(c.rounds, c.retriedRounds.Pop().index)
 	}
 	c.exclusion.handleTick(now)
+}
+
+// retryRound requests the replay of the undecided candidates of r. That repeats no execution; see Replayer.
+func (c *Collector) retryRound(r *attestationRound) {
+	if r.undecidedCount == 0 {
+		delete(c.rounds, r.index)
+		return
+	}
+	c.undecidedCount -= r.undecidedCount
+	r.isRetried, r.dueTime = true, c.lastTickTime+roundTimeout
+	c.retriedRounds.Push(r)
+	for i := range r.candidates {
+		if candidate := &r.candidates[i]; !candidate.isDecided {
+			c.requestReplay(candidate.transaction, candidate.byteCount, r.retryCount+1)
+		}
+	}
 }

@@ -75,8 +75,9 @@ type FetchGate[Job FetchJob] struct {
 	peers            Peers
 	startJob, endJob func(Job)
 
-	held    flatmap.Map[stateview.FetchKey, heldFetch[Job]]
-	newHeld allocator.Values[heldFetch[Job]]
+	held          flatmap.Map[stateview.FetchKey, heldFetch[Job]]
+	newHeld       allocator.Values[heldFetch[Job]]
+	releasedCount uint64
 	// Each held fetch has a timer in one of these, before and after its first replay request.
 	firstTimers, repeatTimers fifo.Queue[fetchTimer[Job]]
 	bufferedAttestations      []bufferedFetchAttestation
@@ -159,6 +160,12 @@ func (g *FetchGate[Job]) findAttester(excluded slotSet) (selected slotSet, round
 	return selected, roundTrip
 }
 
+// GetHeldCount returns the number of fetches that wait for attestations.
+func (g *FetchGate[Job]) GetHeldCount() int { return g.held.Len() }
+
+// GetReleasedCount returns the number of fetches that have left the gate.
+func (g *FetchGate[Job]) GetReleasedCount() uint64 { return g.releasedCount }
+
 // BeginEntry must be called for each applied entry, before HoldNewFetch is called for its fetches.
 func (g *FetchGate[Job]) BeginEntry(index uint64) {
 	g.appliedIndex, g.appliedTime = index, g.config.Loop.Now()
@@ -187,6 +194,7 @@ func (g *FetchGate[Job]) holdFetch(job Job, dueTime time.Duration) *heldFetch[Jo
 func (g *FetchGate[Job]) releaseFetch(held *heldFetch[Job]) Job {
 	job, key := held.job, held.job.GetFetch().GetKey()
 	g.held.Delete(key.GetHash(), key)
+	g.releasedCount++
 	*held = heldFetch[Job]{}
 	return job
 }

@@ -16,8 +16,10 @@ import (
 // fetchBatch is the replay of the fetches of one entry or one frame.
 type fetchBatch struct {
 	replays         []fetchReplay
-	attestation     peerpb.FetchAttestation
+	attestation     *peerpb.FetchAttestation
 	unfinishedCount int
+	// unsent holds the keys in Replayer.runningFetches of the finished replays whose results are in attestation.
+	unsent []stateview.FetchKey
 }
 
 // fetchReplay is the part of a batch that concerns one transaction.
@@ -33,7 +35,7 @@ type fetchReplay struct {
 
 func newFetchBatch(index uint64, keys []stateview.FetchKey) *fetchBatch {
 	count := len(keys)
-	b := &fetchBatch{replays: make([]fetchReplay, 0, count), attestation: peerpb.FetchAttestation{
+	b := &fetchBatch{replays: make([]fetchReplay, 0, count), attestation: &peerpb.FetchAttestation{
 		Index: index, Transactions: make([]uint64, 0, count), Operations: make([]uint32, 0, count),
 		RequestHashes: make([]uint64, 0, count),
 	}}
@@ -63,11 +65,22 @@ func (p *Replayer) ReplayFetches(index uint64, keys []stateview.FetchKey) {
 		return
 	}
 	batch := newFetchBatch(index, keys)
-	batch.replays = slices.DeleteFunc(batch.replays, func(r fetchReplay) bool { return p.runningFetches[r.first] })
+	var repeated []*fetchBatch
+	batch.replays = slices.DeleteFunc(batch.replays, func(r fetchReplay) bool {
+		earlier := p.runningFetches[r.first]
+		if earlier != nil && !slices.Contains(repeated, earlier) {
+			repeated = append(repeated, earlier)
+		}
+		return earlier != nil
+	})
+	// The finished replays of those batches no longer wait for the slower ones.
+	for _, earlier := range repeated {
+		p.sendFinishedReplays(earlier)
+	}
 	batch.unfinishedCount = len(batch.replays)
 	for i := range batch.replays {
 		replay := &batch.replays[i]
-		p.runningFetches[replay.first] = true
+		p.runningFetches[replay.first] = batch
 		p.continueReplay(replay)
 	}
 }
@@ -171,7 +184,7 @@ func (p *Replayer) attestNextFetch(replay *fetchReplay, issued *programpb.Operat
 	if issued.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH {
 		hash = engine.HashRequest(logged.Transaction.ID, id, issued.Endpoint, issued.Body)
 	}
-	attestation := &replay.batch.attestation
+	attestation := replay.batch.attestation
 	attestation.Transactions = append(attestation.Transactions, logged.Transaction.Number)
 	attestation.Operations = append(attestation.Operations, id)
 	attestation.RequestHashes = append(attestation.RequestHashes, hash)
@@ -182,10 +195,21 @@ func (p *Replayer) attestNextFetch(replay *fetchReplay, issued *programpb.Operat
 }
 
 func (p *Replayer) finishReplay(replay *fetchReplay) {
-	delete(p.runningFetches, replay.first)
 	batch := replay.batch
+	batch.unsent = append(batch.unsent, replay.first)
 	batch.unfinishedCount--
-	if batch.unfinishedCount == 0 && len(batch.attestation.Transactions) > 0 {
-		p.config.SendToLeader(&peerpb.Frame{FetchAttestations: []*peerpb.FetchAttestation{&batch.attestation}})
+	if batch.unfinishedCount == 0 {
+		p.sendFinishedReplays(batch)
 	}
+}
+
+func (p *Replayer) sendFinishedReplays(batch *fetchBatch) {
+	for _, key := range batch.unsent {
+		delete(p.runningFetches, key)
+	}
+	if len(batch.attestation.Transactions) > 0 {
+		p.config.SendToLeader(&peerpb.Frame{FetchAttestations: []*peerpb.FetchAttestation{batch.attestation}})
+		batch.attestation = &peerpb.FetchAttestation{Index: batch.attestation.Index}
+	}
+	batch.unsent = nil
 }

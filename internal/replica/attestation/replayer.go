@@ -13,6 +13,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/allocator"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/flatmap"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
@@ -25,6 +27,9 @@ const (
 	maxReplayBytes = 64 << 20
 )
 
+// maxReplayWaiters bounds the repeated requests that one replay answers. The leader has deleted the older rounds.
+const maxReplayWaiters = 8
+
 // abstentionCodes are the failures that are no evidence of another path. A step that was near a resource limit on the
 // leader may exceed it here.
 var abstentionCodes = []string{
@@ -35,6 +40,8 @@ var abstentionCodes = []string{
 type State interface {
 	FindFetch(stateview.FetchKey) (view stateview.Fetch, isPending bool)
 	GetDeploymentDigest(number uint32) []byte
+	// IsUndecided reports whether the transaction with the given number waits for attestations.
+	IsUndecided(number uint64) bool
 }
 
 // ReplayerConfig holds the dependencies of a Replayer.
@@ -52,17 +59,23 @@ type ReplayerConfig struct {
 
 // Replayer executes transactions again from their committed records, and attests their results and their fetch
 // requests to the leader. Every replica has one. Apply never waits for it.
+//
+// It executes a finished transaction once, however often and by whichever leader it is asked: a further request waits
+// for the replay in progress, or gets its result. Only an abstention is repeated.
 type Replayer struct {
 	config ReplayerConfig
 	// runningFetches keeps the leader's repeated requests from multiplying a slow replay.
-	runningFetches map[stateview.FetchKey]bool
-	ids            allocator.Bytes
+	runningFetches map[stateview.FetchKey]*fetchBatch
+	// replays is keyed by transaction. evictionQueue has each of its keys once.
+	replays       flatmap.Map[uint64, replayedTransaction]
+	evictionQueue fifo.Queue[uint64]
+	newReplays    allocator.Values[replayedTransaction]
+	ids           allocator.Bytes
 }
 
 // entryReplay is the replay of the transactions that finished in one entry.
 type entryReplay struct {
 	attestation     peerpb.Attestation
-	transactions    []replayedTransaction
 	unfinishedCount int
 }
 
@@ -71,11 +84,32 @@ type replayedTransaction struct {
 	id             []byte
 	executionHash  engine.Digest
 	completionHash uint64
+	state          replayState
+	// hash and mismatch are the result. mismatch is empty if the replay has the logged completion.
+	hash     engine.Digest
+	mismatch string
+	// waiters holds the requests that have arrived during the replay.
+	waiters []replayWaiter
+}
+
+type replayState uint8
+
+const (
+	replayAbsent replayState = iota
+	replayRunning
+	replayFinished
+	// replayExecuted means that this replica has executed the logged step. Only completionHash is set.
+	replayExecuted
+)
+
+type replayWaiter struct {
+	replay   *entryReplay
+	position int
 }
 
 // NewReplayer returns an idle Replayer.
 func NewReplayer(config ReplayerConfig) *Replayer {
-	return &Replayer{config: config, runningFetches: map[stateview.FetchKey]bool{}}
+	return &Replayer{config: config, runningFetches: map[stateview.FetchKey]*fetchBatch{}}
 }
 
 func (p *Replayer) isBehind() bool {
@@ -88,45 +122,119 @@ func (p *Replayer) isBehind() bool {
 func (p *Replayer) ReplayTransactions(
 	index, stateHash uint64, count int, transactions iter.Seq2[int, stateview.Transaction],
 ) {
-	if p.isBehind() {
+	if p.config.IsBehindLog() || (p.isBehind() && p.needsTasks(transactions)) {
 		return
 	}
-	replay := &entryReplay{transactions: make([]replayedTransaction, count), unfinishedCount: count}
+	replay := &entryReplay{unfinishedCount: count}
 	replay.attestation.Index, replay.attestation.StateHash = index, stateHash
 	replay.attestation.Hashes = make([]byte, count*sha256.Size)
 	for position, t := range transactions {
-		replay.transactions[position] = replayedTransaction{
-			id: append(p.ids.New(len(t.ID)), t.ID...), completionHash: xxh3.Hash(t.Completion),
-			executionHash: t.HashExecution(p.config.State.GetDeploymentDigest(t.Deployment)),
+		p.replayTransaction(&t, replayWaiter{replay, position})
+	}
+	p.evictReplays(count)
+}
+
+// RecordExecutions replaces ReplayTransactions on the replica whose own steps have finished the transactions.
+func (p *Replayer) RecordExecutions(count int, transactions iter.Seq2[int, stateview.Transaction]) {
+	for _, t := range transactions {
+		p.addReplay(t.Number, xxh3.Hash(t.Completion)).state = replayExecuted
+	}
+	p.evictReplays(count)
+}
+
+func (p *Replayer) findReplay(number uint64) *replayedTransaction {
+	if known := p.replays.Get(flatmap.HashNumber(number), number); known != nil && known.state != replayAbsent {
+		return known
+	}
+	return nil
+}
+
+func (p *Replayer) needsTasks(transactions iter.Seq2[int, stateview.Transaction]) bool {
+	for _, t := range transactions {
+		if p.findReplay(t.Number) == nil {
+			return true
 		}
-		p.config.Tasks.Add(t.Deployment, t.NewTask(), func(result *programpb.TaskResult) {
-			p.attestResult(replay, position, result)
-		})
+	}
+	return false
+}
+
+func (p *Replayer) addReplay(number, completionHash uint64) *replayedTransaction {
+	added := p.newReplays.New()
+	added.completionHash = completionHash
+	if p.replays.Put(flatmap.HashNumber(number), number, added) == nil {
+		p.evictionQueue.Push(number)
+	}
+	return added
+}
+
+// evictReplays checks twice as many replays as were added, so their number follows that of the undecided transactions.
+func (p *Replayer) evictReplays(addedCount int) {
+	for range min(2*addedCount, p.evictionQueue.Len()-addedCount) {
+		if number := p.evictionQueue.Pop(); p.config.State.IsUndecided(number) {
+			p.evictionQueue.Push(number)
+		} else {
+			p.replays.Delete(flatmap.HashNumber(number), number)
+		}
 	}
 }
 
-func (p *Replayer) attestResult(replay *entryReplay, position int, result *programpb.TaskResult) {
+func (p *Replayer) replayTransaction(t *stateview.Transaction, waiter replayWaiter) {
+	executionHash := t.HashExecution(p.config.State.GetDeploymentDigest(t.Deployment))
+	completionHash := xxh3.Hash(t.Completion)
+	// The hashes differ if one of the two copies of the transaction was damaged.
+	switch known := p.findReplay(t.Number); {
+	case known == nil || known.completionHash != completionHash:
+	case known.state == replayExecuted:
+		p.answerWaiter(waiter, engine.HashTransaction(executionHash, t.Completion), "")
+		return
+	case known.executionHash != executionHash:
+	case known.state == replayFinished:
+		p.answerWaiter(waiter, known.hash, known.mismatch)
+		return
+	default:
+		known.waiters = append(known.waiters[max(0, len(known.waiters)+1-maxReplayWaiters):], waiter)
+		return
+	}
+	added := p.addReplay(t.Number, completionHash)
+	added.id, added.executionHash, added.state = append(p.ids.New(len(t.ID)), t.ID...), executionHash, replayRunning
+	p.config.Tasks.Add(t.Deployment, t.NewTask(), func(result *programpb.TaskResult) {
+		p.recordResult(added, result)
+		p.answerWaiter(waiter, added.hash, added.mismatch)
+		for _, later := range added.waiters {
+			p.answerWaiter(later, added.hash, added.mismatch)
+		}
+		added.waiters = nil
+	})
+}
+
+func (p *Replayer) recordResult(t *replayedTransaction, result *programpb.TaskResult) {
+	if slices.Contains(abstentionCodes, result.FailureCode) {
+		t.state = replayAbsent
+		return
+	}
 	var step programpb.Step
 	if err := step.UnmarshalVTUnsafe(result.Step); err != nil {
 		step = programpb.Step{}
 	}
-	if t := &replay.transactions[position]; !slices.Contains(abstentionCodes, result.FailureCode) {
-		hash := engine.HashTransaction(t.executionHash, step.Completion)
-		copy(replay.attestation.Hashes[position*sha256.Size:], hash[:])
-		if xxh3.Hash(step.Completion) != t.completionHash {
-			p.addMismatch(replay, position, string(t.id), describeMismatch(result, &step))
-		}
-	}
-	replay.unfinishedCount--
-	if replay.unfinishedCount == 0 {
-		p.config.SendToLeader(&peerpb.Frame{Attestations: []*peerpb.Attestation{&replay.attestation}})
+	t.state, t.hash = replayFinished, engine.HashTransaction(t.executionHash, step.Completion)
+	if xxh3.Hash(step.Completion) != t.completionHash {
+		t.mismatch = describeMismatch(result, &step)
+		p.config.ReportMismatch(string(t.id), t.mismatch)
 	}
 }
 
-func (p *Replayer) addMismatch(replay *entryReplay, position int, id, description string) {
-	mismatch := &peerpb.Mismatch{Position: uint32(position), Description: description}
-	replay.attestation.Mismatches = append(replay.attestation.Mismatches, mismatch)
-	p.config.ReportMismatch(id, description)
+// answerWaiter sends the attestation of the waiter's entry if it is then complete. A zero hash is an abstention.
+func (p *Replayer) answerWaiter(waiter replayWaiter, hash engine.Digest, mismatch string) {
+	attestation := &waiter.replay.attestation
+	copy(attestation.Hashes[waiter.position*sha256.Size:], hash[:])
+	if mismatch != "" {
+		attestation.Mismatches = append(attestation.Mismatches,
+			&peerpb.Mismatch{Position: uint32(waiter.position), Description: mismatch})
+	}
+	waiter.replay.unfinishedCount--
+	if waiter.replay.unfinishedCount == 0 {
+		p.config.SendToLeader(&peerpb.Frame{Attestations: []*peerpb.Attestation{attestation}})
+	}
 }
 
 func describeMismatch(result *programpb.TaskResult, step *programpb.Step) string {

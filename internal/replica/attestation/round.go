@@ -26,7 +26,10 @@ type attestationRound struct {
 	// answered includes the replicas with another state hash, whose attestations are not kept. timedOut holds
 	// those that had not answered at their timeout.
 	answered, counted, timedOut slotSet
-	startTime                   time.Duration
+	// retryCount is the least number of earlier rounds of any candidate.
+	retryCount int
+	// dueTime is when the round leaves its queue in the Collector.
+	dueTime time.Duration
 	// waitStartTime is when a majority had answered. Until then it is when one replica had mismatched.
 	waitStartTime      time.Duration
 	isTimed, isRetried bool
@@ -37,6 +40,8 @@ type candidate struct {
 	deployment  uint32
 	isDecided   bool
 	programHash uint64
+	// byteCount is stateview.Transaction.GetByteCount.
+	byteCount int
 	// hash is the transaction hash of the logged completion.
 	hash engine.Digest
 }
@@ -70,13 +75,4 @@ func (r *attestationRound) describeMismatch(slot, position int) string {
 		}
 	}
 	return "its input or record differs"
-}
-
-func (r *attestationRound) listUndecided() (transactions []uint64) {
-	for _, candidate := range r.candidates {
-		if !candidate.isDecided {
-			transactions = append(transactions, candidate.transaction)
-		}
-	}
-	return transactions
 }

@@ -54,6 +54,9 @@ func (s *State) ListLeaderWork() (transactions, scheduledStarts []uint64) {
 	return s.listWork(workTransaction), s.listWork(workScheduledStart)
 }
 
+// ListScheduledStarts returns the sequences of the scheduled starts.
+func (s *State) ListScheduledStarts() []uint64 { return s.listWork(workScheduledStart) }
+
 // ListStartChecks returns the sequences of the starts that wait for a StartCheck.
 func (s *State) ListStartChecks() []uint64 { return s.listWork(workStartCheck) }
 

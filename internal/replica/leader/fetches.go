@@ -208,6 +208,15 @@ func (f *fetchScheduler) updateJobs(fetches []stateview.Fetch) {
 	}
 }
 
+// takeOverFetches skips the fetches that have a job.
+func (f *fetchScheduler) takeOverFetches(fetches []stateview.Fetch) {
+	for i := range fetches {
+		if f.findJob(fetches[i].GetKey()) == nil {
+			f.takeOverFetch(&fetches[i])
+		}
+	}
+}
+
 func (f *fetchScheduler) takeOverFetch(fetch *stateview.Fetch) {
 	job := f.addJob(fetch)
 	job.hasUnknownHistory, job.firstSendTime = !job.HasState, job.FirstSendTime

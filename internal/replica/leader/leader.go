@@ -146,7 +146,7 @@ func (l *Leader) startScheduler() {
 	c := &l.config
 	initial := initialState{
 		link: l.link, history: c.History, shardMap: c.State.GetShardMap(), summary: l.copier.GetSummary(),
-		work: l.copier.CopyInheritedWork(), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
+		work: copyInheritedWork(l.copier), status: c.DescribeGroup(), confirmOutputs: l.outputs.ReceiveConfirmation,
 		clock: c.Clock.Clone(c.Scheduling.stage), peers: c.Peers.Clone(c.Scheduling.stage),
 	}
 	if !c.State.IsShardMapReplicated() {

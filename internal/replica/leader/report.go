@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/attestation"
@@ -19,7 +20,9 @@ type Report struct {
 	EndpointFaults [EndpointFaultCount][]string
 	// ExecutorFailure is taskqueue.Queue.GetFailure for the steps.
 	ExecutorFailure error
-	lastClaimTime   time.Duration
+	// Stall is set while a queue of the scheduler has work and finishes none.
+	Stall         error
+	lastClaimTime time.Duration
 }
 
 func (s *scheduler) newReport() Report {
@@ -30,6 +33,9 @@ func (s *scheduler) newReport() Report {
 	}
 	for fault := range EndpointFaultCount {
 		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)
+	}
+	for _, monitor := range s.monitors {
+		report.Stall = cmp.Or(report.Stall, monitor.checkProgress())
 	}
 	return report
 }

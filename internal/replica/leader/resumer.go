@@ -2,21 +2,48 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// resumptionsPerTick is the number of transactions that one tick visits after a pause.
-const resumptionsPerTick = 1024
+const (
+	// resumptionsPerTick is the number of transactions, and of child starts, in one slice.
+	resumptionsPerTick = 1024
+	// maxResumptionDelay is how long a slice waits for room in wakeWindow, which may be full of work that cannot finish.
+	maxResumptionDelay = time.Second
+)
 
-// resumer schedules the steps that a pause has withheld. It is paced like a mass wake-up.
+// inheritedWork is what a Leader copies from the state at the beginning of its term.
+type inheritedWork struct {
+	firstSlice stateview.BacklogSlice
+	// startChecks and scheduledStarts hold sequences.
+	startChecks, scheduledStarts []uint64
+}
+
+func copyInheritedWork(copier *stateview.Copier) inheritedWork {
+	state := copier.GetState()
+	return inheritedWork{copier.CopyBacklog(0, resumptionsPerTick), state.ListStartChecks(), state.ListScheduledStarts()}
+}
+
+type resumerConfig struct {
+	link stateLink
+	// getBusyCount returns the number of transactions, fetches and starts that wait for the workers of any replica.
+	getBusyCount     func() int
+	startSlice       func(*stateview.BacklogSlice)
+	admitChildStarts func(checkSequences, scheduledSequences []uint64)
+}
+
+// resumer schedules the work that an earlier leader has left, or that a pause has withheld. It loads that work in
+// slices, at the rate at which the workers finish it, so no event and no queue grows with the backlog.
 type resumer struct {
-	link                    stateLink
-	steps                   *stepScheduler
-	getBusyTransactionCount func() int
-	// scan is nil unless transactions may be runnable without a scheduled step.
+	resumerConfig
+	// scan is nil unless transactions may wait for the leader without its knowledge.
 	scan *resumptionScan
+	// startChecks and scheduledStarts hold the inherited sequences that are not yet admitted.
+	startChecks, scheduledStarts []uint64
+	lastSliceTime                time.Duration
 }
 
 type resumptionScan struct {
@@ -24,8 +51,13 @@ type resumptionScan struct {
 	isQuerying bool
 }
 
-func newResumer(link stateLink, steps *stepScheduler, getBusyTransactionCount func() int) *resumer {
-	return &resumer{link: link, steps: steps, getBusyTransactionCount: getBusyTransactionCount}
+func newResumer(config resumerConfig) *resumer { return &resumer{resumerConfig: config} }
+
+func (r *resumer) takeOverWork(work *inheritedWork, now time.Duration) {
+	r.startChecks, r.scheduledStarts, r.lastSliceTime = work.startChecks, work.scheduledStarts, now
+	r.admitStarts(resumptionsPerTick)
+	r.scan = &resumptionScan{}
+	r.handleSlice(r.scan, &work.firstSlice)
 }
 
 func (r *resumer) handleApplied(entry *enginepb.Entry) {
@@ -37,23 +69,40 @@ func (r *resumer) handleApplied(entry *enginepb.Entry) {
 	}
 }
 
-func (r *resumer) handleTick() {
+func (r *resumer) handleTick(now time.Duration) {
 	scan := r.scan
-	if scan == nil || scan.isQuerying {
+	if scan != nil && scan.isQuerying {
+		return
+	}
+	limit := min(resumptionsPerTick, wakeWindow-r.getBusyCount())
+	if now-r.lastSliceTime >= maxResumptionDelay {
+		limit = resumptionsPerTick
+	} else if limit <= 0 {
+		return
+	}
+	r.lastSliceTime = now
+	r.admitStarts(limit)
+	if scan == nil {
 		return
 	}
 	scan.isQuerying = true
-	first, limit := scan.nextNumber, min(resumptionsPerTick, max(minWakeItems, wakeWindow-r.getBusyTransactionCount()))
-	queryState(r.link, func(copier *stateview.Copier) []uint64 {
-		return copier.GetState().ListTransactionWork(first, limit)
-	}, func(numbers []uint64) {
-		scan.isQuerying = false
-		for _, number := range numbers {
-			r.steps.deferStep(number)
-			scan.nextNumber = number + 1
-		}
-		if len(numbers) < limit && r.scan == scan {
-			r.scan = nil
-		}
-	})
+	first := scan.nextNumber
+	queryState(r.link, func(copier *stateview.Copier) stateview.BacklogSlice {
+		return copier.CopyBacklog(first, limit)
+	}, func(slice stateview.BacklogSlice) { r.handleSlice(scan, &slice) })
+}
+
+func (r *resumer) handleSlice(scan *resumptionScan, slice *stateview.BacklogSlice) {
+	scan.isQuerying, scan.nextNumber = false, slice.NextNumber
+	r.startSlice(slice)
+	if slice.NextNumber == 0 && r.scan == scan {
+		r.scan = nil
+	}
+}
+
+func (r *resumer) admitStarts(limit int) {
+	checkCount := min(limit, len(r.startChecks))
+	startCount := min(limit-checkCount, len(r.scheduledStarts))
+	r.admitChildStarts(r.startChecks[:checkCount], r.scheduledStarts[:startCount])
+	r.startChecks, r.scheduledStarts = r.startChecks[checkCount:], r.scheduledStarts[startCount:]
 }

@@ -19,6 +19,9 @@ import (
 // tickInterval is the precision of deadlines and timeouts on an idle group.
 const tickInterval = 10 * time.Millisecond
 
+// maxReplayRequests applies to each entry, because a replica answers once it has replayed all of an entry.
+const maxReplayRequests = 128
+
 // initialState is what the Leader hands to its scheduler.
 type initialState struct {
 	link stateLink
@@ -30,7 +33,7 @@ type initialState struct {
 	// unloggedShardMap is nil if the log has the shard map.
 	unloggedShardMap *enginepb.ShardMap
 	summary          stateview.Summary
-	work             stateview.Work
+	work             inheritedWork
 	status           GroupStatus
 	clock            *groupclock.Clock
 	peers            *peers.Directory
@@ -69,6 +72,7 @@ type scheduler struct {
 	admission     *admission
 	resumer       *resumer
 	proposer      *proposer
+	monitors      []*progressMonitor
 }
 
 func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState) *scheduler {
@@ -94,9 +98,9 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 	s.lookahead = newLookahead(s.link, engine.NewStepInspector(initial.shardMap, c.Self.Group))
 	s.createExecutionComponents(c)
 	s.createEntryComponents(c, initial.history)
+	s.monitors = s.newProgressMonitors()
 
-	s.startWork(&initial.work)
-	s.fetches.updateJobs(initial.work.PendingFetches)
+	s.resumer.takeOverWork(&initial.work, stage.Now())
 	s.handleTick()
 	return s
 }
@@ -108,7 +112,7 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 		lookahead: s.lookahead, predictWakeBudget: s.predictWakeBudget,
 	})
 	s.collector = attestation.NewCollector(attestation.CollectorConfig{
-		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplays: s.requestReplays,
+		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplay: s.requestReplay,
 		AttestationTimeout: s.status.AttestationTimeout, ReserveEntry: s.proposals.reserveEntry,
 		DescribeMember: func(slot int) attestation.Member { return s.status.Members[slot] },
 		ReserveEntryWithCallback: func(done func(isApplied bool)) *enginepb.Entry {
@@ -142,7 +146,13 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		getTime: s.clock.GetTime, predictWakeBudget: s.predictWakeBudget,
 		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
 	})
-	s.resumer = newResumer(s.link, s.steps, s.load.getBusyTransactionCount)
+	s.resumer = newResumer(resumerConfig{
+		link: s.link, startSlice: s.startSlice, admitChildStarts: s.admission.admitChildStarts,
+		getBusyCount: func() int {
+			heldCount := s.fetches.getGate().GetHeldCount()
+			return s.load.getBusyTransactionCount() + heldCount + s.admission.getBacklog().startCount
+		},
+	})
 	s.proposer = newProposer(proposerConfig{
 		term: s.term, loop: s.stage, log: c.Log, clock: s.clock, state: s.state, proposals: s.proposals,
 		background: s.background, configuration: s.configuration, backups: s.backups, streams: s.streams,
@@ -163,31 +173,27 @@ func (s *scheduler) predictWakeBudget() int {
 func (s *scheduler) startWork(work *stateview.Work) {
 	s.admission.admitChildStarts(work.StartChecks, work.ScheduledStarts)
 	s.steps.scheduleSteps(work.Runnable)
-	if len(work.Undecided) > 0 {
-		s.requestReplays(work.Undecided)
-	}
 }
 
-// requestReplays implements attestation.CollectorConfig.RequestReplays. A request counts as much as its record towards
-// the size of the entry, which bounds the replays of one entry.
-func (s *scheduler) requestReplays(numbers []uint64) {
-	type undecided struct {
-		number    uint64
-		byteCount int
+// startSlice implements resumerConfig.startSlice. The components may already have some of the work.
+func (s *scheduler) startSlice(slice *stateview.BacklogSlice) {
+	for _, number := range slice.Runnable {
+		s.steps.deferStep(number)
 	}
-	queryState(s.link, func(copier *stateview.Copier) (found []undecided) {
-		for _, number := range numbers {
-			if t, _ := copier.GetReader().FindTransaction(number); t.Status == stateview.Undecided {
-				found = append(found, undecided{number, t.GetByteCount()})
-			}
-		}
-		return found
-	}, func(found []undecided) {
-		for _, t := range found {
-			entry := s.proposals.reserveEntry(t.byteCount)
-			entry.ReplayRequests = append(entry.ReplayRequests, t.number)
-		}
-	})
+	for _, t := range slice.Undecided {
+		s.collector.AddInherited(t.Number, t.ByteCount)
+	}
+	s.fetches.takeOverFetches(slice.Fetches)
+}
+
+// requestReplay implements attestation.CollectorConfig.RequestReplay. A request counts as much as its record towards
+// the size of the entry, which bounds the replays of one entry.
+func (s *scheduler) requestReplay(number uint64, byteCount int) {
+	entry := s.proposals.reserveEntry(byteCount)
+	entry.ReplayRequests = append(entry.ReplayRequests, number)
+	if len(entry.ReplayRequests) == maxReplayRequests {
+		s.proposals.sealEntry()
+	}
 }
 
 func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *request.Error)) {
@@ -276,7 +282,10 @@ func (s *scheduler) handleTick() {
 	s.fetches.continueDrain()
 	s.streams.handleTick(now)
 	s.steps.handleTick()
-	s.resumer.handleTick()
+	s.resumer.handleTick(now)
+	for _, monitor := range s.monitors {
+		monitor.handleTick()
+	}
 	s.term.scheduleCallback(tickInterval, s.handleTick)
 }
 

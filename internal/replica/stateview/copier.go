@@ -15,15 +15,13 @@ import (
 // maxCopiedBytes bounds the inputs and records that one call copies. The copies of further transactions are partial.
 const maxCopiedBytes = 4 << 20
 
-// Work is what an entry, or an earlier leader, leaves to the leader.
+// Work is what an entry leaves to the leader.
 type Work struct {
 	Runnable []Transaction
 	// NewFetches were issued by the entry. PendingFetches are older ones, which the entry may have changed.
 	NewFetches, PendingFetches []Fetch
 	// StartChecks and ScheduledStarts hold sequences.
 	StartChecks, ScheduledStarts []uint64
-	// Undecided holds the numbers of the transactions whose attestations went to an earlier leader.
-	Undecided []uint64
 }
 
 // AppliedEntry is all that the scheduling stage learns about an applied entry.
@@ -138,35 +136,8 @@ func (c *Copier) copyNewWork(entry *enginepb.Entry, result *engine.Result) (work
 	for _, update := range entry.FetchUpdates {
 		work.PendingFetches = c.appendFetch(work.PendingFetches, FetchKey{update.Transaction, update.Operation}, new(0))
 	}
-	if entry.Resumption != nil {
-		work.PendingFetches = c.CopyInheritedWork().PendingFetches
-	}
 	work.StartChecks = append(work.StartChecks, result.StartChecks...)
 	work.ScheduledStarts = append(work.ScheduledStarts, result.ScheduledStarts...)
-	return work
-}
-
-// CopyInheritedWork returns all that waits for the leader, in partial copies. During the pause after a restore it omits
-// the fetches, which the entry that ends the pause then has.
-func (c *Copier) CopyInheritedWork() (work Work) {
-	var numbers []uint64
-	numbers, work.ScheduledStarts = c.state.ListLeaderWork()
-	work.StartChecks = c.state.ListStartChecks()
-	for _, number := range numbers {
-		switch t, _ := c.reader.FindTransaction(number); t.Status {
-		case Runnable:
-			c.detachWithinBudget(&t, new(0))
-			work.Runnable = append(work.Runnable, t)
-		case Undecided:
-			work.Undecided = append(work.Undecided, number)
-		}
-		if !c.summary.Restoration.GetIsPaused() {
-			c.reader.visitPendingFetches(number, func(fetch Fetch) {
-				c.detachFetch(&fetch, new(0))
-				work.PendingFetches = append(work.PendingFetches, fetch)
-			})
-		}
-	}
 	return work
 }
 

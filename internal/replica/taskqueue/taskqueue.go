@@ -60,6 +60,7 @@ type Queue struct {
 	// queues has one element per deployment that has had a task.
 	queues                 []*deploymentQueue
 	taskCount, byteCount   int
+	finishedCount          uint64
 	closed                 bool
 	dropsAfterMachineFault bool
 	// generation counts the calls of DropTasks.
@@ -246,6 +247,7 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 	for i, result := range results {
 		if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
 			b.callbacks[i] = nil
+			q.finishedCount++
 			q.taskCount--
 			d.taskCount--
 			done(result)
@@ -267,6 +269,9 @@ func (q *Queue) retryBatch(d *deploymentQueue, b *batch, cause error) {
 
 // GetBacklog returns the number and the size of the unfinished tasks.
 func (q *Queue) GetBacklog() (taskCount, byteCount int) { return q.taskCount, q.byteCount }
+
+// GetFinishedCount returns the number of tasks that have had their result.
+func (q *Queue) GetFinishedCount() uint64 { return q.finishedCount }
 
 // GetFailure returns the last error of a deployment whose batches have all failed for longer than timeout,
 // or for longer than downloadTimeout if its executable is absent. It returns a machine fault at once, and for the

@@ -91,6 +91,7 @@ type executor struct {
 }
 
 func newExecutor(node *Node, stage platform.StageID, fileSystem platform.FileSystem) *executor {
+	node.busyUntil = 0 // The workers of the previous process have ended with it.
 	return &executor{node, stage, node.GetStages()[stage], fileSystem, map[string]int{}}
 }
 

@@ -89,7 +89,7 @@ var bugs = []bug{
 		"if chunk.Sequence <= position.LastReceived {\ns.lastProposed++\n" +
 			"chunk.Sequence, chunk.Group = s.lastProposed, uint32(from.Group)\n" +
 			"entry := m.proposals.reserveEntry(0)\nentry.Chunks = append(entry.Chunks, chunk)"},
-	{"new-leader-forgets-fetches", "replica/leader/scheduler.go", "s.fetches.updateJobs(initial.work.PendingFetches)",
+	{"new-leader-forgets-fetches", "replica/leader/scheduler.go", "s.fetches.takeOverFetches(slice.Fetches)",
 		""},
 	{"trust-local-clock", "replica/groupclock/groupclock.go",
 		"return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
