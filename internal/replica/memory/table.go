@@ -6,9 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"math/bits"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -18,8 +16,8 @@ const (
 	segmentCount = 256
 	// maxReclaimCount bounds the work of one ReclaimRecords after a long freeze.
 	maxReclaimCount = 1 << 15
-	// maxRecordBytes bounds the allocation that a damaged length can cause in Load.
-	maxRecordBytes = 16 << 20
+	// maxRecordBytes exceeds any record in memory. It keeps the sums of damaged lengths in Load from overflowing.
+	maxRecordBytes = 1 << 40
 	// Load sizes the index once it has read 1/presizeDivisor of the records, because their count may be damaged.
 	presizeDivisor = 64
 	loadBatchSize  = 32
@@ -260,11 +258,12 @@ func (t *Table) Load(reader *bufio.Reader) error {
 				valueLength)
 		}
 		start, size := len(buffer), int(keyLength+valueLength)
-		buffer, lengths = slices.Grow(buffer, size)[:start+size], append(lengths, [2]int{int(keyLength), size})
-		_, err = io.ReadFull(reader, buffer[start:])
+		var content []byte
+		content, err = readBytes(reader, size)
 		if err != nil {
 			break
 		}
+		buffer, lengths = append(buffer, content...), append(lengths, [2]int{int(keyLength), size})
 		t.AddPrefetch(buffer[start:][:keyLength])
 		if len(lengths) == loadBatchSize || count == 1 {
 			t.Prefetch()
