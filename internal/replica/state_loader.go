@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/maprepair"
 )
 
 // The contents of a snapshot directory.
@@ -25,6 +27,8 @@ type stateLoader struct {
 	group, groupCount, addressHashBits int
 	storeConfig                        datastore.Config
 	paceSnapshot                       func(io.Writer) io.Writer
+	dataDirectory                      string
+	logger                             *slog.Logger
 
 	// openStores tracks each data store from its loading job on, since the loop may stop before the job's completion.
 	mutex      sync.Mutex
@@ -39,12 +43,19 @@ func newStateLoader(config Config) *stateLoader {
 			Directory:  filepath.Join(config.Directory, "data"),
 			CacheBytes: config.DataCacheBytes, IsResident: engine.HasReservations,
 		},
-		paceSnapshot: config.PaceSnapshot,
+		paceSnapshot: config.PaceSnapshot, dataDirectory: config.Directory, logger: config.Logger,
 	}
 }
 
 // loadState verifies the state hash. It returns the initial state if directory is empty.
 func (l *stateLoader) loadState(directory string) (stateMachine, error) {
+	return l.loadAndRepairState(directory, (*lostValueHandler).acceptRepair)
+}
+
+// loadAndRepairState fails if acceptRepair does, which it calls whether or not the snapshot needed a repair.
+func (l *stateLoader) loadAndRepairState(
+	directory string, acceptRepair func(*lostValueHandler) error,
+) (stateMachine, error) {
 	checkpointDirectory := ""
 	if directory != "" {
 		checkpointDirectory = filepath.Join(directory, checkpointDirectoryName)
@@ -57,10 +68,19 @@ func (l *stateLoader) loadState(directory string) (stateMachine, error) {
 	state.SetAddressHashBits(l.addressHashBits)
 	state.AttachData(data)
 	machine := stateMachine{state: state, data: data, group: l.group, groupCount: l.groupCount}
-	if directory != "" {
-		if err := l.loadMemory(&machine, directory); err != nil {
-			return stateMachine{}, errors.Join(err, data.Shutdown())
-		}
+	lostValues := &lostValueHandler{
+		fileSystem: l.storeConfig.FileSystem, directory: l.dataDirectory, logger: l.logger, state: state, data: data,
+	}
+	state.TrackLostValues(lostValues)
+	err = lostValues.readSupersededSteps()
+	if err == nil && directory != "" {
+		err = l.loadMemory(&machine, directory)
+	}
+	if err == nil {
+		err = acceptRepair(lostValues)
+	}
+	if err != nil {
+		return stateMachine{}, errors.Join(err, data.Shutdown())
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -116,29 +136,49 @@ func (l *stateLoader) shutDownStores() (err error) {
 
 // LoadedCheckpoint is the state of a backup's checkpoint outside a running replica. Its methods block.
 type LoadedCheckpoint struct {
-	loader    *stateLoader
-	machine   stateMachine
-	directory string
+	loader     *stateLoader
+	machine    stateMachine
+	directory  string
+	lostValues *lostValueHandler
 }
 
 // LoadCheckpoint loads the state files in directory and verifies the state hash. It uses the fields Self,
 // GroupCount, FileSystem and Engine of config, and keeps a working copy under config.Directory until Close.
 func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) {
 	loader := newStateLoader(config)
-	machine, err := loader.loadState(directory)
+	var lostValues *lostValueHandler
+	machine, err := loader.loadAndRepairState(directory, func(handler *lostValueHandler) error {
+		lostValues = handler // No log follows a backup, so no repair can change an outcome.
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &LoadedCheckpoint{loader, machine, directory}, nil
+	return &LoadedCheckpoint{loader, machine, directory, lostValues}, nil
 }
 
+// GetRepairReport returns nil unless the checkpoint had lost map values.
+func (c *LoadedCheckpoint) GetRepairReport() *maprepair.Report { return c.lostValues.report }
+
 // DescribeCheckpoint returns what the replica that wrote the checkpoint reported, without the files and the retention.
-func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint { return c.machine.describeCheckpoint() }
+func (c *LoadedCheckpoint) DescribeCheckpoint() *Checkpoint {
+	description := c.machine.describeCheckpoint()
+	if c.GetRepairReport() != nil {
+		description.StateHash = c.lostValues.writtenHash
+	}
+	return description
+}
 
 // MarkRestored rewrites the state files as the first snapshot of a restored group.
 func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
+	isDataChanged := c.machine.version2 != nil || c.GetRepairReport() != nil
 	if c.machine.version2 != nil {
-		if err := c.convertVersion2(); err != nil {
+		if err := c.machine.convertVersion2(); err != nil {
+			return err
+		}
+	}
+	if isDataChanged {
+		if err := c.replaceDataCheckpoint(); err != nil {
 			return err
 		}
 	}
@@ -149,11 +189,7 @@ func (c *LoadedCheckpoint) MarkRestored(backupID string) error {
 	return c.loader.dumpMemory(frozen, c.directory)
 }
 
-// convertVersion2 also replaces the checkpoint of the data store, to which the conversion writes.
-func (c *LoadedCheckpoint) convertVersion2() error {
-	if err := c.machine.convertVersion2(); err != nil {
-		return err
-	}
+func (c *LoadedCheckpoint) replaceDataCheckpoint() error {
 	directory := filepath.Join(c.directory, checkpointDirectoryName)
 	if err := c.loader.storeConfig.FileSystem.RemoveAll(directory); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/replica"
 	"github.com/gendry-freight/reprise/internal/replica/history"
+	"github.com/gendry-freight/reprise/internal/replica/maprepair"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -38,6 +40,8 @@ type Source struct {
 	directory string
 	// OnProgress, unless nil, gets the number of stored bytes that were just processed. It may be called concurrently.
 	OnProgress func(byteCount int)
+	// repairs has the report of each group whose state was loaded and had lost map values.
+	repairs []atomic.Pointer[maprepair.Report]
 }
 
 // Open reads the manifest of the backup in directory, and checks that this release supports its format.
@@ -51,7 +55,19 @@ func Open(directory string) (*Source, error) {
 			return nil, fmt.Errorf("group %d of the backup: %w", index, err)
 		}
 	}
-	return &Source{Manifest: manifest, directory: directory}, nil
+	repairs := make([]atomic.Pointer[maprepair.Report], len(manifest.Groups))
+	return &Source{Manifest: manifest, directory: directory, repairs: repairs}, nil
+}
+
+// FormatRepairs returns one line for each map entry or counter that Verify or RestoreNode has found damaged by the
+// release of format version 3.
+func (s *Source) FormatRepairs() (lines string) {
+	for group := range s.repairs {
+		if report := s.repairs[group].Load(); report != nil {
+			lines += report.FormatFindings()
+		}
+	}
+	return lines
 }
 
 // GetRestoredClusterID returns the ID that a cluster restored from the backup has, apart from an optional label.
@@ -206,6 +222,7 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	if err != nil {
 		return fmt.Errorf("load the state of group %d: %w", group, err)
 	}
+	s.repairs[group].Store(loaded.GetRepairReport())
 	if cut := newCut(loaded.DescribeCheckpoint()); !reflect.DeepEqual(cut, part.Cut) {
 		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
 	} else {

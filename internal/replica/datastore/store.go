@@ -155,5 +155,8 @@ func hashItem(addressHash uint64, value []byte) uint64 {
 	if len(value) == 0 {
 		return 0
 	}
+	if addressHash == hashOffsetAddressHash && len(value) == 8 {
+		return binary.LittleEndian.Uint64(value)
+	}
 	return xxh3.HashSeed(value, addressHash)
 }

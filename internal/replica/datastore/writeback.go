@@ -63,13 +63,20 @@ func (s *Store) WriteCheckpoint(directory string) error {
 		return s.err
 	}
 	s.sealBatch()
+	if err := s.writeSealedBatches(); err != nil {
+		return err
+	}
+	return s.database.Checkpoint(directory)
+}
+
+func (s *Store) writeSealedBatches() error {
 	for len(s.writeback.sealed) > 0 {
 		if err := writeBatch(s.database, s.writeback.sealed[0]); err != nil {
 			return fmt.Errorf("write committed data: %w", err)
 		}
 		s.finishWrite(nil)
 	}
-	return s.database.Checkpoint(directory)
+	return nil
 }
 
 // GetBacklogBytes returns by how much the changes that wait for the disk exceed one full batch. It is nearly zero

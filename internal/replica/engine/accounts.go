@@ -32,6 +32,8 @@ const (
 // The retained and prepared accounts are replicated state: they are in the state hash and in snapshots.
 type accountTable struct {
 	data cachedData
+	// lostValues is nil without State.TrackLostValues.
+	lostValues *lostValueTracker
 	// byHash maps the hash of an address to a list of accounts, linked by nextWithHash.
 	byHash memory.PointerMap[account]
 	// accounts lists all accounts. Its order must not affect a result.
@@ -52,6 +54,8 @@ type account struct {
 	preparedCredit int64
 	retainCount    int64
 	isTouched      bool
+	// isMisread is set if stored is not the value of the data store; see adoptMisreadValues.
+	isMisread bool
 	// checksum covers the account between entries. It is zero in the entry that has read it from the data store.
 	checksum     uint64
 	addressHash  uint64
@@ -83,13 +87,23 @@ func HasReservations(address, stored []byte) bool {
 }
 
 // decodeAccountValue retains none of the memory of stored.
-func decodeAccountValue(address, stored []byte) accountValue {
+func decodeAccountValue(address, stored []byte) (value accountValue, isWellFormed bool) {
 	if keyspace.GetKind(address) != keyspace.Counter {
-		return accountValue{value: bytes.Clone(stored)}
+		return accountValue{value: bytes.Clone(stored)}, true
 	}
 	amount, amountLength := binary.Uvarint(stored)
-	reserved, _ := binary.Uvarint(stored[max(amountLength, 0):])
-	return accountValue{amount: int64(amount), reserved: int64(reserved)}
+	reserved, reservedLength := binary.Uvarint(stored[max(amountLength, 0):])
+	return accountValue{amount: int64(amount), reserved: int64(reserved)}, amountLength+reservedLength == len(stored)
+}
+
+// CheckStoredValue returns an error that matches platform.ErrDamagedMemory if address is that of a counter, and stored
+// is truncated or has trailing bytes.
+func CheckStoredValue(address, stored []byte) error {
+	if _, isWellFormed := decodeAccountValue(address, stored); !isWellFormed {
+		return fmt.Errorf("%w: the %d stored bytes of %s are not a counter",
+			platform.ErrDamagedMemory, len(stored), describeAddress(address))
+	}
+	return nil
 }
 
 // encodeValue returns the stored form, for which a counter uses the empty buffer.
@@ -182,8 +196,14 @@ func (t *accountTable) findAccount(address memory.HashedKey) *account {
 	return nil
 }
 
+// readValue panics with the error of CheckStoredValue.
 func (t *accountTable) readValue(address memory.HashedKey) accountValue {
-	return decodeAccountValue(address.Bytes, t.data.ViewHashed(address))
+	stored := t.data.ViewHashed(address)
+	value, isWellFormed := decodeAccountValue(address.Bytes, stored)
+	if !isWellFormed {
+		panic(CheckStoredValue(address.Bytes, stored))
+	}
+	return value
 }
 
 func (t *accountTable) addAccount(address memory.HashedKey) (a *account) {
@@ -226,6 +246,7 @@ func (t *accountTable) removeAccount(a *account) {
 	t.accounts[lastIndex], t.accounts = nil, t.accounts[:lastIndex]
 	if len(t.freeList) < maxFreeAccounts {
 		a.value, a.stored.value, a.preparedCredit, a.retainCount, a.checksum = nil, nil, 0, 0, 0
+		a.isMisread = false
 		t.freeList = append(t.freeList, a)
 	}
 }
@@ -257,7 +278,13 @@ func (t *accountTable) endEntry() {
 
 func (t *accountTable) writeAccount(a *account) {
 	t.assertValid(a)
+	if a.isMisread {
+		t.lostValues.prepareMisreadWrite(a)
+	}
 	if a.isModified() {
+		if len(a.value) >= minLostValueBytes && t.lostValues != nil {
+			t.lostValues.observeWrite(a)
+		}
 		t.data.Replace(a.getKey(), a.stored.encodeValue(t.previousBuffer[:0]), a.encodeValue(t.currentBuffer[:0]))
 		a.stored = a.accountValue
 	}

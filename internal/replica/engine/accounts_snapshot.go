@@ -91,7 +91,10 @@ func (t *accountTable) decodeAccounts(encoded []byte) (isWellFormed bool) {
 		case a == nil:
 			return false
 		case reader.Tag == accountValueTag:
-			a.accountValue = decodeAccountValue(a.address, reader.Bytes)
+			a.accountValue, isWellFormed = decodeAccountValue(a.address, reader.Bytes)
+			if !isWellFormed {
+				return false
+			}
 		case reader.Tag == accountPreparedCreditTag:
 			a.preparedCredit = int64(reader.Number)
 		case reader.Tag == accountRetainCountTag:

@@ -55,6 +55,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 		}
 	}
 	s.retainAccounts(&t.local)
+	s.adoptMisreadValues(t)
 	awaitsStartChecks := s.prepareStarts(&t.local)
 	if !awaitsStartChecks {
 		t.removeAwaited(s.group)
@@ -77,6 +78,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		return
 	}
 	t := s.expireOrModifyTransaction(decision.Transaction)
+	s.checkProgramEnded(t)
 	if t == nil || t.Phase != phaseFinished {
 		return
 	}
@@ -98,6 +100,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 
 func (s *State) handlePrepared(source int, message *groupMessage) {
 	t := s.expireOrModifyTransaction(message.transaction)
+	s.checkProgramEnded(t)
 	if t == nil {
 		return
 	}

@@ -26,7 +26,7 @@ func FuzzLoadDump(f *testing.F) {
 	f.Add(append(bytes.Clone(dump.Bytes()[:dump.Len()-1]), bytes.Repeat([]byte{0xff}, 11)...))
 	f.Fuzz(func(t *testing.T, dump []byte) {
 		var err error
-		testkit.RequireAllocationLimit(t, 2*maxRootBytes+1000*len(dump),
+		testkit.RequireAllocationLimit(t, 64<<20+1000*len(dump),
 			func() { err = newState().Load(bytes.NewReader(dump)) })
 		if err != nil && !errors.Is(err, platform.ErrCorrupt) && !errors.Is(err, platform.ErrUnsupportedFormat) {
 			t.Fatalf("Load returned %v, expected nil, ErrCorrupt or ErrUnsupportedFormat", err)

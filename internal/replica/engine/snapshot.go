@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,10 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
-const (
-	dumpBufferBytes = 256 << 10
-	maxRootBytes    = 64 << 20
-)
+const dumpBufferBytes = 256 << 10
 
 // dumpHeader starts a dump, in little-endian order. The encoded root and the containers follow as one
 // compressed stream, so that any release can read the version.
@@ -113,12 +111,13 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("reading the memory dump: %w", err)
 	}
 	reader := bufio.NewReaderSize(disk.NewDecompressingReader(source), dumpBufferBytes)
-	root := make([]byte, min(header.RootBytes, maxRootBytes))
-	if _, err := io.ReadFull(reader, root); err != nil {
+	// The buffer grows with the input, because RootBytes may be damaged.
+	var root bytes.Buffer
+	if _, err := io.CopyN(&root, reader, int64(header.RootBytes)); err != nil {
 		return err
 	}
 	s.root.Reset()
-	if err := s.root.UnmarshalVT(root); err != nil {
+	if err := s.root.UnmarshalVT(root.Bytes()); err != nil {
 		return fmt.Errorf("%w: %w", memory.ErrMalformed, err)
 	}
 	for _, container := range s.listContainers() {
@@ -128,8 +127,12 @@ func (s *State) loadDump(source io.Reader) error {
 	}
 	s.localParticipationCount = s.buildIndexes(&s.indexes)
 	if stateHash := s.GetHash(); stateHash != header.StateHash {
-		return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
-			platform.ErrCorrupt, stateHash, header.StateHash)
+		if isRepaired, err := s.repairData(header.StateHash); err != nil {
+			return err
+		} else if !isRepaired {
+			return fmt.Errorf("%w: the snapshot's memory and data have the state hash %016x, but were written with %016x",
+				platform.ErrCorrupt, stateHash, header.StateHash)
+		}
 	}
 	if len(s.root.Streams) != s.groupCount {
 		return fmt.Errorf("%w: the snapshot is from a cluster of %d groups, but the topology has %d",
@@ -139,5 +142,5 @@ func (s *State) loadDump(source io.Reader) error {
 		return fmt.Errorf("%w: %w", platform.ErrUnsupportedFormat, err)
 	}
 	s.buildRoutes()
-	return nil
+	return s.accounts.markMisreadAccounts()
 }

@@ -88,10 +88,11 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 
 func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 	t := s.expireOrModifyTransaction(step.Transaction)
+	s.checkRepeatedStep(t, step.RecordHash)
 	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
-	if step.Deployment == t.Deployment && t.matchesInputHash(step) && step.RecordHash == t.HashRecord(t.Record) {
+	if step.Deployment == t.Deployment && t.matchesInputHash(step) && s.matchRecord(t, step.RecordHash) {
 		s.advanceTransaction(t, step.Failure, decoded)
 	} else {
 		s.reportRunnable(t)

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // indexBytesPerRecord is the mean size of a record's share of the index.
@@ -80,12 +81,17 @@ func getSlotBytes[M any](key, value []byte) int {
 	return getMetadataBytes[M]() + len(appendHeader(buffer[:0], key, value)) + len(key) + len(value) + checksumBytes
 }
 
-// TrySetValue replaces the value in place, and reports whether it fits into the slot.
+// TrySetValue replaces the value in place, and reports whether it fits into the slot. value may be part of the record.
 func (r *MutableRecord[M]) TrySetValue(value []byte) bool {
 	if len(value) > len(r.Value) && getSlotBytes[M](r.Key, value) > len(r.slot) {
 		return false
 	}
-	r.writeSlot(r.Key, value)
+	key := r.Key
+	if protowire.SizeVarint(uint64(len(value))) != protowire.SizeVarint(uint64(len(r.Value))) {
+		// The header changes its size, so writing it and moving the key overwrite bytes that are yet to be copied.
+		key, value = bytes.Clone(key), bytes.Clone(value)
+	}
+	r.writeSlot(key, value)
 	return true
 }
 

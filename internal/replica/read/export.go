@@ -223,6 +223,9 @@ func (e *counterExport) recordChanges(changes []engine.Change) {
 func (e *counterExport) readPage(done func(*ExportPage, *request.Error)) {
 	s, firstShard := e.server, e.firstShard
 	handleItems := func(items []datastore.Item, nextShard int, err error) {
+		for i := 0; i < len(items) && err == nil; i++ {
+			err = engine.CheckStoredValue(items[i].Address, items[i].Value)
+		}
 		// changed covers whatever the scan may have seen only if it has been maintained until now.
 		switch {
 		case err != nil:

@@ -1,0 +1,224 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// The release of format version 3 could lose a map value from its cache when the value's length needed a longer varint
+// than before. Transactions then read no value or an older one: a misread. Whether that happened depended on the cache,
+// and the log has no values that were read. Its only evidence is the record hash of each step.
+//
+// Under that version, Apply therefore accepts a step whose hash is that of a misread, and changes the record to match.
+// Outcomes stay as they were acknowledged, while the data store keeps the committed values. A log without a misread has
+// no such step, and is applied as by that release.
+
+// LostMapValuesRemedy ends the messages about damage that a replica cannot repair.
+const LostMapValuesRemedy = `see "Lost map values" in docs/upgrade.md`
+
+const (
+	// minLostValueBytes is the smallest length with a varint of two bytes.
+	minLostValueBytes = 128
+	// The tracker forgets all older values or all alternative steps at these limits.
+	maxOlderValueBytes  = 32 << 20
+	maxAlternativeSteps = 1 << 16
+	// olderValueOverheadBytes estimates the memory of an element of olderValues, apart from the value.
+	olderValueOverheadBytes = 64
+	// maxOlderValueCount bounds the older values of one value, which several addresses may have.
+	maxOlderValueCount = 8
+)
+
+// StepID identifies a step in the log.
+type StepID struct {
+	Transaction, RecordHash uint64
+	// Time is that of the step's entry.
+	Time int64
+}
+
+// LostValueHandler is the environment that a State needs for data with lost map values.
+type LostValueHandler interface {
+	// RepairData is called by Load for a dump of format version 3 that no longer has its stateHash. It may change the data
+	// store. isExpectedHash reports whether the dump was written with dataHash. Load fails unless isRepaired is set.
+	RepairData(stateHash uint64, isExpectedHash func(dataHash uint64) bool) (isRepaired bool, err error)
+	// PutKeepingHash is Data.Put without an effect on Data.GetHash.
+	PutKeepingHash(address, value []byte)
+	// ReportMisread is called for a step that ran on a misread value.
+	ReportMisread(transactionID string)
+	// RecordSupersededStep makes IsStepSuperseded true for step, also after a restart.
+	RecordSupersededStep(step StepID) error
+	IsStepSuperseded(step StepID) bool
+}
+
+// lostValueTracker is not replicated. It knows only the entries since the last Load.
+type lostValueTracker struct {
+	state   *State
+	handler LostValueHandler
+	// isSuspect is set by the first write that may have been lost, misread or repair.
+	isSuspect bool
+	// olderValues maps the hash of each value that may have been lost to the values that it has replaced.
+	olderValues     map[uint64][][]byte
+	olderValueBytes int
+	// alternativeSteps maps each step, without its time, that a replica with another view of those values would have
+	// logged to the step that was accepted instead.
+	alternativeSteps map[StepID]StepID
+}
+
+// TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
+func (s *State) TrackLostValues(handler LostValueHandler) {
+	s.accounts.lostValues = &lostValueTracker{
+		state: s, handler: handler, olderValues: map[uint64][][]byte{}, alternativeSteps: map[StepID]StepID{},
+	}
+}
+
+// getLostValueTracker returns nil if no entry can come from the release of format version 3.
+func (s *State) getLostValueTracker() *lostValueTracker {
+	if s.HasVersion4() {
+		return nil
+	}
+	return s.accounts.lostValues
+}
+
+// MayHaveLostMapValues reports whether a replica that runs the release of format version 3 may have another state
+// after the same entries.
+func (s *State) MayHaveLostMapValues() bool {
+	tracker := s.getLostValueTracker()
+	return tracker != nil && tracker.isSuspect
+}
+
+// observeWrite is called before the data store gets the value of a modified map entry.
+func (l *lostValueTracker) observeWrite(a *account) {
+	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
+	if l.state.HasVersion4() || getVarintSize(a.value) <= getVarintSize(a.stored.value) {
+		return
+	}
+	l.isSuspect = true
+	l.addOlderValue(a.value, a.stored.value)
+}
+
+func (l *lostValueTracker) addOlderValue(value, olderValue []byte) {
+	if l.olderValueBytes > maxOlderValueBytes {
+		clear(l.olderValues)
+		l.olderValueBytes = 0
+	}
+	hash := xxh3.Hash(value)
+	known := l.olderValues[hash]
+	isKnown := slices.ContainsFunc(known, func(other []byte) bool { return bytes.Equal(other, olderValue) })
+	if !isKnown && len(known) < maxOlderValueCount {
+		l.olderValues[hash] = append(known, olderValue)
+		l.olderValueBytes += len(olderValue) + olderValueOverheadBytes
+	}
+}
+
+// NoteLostValue records that later steps of the log may have read olderValue instead of value. Only
+// LostValueHandler.RepairData may call it.
+func (s *State) NoteLostValue(value, olderValue []byte) {
+	s.accounts.lostValues.addOlderValue(value, olderValue)
+}
+
+// matchRecord reports whether step ran on the record of t, which is runnable. It may change the record to a misread.
+func (s *State) matchRecord(t *Transaction, recordHash uint64) bool {
+	currentHash, tracker := t.HashRecord(t.Record), s.getLostValueTracker()
+	if tracker == nil || (recordHash == currentHash && !tracker.isSuspect) {
+		return recordHash == currentHash
+	}
+	step := StepID{t.Number, recordHash, s.root.Time}
+	if tracker.handler.IsStepSuperseded(step) {
+		return false
+	}
+	hashes := []uint64{currentHash}
+	for variant := range tracker.visitMisreadRecords(t.Record, recordHash != currentHash) {
+		hashes = append(hashes, t.HashRecord(variant))
+		if hashes[len(hashes)-1] == recordHash {
+			t.Record, t.recordBuffer, tracker.isSuspect = slices.Clip(variant), nil, true
+			tracker.handler.ReportMisread(t.Id)
+			break
+		}
+	}
+	if !slices.Contains(hashes, recordHash) {
+		return false
+	}
+	if len(tracker.alternativeSteps) > maxAlternativeSteps {
+		clear(tracker.alternativeSteps)
+	}
+	for _, hash := range hashes {
+		if hash != recordHash {
+			tracker.alternativeSteps[StepID{Transaction: t.Number, RecordHash: hash}] = step
+		}
+	}
+	return true
+}
+
+// checkRepeatedStep panics if a step of t, which is open, repeats an accepted one with another value of a map entry.
+// The first step's leader then differed from the majority, which voided that step and replaced the leader. The replica
+// restarts from its snapshot, and voids it too.
+func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
+	if t == nil || !s.MayHaveLostMapValues() {
+		return
+	}
+	tracker := s.accounts.lostValues
+	accepted, isRepeated := tracker.alternativeSteps[StepID{Transaction: t.Number, RecordHash: recordHash}]
+	if !isRepeated {
+		return
+	}
+	if err := tracker.handler.RecordSupersededStep(accepted); err != nil {
+		panic(fmt.Errorf("%w: recording a superseded step of transaction %q: %w", platform.ErrDamagedMemory, t.Id, err))
+	}
+	panic(fmt.Errorf("%w: the log repeats a step of transaction %q with another map value; the next replay voids the first",
+		platform.ErrDamagedMemory, t.Id))
+}
+
+// checkProgramEnded is called for a command that a leader logs only after the program of t has ended. t may be nil. If
+// the program still runs, a step was void that was accepted before, and executing it again could change its outcome.
+func (s *State) checkProgramEnded(t *Transaction) {
+	if t != nil && t.Phase == phaseRunning && s.MayHaveLostMapValues() {
+		s.failAssertion("the log ends transaction %q, but this replica cannot derive the values that it has read; %s",
+			t.Id, LostMapValuesRemedy)
+	}
+}
+
+// adoptMisreadValues is called when the program of t has ended. Each map entry that t writes after a misread gets the
+// misread value while its account is in use, because the state hash of the other release covers that value.
+func (s *State) adoptMisreadValues(t *Transaction) {
+	isWrite := func(e effect) bool { return e.kind == effectWrite }
+	if s.getLostValueTracker() == nil || !slices.ContainsFunc(t.local.effects, isWrite) {
+		return
+	}
+	isWritten := map[string]bool{}
+	for i := range t.local.effects {
+		if e := &t.local.effects[i]; e.kind == effectWrite {
+			isWritten[string(e.address)] = true
+		}
+	}
+	// An executable without the SDK can repeat an operation ID, which then identifies no address.
+	reads, readCounts := listValueReads(t.Record), map[uint32]int{}
+	for _, read := range reads {
+		readCounts[read.choice.Operation]++
+	}
+	for _, read := range reads {
+		h := t.local.findHold(read.choice.Operation)
+		if h == nil || h.kind != operationLock || read.choice.Kind != operationLock || !h.exclusive ||
+			readCounts[h.id] > 1 || !isWritten[string(h.address)] {
+			continue
+		}
+		a := s.accounts.getAccount(h.address)
+		if len(a.value) >= minLostValueBytes && !a.isModified() && !bytes.Equal(a.value, read.choice.Value) {
+			a.value, a.isMisread = bytes.Clone(read.choice.Value), true
+			a.stored = a.accountValue
+		}
+	}
+}
+
+// prepareMisreadWrite gives the data store the misread value if this entry has written the account. The other release
+// subtracted that value's hash from the hash of the data, and never that of the lost value.
+func (l *lostValueTracker) prepareMisreadWrite(a *account) {
+	if slices.ContainsFunc(l.state.result.Changes, func(c Change) bool { return bytes.Equal(c.Address, a.address) }) {
+		l.handler.PutKeepingHash(a.address, a.stored.value)
+		a.isMisread = false
+	}
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/maprepair"
+)
+
+// The files of a data directory in which the release of format version 3 has lost map values.
+const (
+	supersededStepsFileName    = "superseded-steps"
+	supersededStepsFileVersion = 1
+	// repairReportFileName takes the hash of the content, so that no report replaces another.
+	repairReportFileName = "map-repair-%016x.txt"
+)
+
+// lostValueHandler implements engine.LostValueHandler for one loaded state.
+type lostValueHandler struct {
+	fileSystem platform.FileSystem
+	directory  string
+	logger     *slog.Logger
+	state      *engine.State
+	data       *datastore.Store
+
+	supersededSteps []engine.StepID
+	// report is nil unless the snapshot was repaired. writtenHash is then the state hash in its dump.
+	report      *maprepair.Report
+	writtenHash uint64
+}
+
+func (h *lostValueHandler) RepairData(stateHash uint64, isExpectedHash func(uint64) bool) (isRepaired bool, err error) {
+	h.writtenHash = stateHash
+	err = h.data.RunWithoutLoop(func() (err error) {
+		h.report, err = maprepair.Repair(h.data, h.state, isExpectedHash)
+		return err
+	})
+	return h.report != nil, err
+}
+
+func (h *lostValueHandler) PutKeepingHash(address, value []byte) {
+	hash := h.data.GetHash()
+	h.data.Put(address, value)
+	h.data.SetHash(hash)
+}
+
+func (h *lostValueHandler) ReportMisread(transactionID string) {
+	h.logger.Warn("under the previous release, a transaction read an absent or older value instead of a committed map value",
+		"transaction", transactionID)
+}
+
+func (h *lostValueHandler) IsStepSuperseded(step engine.StepID) bool {
+	return slices.Contains(h.supersededSteps, step)
+}
+
+// RecordSupersededStep blocks the loop, which restarts afterwards.
+func (h *lostValueHandler) RecordSupersededStep(step engine.StepID) error {
+	h.supersededSteps = append(h.supersededSteps, step)
+	encoded, err := binary.Append(nil, binary.LittleEndian, h.supersededSteps)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(h.directory, supersededStepsFileName)
+	return disk.WriteChecksummedFile(h.fileSystem, path, supersededStepsFileVersion, encoded)
+}
+
+func (h *lostValueHandler) readSupersededSteps() error {
+	path := filepath.Join(h.directory, supersededStepsFileName)
+	encoded, _, err := disk.ReadChecksummedFile(h.fileSystem, path, supersededStepsFileVersion)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	h.supersededSteps = make([]engine.StepID, len(encoded)/binary.Size(engine.StepID{}))
+	_, err = binary.Decode(encoded, binary.LittleEndian, h.supersededSteps)
+	return err
+}
+
+// acceptRepair returns an error unless a replica can replay its log on the loaded state. It stores the report of a
+// repair, because the next snapshot has only the selected values.
+func (h *lostValueHandler) acceptRepair() error {
+	if h.report == nil {
+		return nil
+	}
+	text := h.report.FormatFindings()
+	path := filepath.Join(h.directory, fmt.Sprintf(repairReportFileName, xxh3.HashString(text)))
+	if err := disk.WriteFileAtomically(h.fileSystem, path, []byte(text)); err != nil {
+		return err
+	}
+	if h.report.HasLostCounter() {
+		return fmt.Errorf("%w: the previous release has overwritten a counter that %s lists; restore a backup, and %s",
+			platform.ErrIrreproducibleState, path, engine.LostMapValuesRemedy)
+	}
+	h.logger.Warn("repaired map entries that the previous release had lost; "+engine.LostMapValuesRemedy,
+		"count", len(h.report.Findings), "verified", h.report.IsVerified, "report", path)
+	return nil
+}
