@@ -12,7 +12,7 @@ import (
 var (
 	accounts  = reprise.NewCounter(schema.AccountsCounter)
 	marks     = reprise.NewCounter(schema.MarksCounter)
-	sequences = reprise.NewMap[string, int64](schema.SequencesMap).WithLockTimeout(time.Second)
+	sequences = reprise.NewMap[string, schema.Sequence](schema.SequencesMap).WithLockTimeout(time.Second)
 	proofs    = reprise.NewChannel[schema.Note](schema.ProofsChannel)
 	queues    = reprise.NewChannel[schema.Note](schema.QueuesChannel)
 	arrivals  = reprise.NewTopic[schema.Note](schema.ArrivalsTopic)
@@ -125,10 +125,10 @@ func incrementEntries(tx *reprise.Tx, input schema.Input) (schema.Result, error)
 		if err != nil {
 			return schema.Result{}, err
 		}
-		if err := sequences.Set(tx, key, value+1); err != nil {
+		if err := sequences.Set(tx, key, schema.NewSequence(value.Count+1)); err != nil {
 			return schema.Result{}, err
 		}
-		result.Previous = append(result.Previous, value)
+		result.Previous = append(result.Previous, value.Count)
 	}
 	return result, nil
 }

@@ -2,7 +2,10 @@
 // and the checker share.
 package schema
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // The programs.
 const (
@@ -152,3 +155,15 @@ type Key struct {
 
 // String implements fmt.Stringer.
 func (k Key) String() string { return k.Object + "[" + strconv.Quote(k.Name) + "]" }
+
+// Sequence is a value of SequencesMap.
+type Sequence struct {
+	Count   int64  `json:"count"`
+	Padding string `json:"padding"`
+}
+
+// NewSequence returns a value whose size changes with count, up and down across 128 bytes and 16 KiB.
+func NewSequence(count int64) Sequence {
+	paddingLengths := [...]int{200, 0, 130, 100, 108, 112, 16_400, 16_300, 16_380, 0, 16_400, 10, 0}
+	return Sequence{count, strings.Repeat("x", paddingLengths[count%int64(len(paddingLengths))])}
+}

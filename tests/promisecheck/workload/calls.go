@@ -198,7 +198,9 @@ func (w *Workload) readKeys(via route, keys []schema.Key, final bool) *record.Re
 	}
 	for _, value := range snapshot.Values {
 		if len(value.Value) > 0 {
-			w.reportError(value.Value.Decode(&value.Amount))
+			var sequence schema.Sequence
+			w.reportError(value.Value.Decode(&sequence))
+			value.Amount = sequence.Count
 		}
 		read.Values, read.Groups = append(read.Values, value.Amount), append(read.Groups, value.Group)
 	}

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/examples/freight/settlement"
@@ -67,7 +70,7 @@ func (i *interpreter) runInstruction(instruction Instruction) error {
 		}
 	case KindReadUnlocked:
 		writer, _, err := writers.GetUnlocked(tx, key)
-		i.report.UnlockedReads = append(i.report.UnlockedReads, EntryRead{key, writer})
+		i.report.UnlockedReads = append(i.report.UnlockedReads, EntryRead{key, strings.TrimRight(writer, " ")})
 		return err
 	case KindSelect:
 		if instruction.IsUntyped {
@@ -129,7 +132,7 @@ func (i *interpreter) accessLockedEntry(instruction Instruction) error {
 		return err
 	}
 	if !slices.Contains(i.writtenKeys, key) {
-		i.report.LockedReads = append(i.report.LockedReads, EntryRead{key, writer})
+		i.report.LockedReads = append(i.report.LockedReads, EntryRead{key, strings.TrimRight(writer, " ")})
 	}
 	switch instruction.Kind {
 	case KindReadLocked:
@@ -137,12 +140,25 @@ func (i *interpreter) accessLockedEntry(instruction Instruction) error {
 	case KindDelete:
 		err = entries.Delete(i.tx, key)
 	default:
-		err = entries.Set(i.tx, key, i.tx.ID())
+		err = entries.Set(i.tx, key, padWriter(i.tx.ID(), key))
 	}
 	if err == nil {
 		i.writtenKeys = append(i.writtenKeys, key)
 	}
 	return err
+}
+
+// padWriter appends spaces to id, so that the values of key grow and shrink across 128 bytes and sometimes 16 KiB, at
+// which their lengths need longer varints.
+func padWriter(id, key string) string {
+	hash := xxh3.HashString(id + key)
+	length := int(hash >> 8 % 64)
+	if hash%16 == 0 {
+		length += 16<<10 - 32
+	} else if hash%16 < 12 {
+		length += 96
+	}
+	return id + strings.Repeat(" ", max(0, length-len(id)))
 }
 
 func (s messageSources[T]) selectMessage(i *interpreter, instruction Instruction) {

@@ -15,7 +15,7 @@ const (
 	ProgramName = "script"
 	// TallyCounter only grows.
 	TallyCounter = "tally"
-	// WritersMap holds the ID of the transaction that last wrote each key.
+	// WritersMap holds the ID of the transaction that last wrote each key, followed by spaces.
 	WritersMap         = "writers"
 	JobsChannel        = "jobs"
 	NewsTopic          = "news"
