@@ -121,15 +121,19 @@ func (s *State) NoteLostValue(value, olderValue []byte) {
 	s.accounts.lostValues.addOlderValue(value, olderValue)
 }
 
-// matchRecord reports whether step ran on the record of t, which is runnable. It may change the record to a misread.
-func (s *State) matchRecord(t *Transaction, recordHash uint64) bool {
-	currentHash, tracker := t.HashRecord(t.Record), s.getLostValueTracker()
-	if tracker == nil || (recordHash == currentHash && !tracker.isSuspect) {
-		return recordHash == currentHash
+// reconcileRecord changes the record of t, which is runnable, to the misread that has recordHash, if there is one. It
+// returns false for a superseded step.
+func (s *State) reconcileRecord(t *Transaction, recordHash uint64) (mayAccept bool) {
+	tracker := s.getLostValueTracker()
+	if tracker == nil {
+		return true
 	}
-	step := StepID{t.Number, recordHash, s.root.Time}
+	step, currentHash := StepID{t.Number, recordHash, s.root.Time}, t.HashRecord(t.Record)
 	if tracker.handler.IsStepSuperseded(step) {
 		return false
+	}
+	if recordHash == currentHash && !tracker.isSuspect {
+		return true
 	}
 	hashes := []uint64{currentHash}
 	for variant := range tracker.visitMisreadRecords(t.Record, recordHash != currentHash) {
@@ -140,18 +144,21 @@ func (s *State) matchRecord(t *Transaction, recordHash uint64) bool {
 			break
 		}
 	}
-	if !slices.Contains(hashes, recordHash) {
-		return false
-	}
-	if len(tracker.alternativeSteps) > maxAlternativeSteps {
-		clear(tracker.alternativeSteps)
-	}
-	for _, hash := range hashes {
-		if hash != recordHash {
-			tracker.alternativeSteps[StepID{Transaction: t.Number, RecordHash: hash}] = step
-		}
+	if slices.Contains(hashes, recordHash) {
+		tracker.addAlternativeSteps(step, hashes)
 	}
 	return true
+}
+
+func (l *lostValueTracker) addAlternativeSteps(accepted StepID, recordHashes []uint64) {
+	if len(l.alternativeSteps) > maxAlternativeSteps {
+		clear(l.alternativeSteps)
+	}
+	for _, hash := range recordHashes {
+		if hash != accepted.RecordHash {
+			l.alternativeSteps[StepID{Transaction: accepted.Transaction, RecordHash: hash}] = accepted
+		}
+	}
 }
 
 // checkRepeatedStep panics if a step of t, which is open, repeats an accepted one with another value of a map entry.

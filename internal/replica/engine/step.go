@@ -92,7 +92,8 @@ func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
 		return
 	}
-	if step.Deployment == t.Deployment && t.matchesInputHash(step) && s.matchRecord(t, step.RecordHash) {
+	isCurrent := step.Deployment == t.Deployment && t.matchesInputHash(step)
+	if isCurrent && s.reconcileRecord(t, step.RecordHash) && step.RecordHash == t.HashRecord(t.Record) {
 		s.advanceTransaction(t, step.Failure, decoded)
 	} else {
 		s.reportRunnable(t)
