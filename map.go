@@ -69,7 +69,8 @@ func (m Map[Key, Value]) GetUnlocked(tx *Tx, key Key) (value Value, found bool, 
 // declare are kept, because another deployment may have written them; call [Map.Delete] first to remove them.
 //
 // It returns [ErrLockTimeout]. It returns [ErrUndecodableValue] and stores nothing if value changes an element of a
-// slice that has such fields, because they might belong to no element of value.
+// slice that has such fields, because they might belong to no element of value, or if the stored value has fields and
+// does not decode as Value.
 func (m Map[Key, Value]) Set(tx *Tx, key Key, value Value) error {
 	data := m.codec.EncodeDecodablePayload(tx.execution, "map value", &value)
 	stored, err := m.lockEntry(tx, key, true)

@@ -3,14 +3,16 @@ package payload
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 )
 
 var errAmbiguousElement = errors.New("a changed element has stored fields that the type does not declare")
 
 // KeepUnknownFields returns updated, an encoded T, with the fields of stored that T does not declare, at any depth.
-// A stored value that does not decode as T contributes nothing.
+// It returns an error if it cannot tell where they belong, or if stored has fields and does not decode as T.
 //
 // A field is unknown if it is missing after stored has been decoded and encoded again, which also covers types with
 // their own JSON methods.
@@ -18,128 +20,316 @@ func KeepUnknownFields[T any](stored, updated []byte) ([]byte, error) {
 	if len(stored) == 0 {
 		return updated, nil
 	}
-	known := reencodeValue[T](stored)
-	if known == nil || bytes.Equal(Split(known).CBOR, Split(stored).CBOR) {
+	valueType := reflect.TypeFor[T]()
+	known, err := reencodeValue(valueType, stored)
+	if err != nil {
+		if root, _ := Split(stored).parseValue(); hasFields(root) {
+			return nil, fmt.Errorf("the stored value does not decode, so its fields cannot be kept: %w", err)
+		}
 		return updated, nil
 	}
-	m := merger{isKept: map[string]bool{}}
+	if bytes.Equal(Split(known).CBOR, Split(stored).CBOR) && bytes.Equal(Split(known).JSON, Split(stored).JSON) {
+		return updated, nil
+	}
+	m := merger{valueType: valueType, isKept: map[string]bool{}, fieldTypes: map[fieldKey]reflect.Type{}}
+	expected, _ := reencodeValue(valueType, updated)
+	equalsUpdate := func(merged []byte) bool {
+		actual, _ := reencodeValue(valueType, merged)
+		return bytes.Equal(actual, expected)
+	}
 	merged, err := m.mergePayloads(stored, known, updated)
-	expected := reencodeValue[T](updated)
-	if err != nil || bytes.Equal(reencodeValue[T](merged), expected) {
+	if err != nil || equalsUpdate(merged) {
 		return merged, err
 	}
 	// T reads a field that it never writes, such as a former name. Keeping it would override the update.
-	paths := slices.Sorted(maps.Keys(m.isKept))
-	for _, path := range paths {
-		m.isKept[path] = false
+	setKept := func(paths []string, isKept bool) {
+		for _, path := range paths {
+			m.isKept[path] = isKept
+		}
 	}
-	for _, path := range paths {
-		m.isKept[path] = true
-		merged, err = m.mergePayloads(stored, known, updated)
-		m.isKept[path] = err == nil && bytes.Equal(reencodeValue[T](merged), expected)
-	}
+	allPaths := slices.Sorted(maps.Keys(m.isKept))
+	setKept(allPaths, false)
+	selectPaths(allPaths, func(paths []string) bool {
+		setKept(paths, true)
+		merged, err := m.mergePayloads(stored, known, updated)
+		areKept := err == nil && equalsUpdate(merged)
+		setKept(paths, areKept)
+		return areKept
+	})
 	return m.mergePayloads(stored, known, updated)
 }
 
-// reencodeValue returns nil after an error.
-func reencodeValue[T any](data []byte) []byte {
-	var value T
-	if Unmarshal(data, &value) != nil {
-		return nil
+func reencodeValue(valueType reflect.Type, data []byte) ([]byte, error) {
+	pointer := reflect.New(valueType)
+	if err := Unmarshal(data, pointer.Interface()); err != nil {
+		return nil, err
 	}
-	data, _ = Marshal(value)
-	return data
+	return Marshal(pointer.Elem().Interface())
+}
+
+func hasFields(value item) bool {
+	return value.major == majorMap && len(value.children) > 0 || slices.ContainsFunc(value.children, hasFields)
 }
 
 // merger is a three-way merge of a stored value, its known part and the update of that part.
 type merger struct {
+	valueType  reflect.Type
+	fieldTypes map[fieldKey]reflect.Type
 	// isKept has the path of each unknown field that a merge has found. A new path starts as true.
 	isKept map[string]bool
+	// mergesCBORPart selects the part of the payloads that is being merged.
+	mergesCBORPart bool
+	moves          moveSet
+}
+
+type fieldKey struct {
+	structure reflect.Type
+	name      string
+}
+
+// location is a position in a value.
+type location struct {
+	path string
+	// valueType is nil if it is unknown, as below an interface.
+	valueType reflect.Type
+	isElement bool
+}
+
+// getTargetType returns valueType without pointers, or nil for an interface.
+func (l location) getTargetType() reflect.Type {
+	target := l.valueType
+	for target != nil && target.Kind() == reflect.Pointer {
+		target = target.Elem()
+	}
+	if hasKind(target, reflect.Interface) {
+		return nil
+	}
+	return target
+}
+
+func hasKind(valueType reflect.Type, kinds ...reflect.Kind) bool {
+	return valueType != nil && slices.Contains(kinds, valueType.Kind())
+}
+
+func (l location) locateElement() location {
+	element := location{path: l.path + "[]", isElement: true}
+	if target := l.getTargetType(); hasKind(target, reflect.Slice, reflect.Array) {
+		element.valueType = target.Elem()
+	}
+	return element
+}
+
+func (m *merger) locateMember(object location, name string) location {
+	member := location{path: object.path + "." + name}
+	switch target := object.getTargetType(); {
+	case hasKind(target, reflect.Map):
+		member.valueType = target.Elem()
+	case hasKind(target, reflect.Struct): // Most methods MarshalJSON of a struct encode its fields.
+		key := fieldKey{target, name}
+		if _, exists := m.fieldTypes[key]; !exists {
+			_, field := findField(target, name, "json")
+			m.fieldTypes[key] = field.Type
+		}
+		member.valueType = m.fieldTypes[key]
+	}
+	return member
 }
 
 // mergePayloads merges the values, and separately the CBOR parts for the readers of protocol 1.
-func (m merger) mergePayloads(stored, known, updated []byte) ([]byte, error) {
-	var values, compatible [3]item
-	for index, data := range [][]byte{stored, known, updated} {
+func (m *merger) mergePayloads(stored, known, updated []byte) ([]byte, error) {
+	var merged [2]item
+	for partIndex := range merged {
+		m.mergesCBORPart = partIndex == 1
+		var roots [3]item
 		var err error
-		values[index], err = Split(data).parseValue()
+		for index, data := range [][]byte{stored, known, updated} {
+			roots[index], err = m.parsePart(data)
+			if err != nil {
+				return nil, err
+			}
+		}
+		merged[partIndex], err = m.mergeRoots(roots[0], roots[1], roots[2])
 		if err != nil {
 			return nil, err
 		}
-		compatible[index], _ = parseItem(Split(data).CBOR)
 	}
-	value, err := m.mergeItems("", values[0], values[1], values[2])
-	if err != nil {
-		return nil, err
-	}
-	compatibleValue, err := m.mergeItems("", compatible[0], compatible[1], compatible[2])
-	if err != nil {
-		return nil, err
-	}
-	parts := newParts(appendJSON(nil, value), compatibleValue.encoded)
+	parts := newParts(appendJSON(nil, merged[0]), merged[1].encoded)
 	return parts.Join(), parts.checkJSONSize()
 }
 
-func (m merger) mergeItems(path string, stored, known, updated item) (item, error) {
+// parsePart returns equal items for equal values, whether or not data has a JSON part.
+func (m *merger) parsePart(data []byte) (item, error) {
+	if m.mergesCBORPart {
+		return Parts{CBOR: Split(data).CBOR}.parseValue()
+	}
+	text, err := ToJSON(data)
+	if err != nil {
+		return item{}, err
+	}
+	return parseJSON(text)
+}
+
+// mergeRoots makes one pass that finds the removed objects, and if necessary another that finds their targets.
+func (m *merger) mergeRoots(stored, known, updated item) (item, error) {
+	root := location{valueType: m.valueType}
+	m.moves = moveSet{}
+	merged, err := m.mergeItems(root, stored, known, updated)
+	if err != nil || !haveUnknownFields(m.moves.removed) {
+		return merged, err
+	}
+	m.moves.beginMatching()
+	merged, err = m.mergeItems(root, stored, known, updated)
+	if err != nil {
+		return item{}, err
+	}
+	return merged, m.moves.checkUnmatched()
+}
+
+func (m *merger) mergeItems(at location, stored, known, updated item) (item, error) {
+	if stored.major != known.major || stored.major == majorArray && len(stored.children) < len(known.children) {
+		stored = completeStoredItem(stored, known)
+	}
 	switch {
-	case stored.major != known.major || known.major != updated.major || bytes.Equal(stored.encoded, known.encoded):
+	case bytes.Equal(stored.encoded, known.encoded) && bytes.Equal(known.encoded, updated.encoded):
+	case known.major != updated.major:
+		m.addRemoved(at, stored, known, nil)
+		return m.mergeAdded(at, updated)
 	case updated.major == majorMap:
-		return m.mergeObjects(path, stored, known, updated)
-	case updated.major == majorArray && len(stored.children) >= len(known.children):
-		return m.mergeArrays(path, stored, known, updated)
+		return m.mergeObjects(at, stored, known, updated)
+	case updated.major == majorArray:
+		return m.mergeArrays(at, stored, known, updated)
 	}
 	return updated, nil
 }
 
-func (m merger) mergeObjects(path string, stored, known, updated item) (item, error) {
+// completeStoredItem gives stored the form of known, which has the zero elements that decoding adds to a Go array.
+func completeStoredItem(stored, known item) item {
+	if stored.major != known.major {
+		return known
+	}
+	elements := slices.Concat(stored.children, known.children[len(stored.children):])
+	return newContainer(majorArray, len(elements), elements)
+}
+
+func (m *merger) mergeObjects(at location, stored, known, updated item) (item, error) {
+	if !bytes.Equal(known.encoded, updated.encoded) && haveUnknownFields(m.moves.listCandidates(at, updated)) {
+		return item{}, errAmbiguousElement // The object was changed, or a removed one has replaced it.
+	}
 	var members [][]item
 	storedValues, knownValues := matchMembers(known, stored), maps.Collect(known.visitMembers)
+	knownByStoredName, updatedByStoredName := matchMembers(stored, known), matchMembers(stored, updated)
+	var omittedMembers []item
+	for member := range slices.Chunk(stored.children, 2) {
+		name := formatKey(member[0])
+		_, isKnown := knownByStoredName[name]
+		switch _, isUpdated := updatedByStoredName[name]; {
+		case isKnown:
+		case isUpdated:
+			omittedMembers = append(omittedMembers, member...)
+		case m.shouldKeep(at.path + "." + name):
+			members = append(members, member)
+		}
+	}
+	omittedValues := matchMembers(updated, item{children: omittedMembers})
 	for member := range slices.Chunk(updated.children, 2) {
 		name, value := formatKey(member[0]), member[1]
-		if storedValue, exists := storedValues[name]; exists {
-			var err error
-			value, err = m.mergeItems(path+"."+name, storedValue, knownValues[name], value)
-			if err != nil {
-				return item{}, WithField(err, name)
-			}
+		knownValue, isKnown := knownValues[name]
+		delete(knownValues, name)
+		var err error
+		switch omittedValue, isOmitted := omittedValues[name]; {
+		case isKnown:
+			value, err = m.mergeItems(m.locateMember(at, name), storedValues[name], knownValue, value)
+		case isOmitted:
+			value, err = m.mergeOmitted(m.locateMember(at, name), omittedValue, value)
+		default:
+			value, err = m.mergeAdded(m.locateMember(at, name), value)
+		}
+		if err != nil {
+			return item{}, WithField(err, name)
 		}
 		members = append(members, []item{member[0], value})
 	}
-	knownValues, updatedValues := matchMembers(stored, known), matchMembers(stored, updated)
-	for member := range slices.Chunk(stored.children, 2) {
+	for member := range slices.Chunk(known.children, 2) {
 		name := formatKey(member[0])
-		_, isKnown := knownValues[name]
-		_, isUpdated := updatedValues[name]
-		if isKnown || isUpdated {
+		if _, isCleared := knownValues[name]; !isCleared {
 			continue
 		}
-		if isKept, isDecided := m.isKept[path+"."+name]; isKept || !isDecided {
-			m.isKept[path+"."+name] = true
-			members = append(members, member)
+		value, isKept, err := m.mergeCleared(at, name, storedValues[name], member[1])
+		if err != nil {
+			return item{}, WithField(err, name)
+		}
+		if isKept {
+			members = append(members, []item{member[0], value})
 		}
 	}
 	slices.SortFunc(members, func(a, b []item) int { return bytes.Compare(a[0].encoded, b[0].encoded) })
 	return newContainer(majorMap, len(members), slices.Concat(members...)), nil
 }
 
-// mergeArrays identifies an element by its known part, so elements may be added, removed and moved. A changed
-// element cannot be told from a replaced one, so it is an error if it has unknown fields.
-func (m merger) mergeArrays(path string, stored, known, updated item) (item, error) {
-	unusedIndexes := map[string][]int{}
+func (m *merger) shouldKeep(path string) bool {
+	if _, isDecided := m.isKept[path]; !isDecided {
+		m.isKept[path] = true
+	}
+	return m.isKept[path]
+}
+
+// mergeOmitted merges a member that the type declares, but omits for its stored value, as with omitzero.
+func (m *merger) mergeOmitted(at location, stored, updated item) (item, error) {
+	if !hasFields(stored) {
+		return m.mergeAdded(at, updated)
+	}
+	data, err := stored.encoded, error(nil)
+	if !m.mergesCBORPart {
+		data, err = FromJSON(appendJSON(nil, stored))
+	}
+	if err != nil {
+		return item{}, err
+	}
+	return m.mergeItems(at, stored, m.reencodeMember(at, data), updated)
+}
+
+// mergeCleared merges a member that the update omits. That removes a map entry and the content of a pointer or a slice.
+// A struct still exists, with the zero value.
+func (m *merger) mergeCleared(object location, name string, stored, known item) (merged item, isKept bool, err error) {
+	at, objectType := m.locateMember(object, name), object.getTargetType()
+	stillExists := hasKind(at.valueType, reflect.Struct, reflect.Array) || at.valueType == nil && known.major == majorMap
+	if !stillExists || !hasKind(objectType, reflect.Struct) {
+		m.addRemoved(at, stored, known, nil)
+		return item{}, false, nil
+	}
+	zero := m.reencodeMember(at, nil)
+	merged, err = m.mergeItems(at, stored, known, zero)
+	return merged, !bytes.Equal(merged.encoded, zero.encoded), err
+}
+
+// reencodeMember returns the known part of data, or an empty object if the type of the member does not tell it.
+func (m *merger) reencodeMember(at location, data []byte) item {
+	if at.valueType != nil {
+		if encoded, err := reencodeValue(at.valueType, data); err == nil {
+			if known, err := m.parsePart(encoded); err == nil {
+				return known
+			}
+		}
+	}
+	return newContainer(majorMap, 0, nil)
+}
+
+// mergeArrays identifies an element by its known part, so elements may be added, removed and moved.
+func (m *merger) mergeArrays(array location, stored, known, updated item) (item, error) {
+	at, unusedIndexes := array.locateElement(), map[string][]int{}
 	for index, element := range known.children {
 		unusedIndexes[string(element.encoded)] = append(unusedIndexes[string(element.encoded)], index)
 	}
 	allIndexes := maps.Clone(unusedIndexes)
-	elements, hasNewElement := slices.Clone(updated.children), false
+	elements := make([]item, len(updated.children))
 	for index, element := range updated.children {
-		candidates := unusedIndexes[string(element.encoded)]
-		if len(candidates) == 0 {
-			hasNewElement = true
-			continue
-		}
-		unusedIndexes[string(element.encoded)] = candidates[1:]
 		var err error
-		elements[index], err = m.mergeItems(path+"[]", stored.children[candidates[0]], element, element)
+		if candidates := unusedIndexes[string(element.encoded)]; len(candidates) == 0 {
+			elements[index], err = m.mergeAdded(at, element)
+		} else {
+			unusedIndexes[string(element.encoded)] = candidates[1:]
+			elements[index], err = m.mergeItems(at, stored.children[candidates[0]], element, element)
+		}
 		if err != nil {
 			return item{}, WithIndex(err, index)
 		}
@@ -153,10 +343,10 @@ func (m merger) mergeArrays(path string, stored, known, updated item) (item, err
 		isDifferent := func(other int) bool {
 			return !bytes.Equal(stored.children[other].encoded, stored.children[index].encoded)
 		}
-		isOneOfSeveral := index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, isDifferent)
-		if isOneOfSeveral || hasNewElement && appendUnknownPaths(nil, "", stored.children[index], element) != nil {
+		if index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, isDifferent) {
 			return item{}, WithIndex(errAmbiguousElement, index)
 		}
+		m.addRemoved(at, stored.children[index], element, nil)
 	}
 	return newContainer(majorArray, len(elements), elements), nil
 }

@@ -1,0 +1,131 @@
+package payload
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+)
+
+// removedObject is an object that the update no longer has at its stored location.
+type removedObject struct {
+	location
+	stored, known item
+	// parent is the removed object that contains this one, if any.
+	parent                    *removedObject
+	hasUnknownFields, isMoved bool
+}
+
+func (o *removedObject) hasTarget() bool { return o != nil && (o.isMoved || o.parent.hasTarget()) }
+
+func haveUnknownFields(objects []*removedObject) bool {
+	return slices.ContainsFunc(objects, func(object *removedObject) bool { return object.hasUnknownFields })
+}
+
+// moveSet matches the objects that an update removes with those that it adds anywhere else in the value.
+type moveSet struct {
+	removed []*removedObject
+	// isMatching is set in the second pass, in which removed is complete.
+	isMatching  bool
+	byKnownPart map[string][]*removedObject
+	// unmatched has the locations, without their paths, of the added objects that equal no removed one.
+	unmatched []location
+}
+
+func (s *moveSet) beginMatching() {
+	s.isMatching, s.byKnownPart = true, map[string][]*removedObject{}
+	for _, object := range s.removed {
+		key := string(object.known.encoded)
+		s.byKnownPart[key] = append(s.byKnownPart[key], object)
+	}
+}
+
+func mayHaveSameType(a, b location) bool {
+	typeA, typeB := a.getTargetType(), b.getTargetType()
+	return typeA == nil || typeB == nil || typeA == typeB || typeA.ConvertibleTo(typeB)
+}
+
+// listCandidates returns the removed objects that the update may have moved to at, where it has object.
+func (s *moveSet) listCandidates(at location, object item) []*removedObject {
+	return slices.DeleteFunc(slices.Clone(s.byKnownPart[string(object.encoded)]), func(removed *removedObject) bool {
+		return !mayHaveSameType(at, removed.location)
+	})
+}
+
+// checkUnmatched refuses a removed object that may have been changed instead, which cannot be told from a replacement.
+// Keys and field names identify the objects that are not elements.
+func (s *moveSet) checkUnmatched() error {
+	for _, removed := range s.removed {
+		if removed.hasUnknownFields && !removed.hasTarget() && slices.ContainsFunc(s.unmatched, func(added location) bool {
+			return (added.isElement || removed.isElement) && mayHaveSameType(added, removed.location)
+		}) {
+			return prependPath(errAmbiguousElement, Abbreviate(removed.path))
+		}
+	}
+	return nil
+}
+
+// addRemoved records stored, which the update lacks, and the elements and map entries in it.
+func (m *merger) addRemoved(at location, stored, known item, parent *removedObject) {
+	if m.moves.isMatching || stored.major != known.major || known.major != majorMap && known.major != majorArray {
+		return
+	}
+	if stored.major == majorArray {
+		for index := range min(len(stored.children), len(known.children)) {
+			m.addRemoved(at.locateElement(), stored.children[index], known.children[index], parent)
+		}
+		return
+	}
+	if parent == nil || at.isElement || hasKind(parent.getTargetType(), reflect.Map) {
+		parent = &removedObject{location: at, stored: stored, known: known, parent: parent}
+		parent.hasUnknownFields = appendUnknownPaths(nil, "", stored, known) != nil
+		m.moves.removed = append(m.moves.removed, parent)
+	}
+	storedValues := matchMembers(known, stored)
+	for name, value := range known.visitMembers {
+		m.addRemoved(m.locateMember(at, name), storedValues[name], value, parent)
+	}
+}
+
+// mergeAdded returns added, which the stored value lacks at this location, with the unknown fields of the removed
+// objects that have moved into it.
+func (m *merger) mergeAdded(at location, added item) (item, error) {
+	if !m.moves.isMatching || added.major != majorMap && added.major != majorArray {
+		return added, nil
+	}
+	candidates := m.moves.listCandidates(at, added)
+	if haveUnknownFields(candidates) && slices.ContainsFunc(candidates, func(removed *removedObject) bool {
+		// An equal object under another key may have been renamed, or may be unrelated.
+		return !at.isElement && !removed.isElement || !bytes.Equal(removed.stored.encoded, candidates[0].stored.encoded)
+	}) {
+		return item{}, errAmbiguousElement
+	}
+	for _, removed := range candidates {
+		if !removed.isMoved {
+			removed.isMoved = true
+			return m.mergeItems(at, removed.stored, added, added)
+		}
+	}
+	children := slices.Clone(added.children)
+	var err error
+	if added.major == majorArray {
+		for index := range children {
+			children[index], err = m.mergeAdded(at.locateElement(), children[index])
+			if err != nil {
+				return item{}, WithIndex(err, index)
+			}
+		}
+		return newContainer(majorArray, len(children), children), nil
+	}
+	unmatched := location{valueType: at.valueType, isElement: at.isElement}
+	if !slices.Contains(m.moves.unmatched, unmatched) {
+		m.moves.unmatched = append(m.moves.unmatched, unmatched)
+	}
+	for member := range slices.Chunk(children, 2) {
+		name := formatKey(member[0])
+		member[1], err = m.mergeAdded(m.locateMember(at, name), member[1])
+		if err != nil {
+			return item{}, WithField(err, name)
+		}
+	}
+	return newContainer(majorMap, len(children)/2, children), nil
+}

@@ -1,0 +1,133 @@
+package payload
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+type olderTerms struct {
+	Discount int `json:"discount"`
+	Limit    struct {
+		Days int `json:"days"`
+	} `json:"limit,omitzero"`
+}
+
+type olderDelivery struct {
+	Leg leg `json:"leg"`
+}
+
+type olderShipment struct {
+	Terms      olderTerms      `json:"terms,omitzero"`
+	Optional   *olderTerms     `json:"optional,omitzero"`
+	Pair       [1]leg          `json:"pair,omitzero"`
+	Open       []leg           `json:"open,omitempty"`
+	Delivered  []leg           `json:"delivered,omitempty"`
+	Deliveries []olderDelivery `json:"deliveries,omitempty"`
+	Offers     []olderTerms    `json:"offers,omitempty"`
+	Current    *leg            `json:"current,omitempty"`
+	ByName     map[string]leg  `json:"by,omitempty"`
+	Price      json.Number     `json:"price,omitempty"`
+}
+
+func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
+	const a, b, c = `{"carrier":"a"}`, `{"carrier":"b"}`, `{"carrier":"c"}`
+	const a1, a2, b2 = `{"x":1,"carrier":"a"}`, `{"x":2,"carrier":"a"}`, `{"x":2,"carrier":"b"}`
+	require := requireBytes(t)
+	// An empty expected text stands for an error.
+	for name, test := range map[string]struct{ stored, updated, expected string }{
+		"omitzero, from zero": {`{"terms":{"discount":0,"x":9}}`, `{"terms":{"discount":5}}`, `{"terms":{"discount":5,"x":9}}`},
+		"omitzero, to zero":   {`{"terms":{"discount":5,"x":9}}`, `{}`, `{"terms":{"discount":0,"x":9}}`},
+		"omitzero, no field":  {`{"terms":{"discount":5},"x":9}`, `{}`, `{"x":9}`},
+		"nested omitzero, from zero": {
+			`{"terms":{"limit":{"x":9}}}`, `{"terms":{"discount":0,"limit":{"days":1}}}`,
+			`{"terms":{"discount":0,"limit":{"days":1,"x":9}}}`,
+		},
+		"nested omitzero, to zero": {
+			`{"terms":{"limit":{"days":1,"x":9}}}`, `{}`, `{"terms":{"discount":0,"limit":{"days":0,"x":9}}}`,
+		},
+		"omitzero array":        {`{"pair":[{"x":1}]}`, `{"pair":[` + a + `]}`, ""},
+		"pointer set to nil":    {`{"optional":{"discount":5,"x":9}}`, `{}`, `{}`},
+		"to an absent slice":    {`{"open":[` + a1 + `,` + b + `]}`, `{"open":[` + b + `],"delivered":[` + a + `]}`, `{"open":[` + b + `],"delivered":[` + a1 + `]}`},
+		"last element moved":    {`{"open":[` + a1 + `],"delivered":[` + b + `]}`, `{"delivered":[` + b + `,` + a + `]}`, `{"delivered":[` + b + `,` + a1 + `]}`},
+		"exchanged":             {`{"open":[` + a1 + `],"delivered":[` + b2 + `]}`, `{"open":[` + b + `],"delivered":[` + a + `]}`, `{"open":[` + b2 + `],"delivered":[` + a1 + `]}`},
+		"into a new element":    {`{"open":[` + a1 + `]}`, `{"deliveries":[{"leg":` + a + `}]}`, `{"deliveries":[{"leg":` + a1 + `}]}`},
+		"to a pointer":          {`{"open":[` + a1 + `]}`, `{"current":` + a + `}`, `{"current":` + a1 + `}`},
+		"from a map":            {`{"by":{"k":` + a1 + `}}`, `{"open":[` + a + `]}`, `{"open":[` + a1 + `]}`},
+		"over another struct":   {`{"open":[` + a1 + `],"current":` + b2 + `}`, `{"current":` + a + `}`, ""},
+		"moved and changed":     {`{"open":[` + a1 + `]}`, `{"delivered":[` + c + `]}`, ""},
+		"one of several moved":  {`{"open":[` + a1 + `,` + a2 + `]}`, `{"delivered":[` + a + `]}`, ""},
+		"renamed map key":       {`{"by":{"k":` + a1 + `}}`, `{"by":{"l":` + a + `}}`, ""},
+		"replaced map entry":    {`{"by":{"k":` + a1 + `}}`, `{"by":{"l":` + b + `}}`, `{"by":{"l":` + b + `}}`},
+		"unrelated new element": {`{"open":[` + a1 + `]}`, `{"offers":[{"discount":1}]}`, `{"offers":[{"discount":1}]}`},
+		"update with a JSON part": {
+			`{"offers":[{"discount":1,"x":9}]}`, `{"offers":[{"discount":1}],"price":1.50}`,
+			`{"offers":[{"discount":1,"x":9}],"price":1.50}`,
+		},
+		"undecodable object": {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
+		"undecodable scalar": {`4.5`, `{}`, `{}`},
+	} {
+		stored, updated := require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated)))
+		merged, err := KeepUnknownFields[olderShipment](stored, updated)
+		if (err != nil) != (test.expected == "") || err == nil && !Equal(merged, require(FromJSON([]byte(test.expected)))) {
+			t.Errorf("%s: got %s, %v; expected %q", name, require(ToJSON(merged)), err, test.expected)
+		}
+	}
+}
+
+type modelLists[Element any] struct {
+	Head  Element      `json:"head,omitzero"`
+	Lists [3][]Element `json:"lists"`
+}
+
+// editLists moves or removes random elements.
+func (l *modelLists[Element]) editLists(seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	for range 1 + random.IntN(30) {
+		source, target := &l.Lists[random.IntN(3)], &l.Lists[random.IntN(3)]
+		if len(*source) == 0 {
+			continue
+		}
+		index := random.IntN(len(*source))
+		element := (*source)[index]
+		*source = slices.Delete(*source, index, index+1)
+		if random.IntN(4) > 0 {
+			*target = slices.Insert(*target, random.IntN(len(*target)+1), element)
+		}
+	}
+}
+
+// The model makes the same update with a type that declares every field, and encodes it with encoding/json.
+func TestRandomMovesAgreeWithTheCompleteType(t *testing.T) {
+	type olderElement struct{ ID int }
+	type newerElement struct {
+		ID        int
+		Surcharge json.Number `json:",omitempty"`
+	}
+	require := requireBytes(t)
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		model := modelLists[newerElement]{Head: newerElement{random.IntN(2), "7"}}
+		for id := range []int{1, 5, 3 * 24, 3 * 256}[min(seed%16/5, 3)] { // The lengths at which a CBOR head grows.
+			surcharge := []string{"", fmt.Sprint(id), fmt.Sprint(id, ".50")}[random.IntN(2+int(seed%2))]
+			model.Lists[id%3] = append(model.Lists[id%3], newerElement{id + 2, json.Number(surcharge)})
+		}
+		stored := require(Marshal(model))
+		var value modelLists[olderElement]
+		if err := Unmarshal(stored, &value); err != nil {
+			t.Fatal(err)
+		}
+		value.editLists(seed)
+		model.editLists(seed)
+		value.Head.ID = random.IntN(2)
+		model.Head.ID = value.Head.ID
+		actual := require(ToJSON(require(KeepUnknownFields[modelLists[olderElement]](stored, require(Marshal(value))))))
+		expected := require(json.Marshal(model))
+		if !reflect.DeepEqual(decodeWithExactNumbers(actual), decodeWithExactNumbers(expected)) {
+			t.Fatalf("seed %d: got %s, expected %s", seed, actual, expected)
+		}
+	}
+}
