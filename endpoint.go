@@ -21,6 +21,8 @@ type Endpoint[Request, Reply any] struct {
 	name string
 	// timeout is zero without a limit.
 	timeout time.Duration
+	// requestID is empty unless WithRequestID has set it.
+	requestID string
 
 	requestCodec payload.Codec[Request]
 	replyCodec   execution.Codec[Reply]
@@ -42,6 +44,17 @@ func (p Endpoint[Request, Reply]) GetName() string { return p.name }
 // if the only reply has no valid signature, and otherwise [ErrOutcomeUnknown].
 func (p Endpoint[Request, Reply]) WithTimeout(timeout time.Duration) Endpoint[Request, Reply] {
 	p.timeout = max(timeout, time.Nanosecond)
+	return p
+}
+
+// WithRequestID returns a handle to the same endpoint whose idempotency keys derive from requestID, such as the ID of
+// the message that causes the request. Use it if the order of messages decides which request a branch sends first:
+// after a restore from a backup, that order can differ.
+//
+// By default, and for an empty requestID, a key derives from the branch instead. Either way it also derives from the
+// transaction, the endpoint and the number of earlier such fetches, so no two processed requests share it.
+func (p Endpoint[Request, Reply]) WithRequestID(requestID string) Endpoint[Request, Reply] {
+	p.requestID = requestID
 	return p
 }
 
@@ -67,7 +80,7 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 		operation.Timeout, err = execution.ConvertDuration("the fetch timeout", p.timeout)
 		e.RequireNoError(err)
 	}
-	choice := e.AwaitChoice(&operation)
+	choice := e.AwaitFetch(&operation, p.requestID, p.requestCodec.EncodeLegacyJSON(&request))
 
 	var zero Reply
 	if choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK {

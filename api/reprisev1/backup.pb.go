@@ -796,8 +796,12 @@ type RestoreStatus struct {
 	OverdueMessageCount uint64 `protobuf:"varint,12,opt,name=overdue_message_count,json=overdueMessageCount,proto3" json:"overdue_message_count,omitempty"`
 	// The group's active format version, which is the backup's until it is raised.
 	FormatVersion uint32 `protobuf:"varint,13,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless is_paused is set: the repeat_requests that is in effect.
+	RepeatsRequests bool `protobuf:"varint,14,opt,name=repeats_requests,json=repeatsRequests,proto3" json:"repeats_requests,omitempty"`
+	// The idempotent endpoints that have a key_retention.
+	KeyRetentionEndpoints []string `protobuf:"bytes,15,rep,name=key_retention_endpoints,json=keyRetentionEndpoints,proto3" json:"key_retention_endpoints,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -919,6 +923,20 @@ func (x *RestoreStatus) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
+}
+
+func (x *RestoreStatus) GetRepeatsRequests() bool {
+	if x != nil {
+		return x.RepeatsRequests
+	}
+	return false
+}
+
+func (x *RestoreStatus) GetKeyRetentionEndpoints() []string {
+	if x != nil {
+		return x.KeyRetentionEndpoints
+	}
+	return nil
 }
 
 type ResumeRestoreRequest struct {
@@ -1069,7 +1087,7 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	"\x18ReleaseCheckpointRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x1b\n" +
 	"\x19ReleaseCheckpointResponse\"\x19\n" +
-	"\x17GetRestoreStatusRequest\"\xd3\x04\n" +
+	"\x17GetRestoreStatusRequest\"\xb6\x05\n" +
 	"\rRestoreStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12,\n" +
@@ -1084,7 +1102,9 @@ const file_reprise_v1_backup_proto_rawDesc = "" +
 	" \x01(\x04R\x13overdueTimeoutCount\x12.\n" +
 	"\x13overdue_timeout_ids\x18\v \x03(\tR\x11overdueTimeoutIds\x122\n" +
 	"\x15overdue_message_count\x18\f \x01(\x04R\x13overdueMessageCount\x12%\n" +
-	"\x0eformat_version\x18\r \x01(\rR\rformatVersion\"`\n" +
+	"\x0eformat_version\x18\r \x01(\rR\rformatVersion\x12)\n" +
+	"\x10repeats_requests\x18\x0e \x01(\bR\x0frepeatsRequests\x126\n" +
+	"\x17key_retention_endpoints\x18\x0f \x03(\tR\x15keyRetentionEndpoints\"`\n" +
 	"\x14ResumeRestoreRequest\x12\x1f\n" +
 	"\vhold_timers\x18\x01 \x01(\bR\n" +
 	"holdTimers\x12'\n" +

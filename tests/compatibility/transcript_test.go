@@ -204,7 +204,7 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 	requireEqualResults(w, actual.results, expected.results)
 }
 
-// convertStepToProtocol1 removes the readings, and reduces each payload to its CBOR part.
+// convertStepToProtocol1 removes the readings and fetch IDs, and reduces each payload to its CBOR part.
 func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
 	var step programpb.Step
 	var completion programpb.Completion
@@ -214,7 +214,10 @@ func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
 	for _, effect := range completion.Effects {
 		effect.Value = payload.Split(effect.Value).CBOR
 	}
-	step.Readings, step.Completion = nil, wire.Encode(&completion)
+	for _, operation := range step.Operations {
+		operation.FetchId = 0
+	}
+	step.HasFetchIds, step.Readings, step.Completion = false, nil, wire.Encode(&completion)
 	return wire.Encode(&step)
 }
 

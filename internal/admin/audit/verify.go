@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -153,6 +154,7 @@ func (v *verification) checkOutcome() {
 // suspended execution reports its requests.
 func (v *verification) checkReplay(execute Executor) error {
 	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
+	task.LoggedFetches = listLoggedFetches(v.record)
 	var prefix []byte
 	for choiceCount := 0; ; choiceCount++ {
 		task.Record = appendRejections(slices.Clip(prefix), v.record.Choices[choiceCount:])
@@ -188,6 +190,17 @@ func (v *verification) checkReplay(execute Executor) error {
 		}
 		return nil
 	}
+}
+
+// listLoggedFetches returns Task.LoggedFetches, with which the replay reports the bodies that were signed.
+func listLoggedFetches(record *programpb.Record) (fetches []*programpb.LoggedFetch) {
+	for _, choice := range record.Choices {
+		if len(choice.Signature) > 0 && choice.FetchId == 0 {
+			fetches = append(fetches, &programpb.LoggedFetch{Operation: choice.Operation, Digest: choice.Digest})
+		}
+	}
+	slices.SortFunc(fetches, func(a, b *programpb.LoggedFetch) int { return cmp.Compare(a.Operation, b.Operation) })
+	return fetches
 }
 
 // appendRejections appends the markers among laterChoices to record. A marker follows the choice that it concerns.
@@ -245,7 +258,8 @@ func (v *verification) checkSignatures() {
 			continue
 		}
 		subject := fmt.Sprintf("choice %d, %s", index, programtext.FormatOperation(request))
-		message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation), request.Body, choice.Value)
+		key := signing.NewIdempotencyKey(clusterid.GetOrigin(v.file.ClusterID), v.file.TransactionID, choice.Operation, choice.FetchId)
+		message := signing.AppendSignedMessage(nil, key, request.Body, choice.Value)
 		switch verifier := v.trust.Verifiers[request.Endpoint]; {
 		case choice.Status != programpb.ChoiceStatus_CHOICE_STATUS_OK:
 			v.addCheck("signature", true, "%s: the fetch failed, and endpoints do not sign failures", subject)

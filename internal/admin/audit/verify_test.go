@@ -32,7 +32,7 @@ func newSettledFile(t testing.TB) *File {
 	x.Answer(0, &programpb.Choice{})
 	x.Answer(1, &programpb.Choice{Sender: "c", MessageId: "p-1"})
 	reply := []byte(`{"price":10}`)
-	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 2), x.Operations[2].Body, reply)
+	message := signing.AppendSignedMessage(nil, signing.NewIdempotencyKey("cluster", "c-1", 2, 0), x.Operations[2].Body, reply)
 	x.Answer(2, &programpb.Choice{Number: 200, Value: reply, Signature: ed25519.Sign(privateKey, message)})
 	task := x.Tasks[len(x.Tasks)-1]
 	file, err := NewFile("cluster", client.Transaction{ID: "c-1", Status: client.StatusCommitted, Audit: &reprisev1.Audit{

@@ -27,14 +27,25 @@ func (c Codec[T]) Marshal(buffer []byte, value *T) ([]byte, error) {
 	return Marshal(*value)
 }
 
-// EncodeJSON is like json.Marshal for *value. The result may use the capacity of buffer.
+// EncodeJSON is like json.Marshal(value). The result may use the capacity of buffer.
 func (c Codec[T]) EncodeJSON(buffer []byte, value *T) ([]byte, error) {
 	if c.flat != nil {
 		if data, ok := c.flat.appendJSON(buffer[:0], newStructPointer(value)); ok {
 			return data, nil
 		}
 	}
-	return marshalJSON(*value)
+	return marshalJSON(new(*value)) // The copy keeps value on the caller's stack.
+}
+
+// EncodeLegacyJSON returns json.Marshal(*value), which skips methods with pointer receivers, and which the SDKs of
+// earlier releases send as a request. It returns nil if that fails, or cannot differ from the result of EncodeJSON.
+func (c Codec[T]) EncodeLegacyJSON(value *T) (text []byte) {
+	if c.flat != nil || !getTraits(reflect.TypeFor[T]()).hasPointerEncoder {
+		return nil
+	}
+	defer func() { _ = recover() }() // This calls methods of fields that EncodeJSON never reaches.
+	text, _ = json.Marshal(*value)
+	return text
 }
 
 // Syntax selects a decoding function.

@@ -22,6 +22,8 @@ type typeTraits struct {
 	hasReferences bool
 	// customizesCBOR means a cbor struct tag or a method UnmarshalCBOR.
 	customizesCBOR bool
+	// hasPointerEncoder means a method MarshalJSON or MarshalText with a pointer receiver.
+	hasPointerEncoder bool
 }
 
 var (
@@ -60,6 +62,8 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 		valueType == reflect.TypeFor[json.Number]() {
 		t.isPlain = false
 	}
+	t.hasPointerEncoder = t.hasPointerEncoder || hasPointerMethods[json.Marshaler](valueType) ||
+		hasPointerMethods[encoding.TextMarshaler](valueType)
 	kind := valueType.Kind()
 	t.hasReferences = t.hasReferences || kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map
 	switch kind {
@@ -98,6 +102,10 @@ func (t *typeTraits) visitFields(structure reflect.Type, isEnclosing map[reflect
 
 func hasMethods[Interface any](valueType reflect.Type) bool {
 	return reflect.PointerTo(valueType).Implements(reflect.TypeFor[Interface]())
+}
+
+func hasPointerMethods[Interface any](valueType reflect.Type) bool {
+	return hasMethods[Interface](valueType) && !valueType.Implements(reflect.TypeFor[Interface]())
 }
 
 func hasCustomEncoding(valueType reflect.Type) bool {

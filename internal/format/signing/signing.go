@@ -16,11 +16,15 @@ const (
 )
 
 // NewIdempotencyKey returns the key of a transaction's fetch operation. It is the same on every leader, and
-// differs between clusters that share an endpoint.
-func NewIdempotencyKey(clusterID, transactionID string, operation uint32) string {
+// differs between clusters that share an endpoint. It depends on operation only if fetchID is zero.
+func NewIdempotencyKey(clusterID, transactionID string, operation uint32, fetchID uint64) string {
+	number := uint64(operation)
+	if fetchID != 0 {
+		number = fetchID | 1<<63 // No operation has this number.
+	}
 	var storage [256]byte
 	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(clusterID))), clusterID...)
-	hash := sha256.Sum256(append(binary.AppendUvarint(buffer, uint64(operation)), transactionID...))
+	hash := sha256.Sum256(append(binary.AppendUvarint(buffer, number), transactionID...))
 	var key [32]byte
 	hex.Encode(key[:], hash[:len(key)/2])
 	return string(key[:])

@@ -20,6 +20,12 @@ type branch struct {
 	// childError is the first error of a child that Wait has not returned yet.
 	childError error
 
+	// A batch is the children that a branch starts between two calls of Wait. batchIndex is the position of this branch
+	// in its batch. waitCount numbers the present batch of its own children, and batchSize counts them.
+	batchIndex, waitCount, batchSize uint64
+	// fetchScopes has an element for each endpoint that the branch or a descendant has called.
+	fetchScopes []fetchScope
+
 	body func() error
 	err  error
 	// coroutine is nil until the branch first runs.
@@ -48,7 +54,8 @@ func (e *Execution) Go(body func() error) {
 	if parent.children == nil {
 		parent.children = list.New()
 	}
-	child := &branch{parent: parent, body: body}
+	child := &branch{parent: parent, body: body, batchIndex: parent.batchSize}
+	parent.batchSize++
 	child.element = parent.children.PushBack(child)
 	e.branchCount++
 	e.ready = append(e.ready, child)
@@ -63,7 +70,8 @@ func (e *Execution) Wait() error {
 		e.blockBranch()
 	}
 	err := parent.childError
-	parent.childError = nil
+	parent.childError, parent.batchSize = nil, 0
+	parent.waitCount++
 	return err
 }
 

@@ -39,6 +39,7 @@ func (e *Execution) findRequest(id uint32) (request *programpb.Operation, hasArg
 		hasArguments = exists && request.UnmarshalVT(encoded) == nil
 	}
 	request.Id, request.Kind, request.Digest = id, e.operations[id].kind, e.operations[id].digest
+	request.FetchId = e.operations[id].fetchID
 	return request, hasArguments
 }
 

@@ -62,6 +62,7 @@ type Execution struct {
 	pendingCount        int
 	knownOperationCount int
 	cancelledIDs        []uint32
+	fetches             fetchSet
 	// requestLog and readingLog are nil except in the replay of a migration.
 	requestLog *requestLog
 	readingLog *readingLog
@@ -98,7 +99,7 @@ var endedExecution = &Execution{state: stateAborted}
 func (e *Execution) initializeState(workspace *workspace, transactionID string) {
 	e.workspace, e.transactionID = workspace, transactionID
 	e.operations = e.inlineOperations[:0]
-	e.current = &e.main
+	e.current, e.main.fetchScopes = &e.main, e.fetches.inlineScopes[:0]
 }
 
 // GetStringArena returns the arena for the values that a running execution decodes.

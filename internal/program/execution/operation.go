@@ -19,7 +19,7 @@ const randomSeedBytes = 32
 
 // operation is what an execution remembers of an operation that it issued.
 type operation struct {
-	digest uint64
+	digest, fetchID uint64
 	// waiter is nil for RANDOM, which belongs to the whole execution.
 	waiter    *branch
 	kind      programpb.OperationKind
@@ -55,7 +55,7 @@ func (e *Execution) issueOperation(request *programpb.Operation, waiter *branch)
 	w := e.workspace
 	w.scratch = appendRequest(w.scratch[:0], request)
 	digest := xxh3.Hash(w.scratch)
-	e.operations = append(e.operations, operation{digest: digest, waiter: waiter, kind: request.Kind})
+	e.operations = append(e.operations, operation{digest: digest, fetchID: request.FetchId, waiter: waiter, kind: request.Kind})
 	e.pendingCount++
 	if e.requestLog != nil {
 		e.requestLog.retainRequest(uint32(id), w.scratch)
@@ -148,8 +148,11 @@ func (e *Execution) checkChoice(choice *programpb.Choice) error {
 	switch issued := &e.operations[choice.Operation]; {
 	case issued.answered:
 		return fmt.Errorf("operation %d is answered twice", choice.Operation)
-	case issued.kind != choice.Kind || issued.digest != choice.Digest:
+	case issued.kind != choice.Kind || issued.digest != choice.Digest && !e.answersLegacyBody(choice):
 		return e.describeChangedRequest(choice)
+	case choice.FetchId != 0 && choice.FetchId != issued.fetchID: // A later fetch could get the recorded key.
+		return fmt.Errorf("operation %d (fetch) was recorded with another branch or request ID, and so with another "+
+			"idempotency key", choice.Operation)
 	case !isStatusPermitted(choice.Kind, choice.Status):
 		return fmt.Errorf("operation %d (%v) cannot have status %v", choice.Operation, choice.Kind, choice.Status)
 	case choice.Kind == programpb.OperationKind_OPERATION_KIND_RANDOM && len(choice.Value) != randomSeedBytes:

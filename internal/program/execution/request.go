@@ -29,7 +29,7 @@ const (
 )
 
 // appendRequest appends the input of an operation's digest: the protobuf encoding of request without Id and Digest,
-// and without ContinuedOperation, which the records of worker protocol 1 do not have. Every replay encodes every
+// and without ContinuedOperation and FetchId, which earlier records do not have. Every replay encodes every
 // operation, so this takes one pass instead of the generated encoder's two.
 func appendRequest(buffer []byte, request *programpb.Operation) []byte {
 	buffer = wire.AppendNumber(buffer, operationKindTag, uint64(request.Kind))

@@ -41,6 +41,7 @@ type workspace struct {
 // beginStep prepares e to consume record, the part of task.Record that it has not seen.
 func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
+	e.fetches.logged = task.LoggedFetches
 	e.rejections.readMarkers(record)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
@@ -84,7 +85,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	newlyCancelledIDs := e.cancelledIDs[min(int(task.KnownCancellationCount), len(e.cancelledIDs)):]
 	switch e.state {
 	case stateSuspended:
-		step.CancelledOperations = newlyCancelledIDs
+		step.CancelledOperations, step.HasFetchIds = newlyCancelledIDs, task.KnownOperationCount == 0
 	case stateHeld:
 		// The step reports no progress, so a corrected deployment continues from the last suspension.
 		w.step, step.Held = w.step[:0], true

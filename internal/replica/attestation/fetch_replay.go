@@ -2,6 +2,7 @@ package attestation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -110,6 +111,7 @@ func (p *Replayer) continueReplay(replay *fetchReplay) {
 	}
 	task := t.NewTask()
 	task.KnownOperationCount, task.KnownCancellationCount = replay.operations[0], 0
+	task.LoggedFetches = p.listLoggedFetches(replay)
 	if lengths := replay.prefixLengths; len(lengths) > 0 {
 		task.Record = t.Record[:lengths[len(lengths)/2]]
 	}
@@ -117,6 +119,16 @@ func (p *Replayer) continueReplay(replay *fetchReplay) {
 	p.config.Tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
 		p.handleResult(replay, recordLength, result)
 	})
+}
+
+// listLoggedFetches returns the fetches of replay that an earlier SDK may have encoded before a migration.
+func (p *Replayer) listLoggedFetches(replay *fetchReplay) (fetches []*programpb.LoggedFetch) {
+	for _, operation := range replay.operations {
+		if fetch, isPending := p.findFetch(replay, operation); isPending && fetch.FetchID == 0 {
+			fetches = append(fetches, &programpb.LoggedFetch{Operation: operation, Digest: fetch.Digest})
+		}
+	}
+	return fetches
 }
 
 func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *programpb.TaskResult) {
@@ -183,6 +195,9 @@ func (p *Replayer) attestNextFetch(replay *fetchReplay, issued *programpb.Operat
 	}
 	if issued.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH {
 		hash = engine.HashRequest(logged.Transaction.ID, id, issued.Endpoint, issued.Body)
+		if logged.FetchID != 0 {
+			hash += cmp.Or(issued.FetchId, logged.FetchID) // The transaction may have migrated to an earlier SDK.
+		}
 	}
 	attestation := replay.batch.attestation
 	attestation.Transactions = append(attestation.Transactions, logged.Transaction.Number)

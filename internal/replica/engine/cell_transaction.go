@@ -13,6 +13,7 @@ const (
 	transactionHasEnding
 	// transactionHasExtension announces an enginepb.Transaction with the fields that are usually absent.
 	transactionHasExtension
+	transactionUsesFetchIDs
 )
 
 // The flags of a pending operation.
@@ -20,6 +21,7 @@ const (
 	pendingIsClaimed = 1 << iota
 	pendingHasRequest
 	pendingHasFetchState
+	pendingHasFetchID
 )
 
 // appendCell writes a header of fixed size, the transaction, and then what it holds and waits for in this group.
@@ -28,6 +30,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 	flags := encodeFlag(transactionIsRunnable, t.Runnable) |
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
+		encodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
 		encodeFlag(transactionHasEnding, t.Ending != nil) |
 		encodeFlag(transactionHasExtension, hasExtension)
 	buffer = appendWord(appendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
@@ -56,6 +59,7 @@ func (t *Transaction) decodeCell(content []byte) {
 	t.Runnable = flags&transactionIsRunnable != 0
 	t.CancellationDisabled = flags&transactionHasCancellationDisabled != 0
 	t.MayHaveRunInSource = flags&transactionMayHaveRunInSource != 0
+	t.UsesFetchIds = flags&transactionUsesFetchIDs != 0
 	t.Phase, t.StartTime, t.Duration = enginepb.Phase(r.readByte()), int64(r.readWord()), int64(r.readWord())
 	t.Id, t.Program, t.Input, t.Record = r.readString(), r.readString(), r.readBytes(), r.readBytes()
 	t.Deployment, t.OperationCount = r.readUint32(), r.readUint32()
@@ -89,7 +93,7 @@ func readTransactionID(content []byte) string {
 func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	hasRequest := len(pending.Endpoint)+len(pending.Body) > 0
 	buffer = append(buffer, encodeFlag(pendingIsClaimed, pending.Claimed)|encodeFlag(pendingHasRequest, hasRequest)|
-		encodeFlag(pendingHasFetchState, pending.Fetch != nil))
+		encodeFlag(pendingHasFetchState, pending.Fetch != nil)|encodeFlag(pendingHasFetchID, pending.FetchId != 0))
 	buffer = appendWord(appendNumber(appendNumber(buffer, pending.Id), pending.Kind), pending.Digest)
 	buffer = appendNumber(buffer, pending.TimeoutTime)
 	buffer = appendNumbers(appendNumbers(buffer, pending.Groups), pending.UnconfirmedGroups)
@@ -98,6 +102,9 @@ func appendPending(buffer []byte, pending *enginepb.PendingOperation) []byte {
 	}
 	if pending.Fetch != nil {
 		buffer = appendMessage(buffer, pending.Fetch)
+	}
+	if pending.FetchId != 0 {
+		buffer = appendWord(buffer, pending.FetchId)
 	}
 	return buffer
 }
@@ -113,5 +120,8 @@ func readPending(r *cellReader, pending *enginepb.PendingOperation) {
 	}
 	if flags&pendingHasFetchState != 0 {
 		pending.Fetch = readMessage[enginepb.FetchState](r)
+	}
+	if flags&pendingHasFetchID != 0 {
+		pending.FetchId = r.readWord()
 	}
 }

@@ -19,6 +19,7 @@ const (
 	stepCompletionTag           = 4*wire.TagStride + wire.BytesTag
 	stepDiagnosticTag           = 5*wire.TagStride + wire.BytesTag
 	stepHeldTag                 = 6*wire.TagStride + wire.VarintTag
+	stepHasFetchIDsTag          = 13*wire.TagStride + wire.VarintTag
 	stepRejectionsTag           = 15*wire.TagStride + wire.BytesTag
 
 	completionErrorCodeTag    = 1*wire.TagStride + wire.BytesTag
@@ -32,6 +33,7 @@ const (
 type decodedStep struct {
 	isMalformed, isCompletionMalformed bool
 	cancellationDisabled, held         bool
+	hasFetchIDs                        bool
 	operations                         []operation
 	// cases backs the decodedCases of the operations.
 	cases                  []selectCase
@@ -65,6 +67,8 @@ func (d *decodedStep) decodeFields(encoded []byte) {
 			d.diagnostic = reader.Bytes
 		case stepHeldTag:
 			d.held = reader.Number != 0
+		case stepHasFetchIDsTag:
+			d.hasFetchIDs = reader.Number != 0
 		case stepRejectionsTag:
 			d.rejections = append(d.rejections, reader.Bytes)
 		}

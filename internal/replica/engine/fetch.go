@@ -12,6 +12,9 @@ import (
 
 func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
+	if t.UsesFetchIds {
+		pending.FetchId = issued.fetchID
+	}
 	if s.GetConfiguration() != nil {
 		pending.Fetch = s.fetchStates.New()
 		if s.isIdempotent(pending.Endpoint) {

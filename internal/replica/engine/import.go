@@ -110,7 +110,7 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.CancellationDisabled, t.CancellationHash = source.CancellationDisabled, source.CancellationHash
 	t.Participants, t.MayHaveRunInSource = source.Participants, source.MayHaveRunInSource
 	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
-	t.DeadlockCheck = source.DeadlockCheck
+	t.DeadlockCheck, t.UsesFetchIds = source.DeadlockCheck, source.UsesFetchIds
 }
 
 // AddParticipation adds the encoded participation of a transaction of another group.

@@ -137,6 +137,9 @@ func (t *Transaction) comparePending(issued []*programpb.Operation) string {
 			return fmt.Sprintf(
 				"the pending operation %d (%s) has digest %016x, but the program's request has digest %016x",
 				pending.Id, programtext.FormatEnum(pending.Kind), pending.Digest, issued[index].Digest)
+		case pending.FetchId != 0 && issued[index].FetchId != 0 && issued[index].FetchId != pending.FetchId:
+			return fmt.Sprintf("the pending operation %d (fetch) has another branch or request ID, and so another "+
+				"idempotency key", pending.Id)
 		}
 	}
 	return ""

@@ -23,6 +23,7 @@ const (
 	operationTimeoutTag   = 8*wire.TagStride + wire.VarintTag
 	operationEndpointTag  = 9*wire.TagStride + wire.BytesTag
 	operationBodyTag      = 10*wire.TagStride + wire.BytesTag
+	operationFetchIDTag   = 11*wire.TagStride + wire.Fixed64Tag
 	operationContinuedTag = 15*wire.TagStride + wire.VarintTag
 
 	caseIndexTag         = 1*wire.TagStride + wire.VarintTag
@@ -50,7 +51,7 @@ type request struct {
 // operation is a programpb.Operation.
 type operation struct {
 	request
-	digest             uint64
+	digest, fetchID    uint64
 	timeout            int64
 	endpoint, body     []byte
 	continuedOperation uint32
@@ -86,6 +87,8 @@ func (o *operation) decodeFields(encoded []byte) bool {
 			o.endpoint = reader.Bytes
 		case operationBodyTag:
 			o.body = reader.Bytes
+		case operationFetchIDTag:
+			o.fetchID = reader.Number
 		case operationContinuedTag:
 			o.continuedOperation = uint32(reader.Number)
 		}

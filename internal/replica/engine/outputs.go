@@ -41,7 +41,7 @@ func (s *State) extendOutputHash(entry *enginepb.Entry) {
 // reportFetch adds a fetch to a list of the Result, and its request to the output hash.
 func (s *State) reportFetch(fetches *[]Fetch, t *Transaction, request *enginepb.PendingOperation) {
 	*fetches = append(*fetches, Fetch{t, request})
-	s.requestsHash += HashRequest(t.Id, request.Id, request.Endpoint, request.Body)
+	s.requestsHash += HashRequest(t.Id, request.Id, request.Endpoint, request.Body) + request.FetchId
 }
 
 // addCutToOutputHash makes every later hash cover the present state, which is that of a backup's checkpoint. The next
@@ -62,7 +62,7 @@ func findResult(completion []byte) (result []byte) {
 	return result
 }
 
-// HashRequest returns a hash of everything that determines a request of the transaction with the given id.
+// HashRequest returns a hash of everything but the fetch ID that determines a request of the transaction id.
 func HashRequest(id string, operationID uint32, endpoint string, body []byte) uint64 {
 	return xxh3.HashSeed(body, xxh3.HashStringSeed(endpoint, xxh3.HashStringSeed(id, uint64(operationID))))
 }

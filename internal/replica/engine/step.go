@@ -126,6 +126,9 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 		s.result.LastHeld = t
 		return
 	}
+	if t.OperationCount == 0 && s.HasVersion4() {
+		t.UsesFetchIds = step.hasFetchIDs
+	}
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step.rejections)
 	for i := range step.operations {

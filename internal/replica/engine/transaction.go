@@ -102,7 +102,7 @@ func (t *Transaction) NeedsDecision() bool {
 // appendChoice appends the answer to a pending operation to record. It completes choice with the operation's kind
 // and digest.
 func appendChoice(record []byte, operation *enginepb.PendingOperation, choice *programpb.Choice) []byte {
-	choice.Kind, choice.Digest = operation.Kind, operation.Digest
+	choice.Kind, choice.Digest, choice.FetchId = operation.Kind, operation.Digest, operation.FetchId
 	return AppendChoice(record, choice)
 }
 

@@ -57,7 +57,7 @@ func trimToRequest(operation *programpb.Operation) *programpb.Operation {
 		operation = &programpb.Operation{}
 	}
 	operation.Digest, operation.Timeout, operation.Endpoint, operation.Body = 0, 0, "", nil
-	operation.ContinuedOperation = 0
+	operation.ContinuedOperation, operation.FetchId = 0, 0
 	return operation
 }
 
@@ -72,7 +72,7 @@ func newRandomStep(random *rand.Rand) *programpb.Step {
 func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completion) {
 	step := &programpb.Step{
 		CancelledOperations: view.cancelledOperations, CancellationDisabled: view.cancellationDisabled,
-		Completion: view.completion, Diagnostic: string(view.diagnostic), Held: view.held,
+		Completion: view.completion, Diagnostic: string(view.diagnostic), Held: view.held, HasFetchIds: view.hasFetchIDs,
 	}
 	for _, encoded := range view.rejections {
 		rejection := &programpb.Rejection{}
@@ -83,6 +83,7 @@ func convertDecodedStep(view *decodedStep) (*programpb.Step, *programpb.Completi
 		converted := &programpb.Operation{
 			Id: o.id, Kind: o.kind, Digest: o.digest, Address: o.address, Amount: o.amount, Exclusive: o.exclusive,
 			Timeout: o.timeout, Endpoint: string(o.endpoint), Body: o.body, ContinuedOperation: o.continuedOperation,
+			FetchId: o.fetchID,
 		}
 		for c := range o.visitCases {
 			convertedCase := &programpb.SelectCase{Index: c.index, Address: c.address, Sender: string(c.sender),

@@ -103,6 +103,7 @@ func (f *fetchScheduler) proposeResult(job *fetchJob, status programpb.ChoiceSta
 func (f *fetchScheduler) predictReply(job *fetchJob, choice *programpb.Choice) {
 	t := job.predicted
 	choice.Kind, choice.Digest = programpb.OperationKind_OPERATION_KIND_FETCH, job.Digest
+	choice.FetchId = job.FetchID
 	choice.StrictBody = choice.Status == statusOK && f.state.GetDeployment(t.Deployment).ProtocolVersion > 1
 	buffer := f.records.New(len(t.Record) + choice.SizeVT() + binary.MaxVarintLen32 + 1)
 	t.Record = engine.AppendChoice(append(buffer, t.Record...), choice)

@@ -170,7 +170,9 @@ func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, 
 			m.replayTransaction(c, number, attemptCount)
 		}
 	}
-	m.tasks.Add(c.target.Number, t.NewReplayTask(), func(result *programpb.TaskResult) {
+	task := t.NewReplayTask()
+	task.LoggedFetches = m.reader.ListLoggedFetches(number)
+	m.tasks.Add(c.target.Number, task, func(result *programpb.TaskResult) {
 		continueIfUnchanged(func(t stateview.Transaction) {
 			migration, reason := m.reader.CheckReplay(number, c.target.Number, result)
 			if migration == nil {

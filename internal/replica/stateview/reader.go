@@ -42,6 +42,7 @@ func (r Reader) viewFetch(t *engine.Transaction, operation *enginepb.PendingOper
 		Operation: operation.Id, IsClaimed: operation.Claimed, HasTimeout: operation.TimeoutTime != 0,
 		HasState: state != nil, FirstSendTime: state.GetFirstSendTime(), RetryTime: state.GetRetryTime(),
 		UnverifiedReply: state.GetUnverifiedReply(), SourceSendTime: r.state.GetSourceSendTime(t.Number),
+		FetchID: operation.FetchId,
 	}
 }
 
@@ -71,6 +72,18 @@ func (r Reader) visitPendingFetches(number uint64, visit func(Fetch)) {
 			visit(r.viewFetch(t, operation))
 		}
 	}
+}
+
+// ListLoggedFetches returns Task.LoggedFetches for the open transaction with the given number. It is empty below
+// format version 4, where a replica of the previous release could not attest a legacy body after a migration.
+func (r Reader) ListLoggedFetches(number uint64) (fetches []*programpb.LoggedFetch) {
+	for _, operation := range r.state.FindTransaction(number).Pending {
+		// An SDK that sets FetchId never logs a legacy body.
+		if r.state.HasVersion4() && engine.IsFetch(operation) && operation.FetchId == 0 {
+			fetches = append(fetches, &programpb.LoggedFetch{Operation: operation.Id, Digest: operation.Digest})
+		}
+	}
+	return fetches
 }
 
 // CopyDiagnostic returns the description of the panic of the held transaction with the given number.

@@ -91,8 +91,8 @@ type Fetch struct {
 	Transaction Transaction
 	Endpoint    string
 	Body        []byte
-	// Digest is the operation's, which its choice repeats.
-	Digest                uint64
+	// Digest and FetchID are the operation's, which its choice repeats.
+	Digest, FetchID       uint64
 	Operation             uint32
 	IsClaimed, HasTimeout bool
 
@@ -109,5 +109,5 @@ func (f *Fetch) GetKey() FetchKey { return FetchKey{f.Transaction.Number, f.Oper
 
 // HashRequest returns a hash of everything that determines the request.
 func (f *Fetch) HashRequest() uint64 {
-	return engine.HashRequest(f.Transaction.ID, f.Operation, f.Endpoint, f.Body)
+	return engine.HashRequest(f.Transaction.ID, f.Operation, f.Endpoint, f.Body) + f.FetchID
 }

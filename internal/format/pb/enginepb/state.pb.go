@@ -320,7 +320,11 @@ type Restoration struct {
 	// starts.
 	InheritanceEndTime int64 `protobuf:"varint,8,opt,name=inheritance_end_time,json=inheritanceEndTime,proto3" json:"inheritance_end_time,omitempty"`
 	// The value of Root.clock at the resumption.
-	LastClock     int64 `protobuf:"varint,9,opt,name=last_clock,json=lastClock,proto3" json:"last_clock,omitempty"`
+	LastClock int64 `protobuf:"varint,9,opt,name=last_clock,json=lastClock,proto3" json:"last_clock,omitempty"`
+	// The time at which holds_timers was cleared. From format version 4.
+	ResumptionTime int64 `protobuf:"varint,10,opt,name=resumption_time,json=resumptionTime,proto3" json:"resumption_time,omitempty"`
+	// The restorations of the source cluster, oldest first, without their own predecessors. From format version 4.
+	Predecessors  []*Restoration `protobuf:"bytes,11,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +420,20 @@ func (x *Restoration) GetLastClock() int64 {
 		return x.LastClock
 	}
 	return 0
+}
+
+func (x *Restoration) GetResumptionTime() int64 {
+	if x != nil {
+		return x.ResumptionTime
+	}
+	return 0
+}
+
+func (x *Restoration) GetPredecessors() []*Restoration {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
 }
 
 // Stream is the position of the chunk streams to and from one group.
@@ -639,8 +657,11 @@ type Transaction struct {
 	DeadlockCheck *DeadlockCheck `protobuf:"bytes,23,opt,name=deadlock_check,json=deadlockCheck,proto3" json:"deadlock_check,omitempty"`
 	// Its parent may have started it in the source cluster of a restore too.
 	MayHaveRunInSource bool `protobuf:"varint,24,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
+	// upgrade changes the keys between a backup and its restore. From format version 4.
+	UsesFetchIds  bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -809,6 +830,13 @@ func (x *Transaction) GetDeadlockCheck() *DeadlockCheck {
 func (x *Transaction) GetMayHaveRunInSource() bool {
 	if x != nil {
 		return x.MayHaveRunInSource
+	}
+	return false
+}
+
+func (x *Transaction) GetUsesFetchIds() bool {
+	if x != nil {
+		return x.UsesFetchIds
 	}
 	return false
 }
@@ -1048,8 +1076,10 @@ type PendingOperation struct {
 	Fetch       *FetchState `protobuf:"bytes,9,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	// After timeout_time: the groups that have not yet confirmed that they have no earlier answer.
 	UnconfirmedGroups []uint32 `protobuf:"varint,10,rep,packed,name=unconfirmed_groups,json=unconfirmedGroups,proto3" json:"unconfirmed_groups,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Operation.fetch_id if the transaction has uses_fetch_ids.
+	FetchId       uint64 `protobuf:"fixed64,15,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingOperation) Reset() {
@@ -1150,6 +1180,13 @@ func (x *PendingOperation) GetUnconfirmedGroups() []uint32 {
 		return x.UnconfirmedGroups
 	}
 	return nil
+}
+
+func (x *PendingOperation) GetFetchId() uint64 {
+	if x != nil {
+		return x.FetchId
+	}
+	return 0
 }
 
 // Participation is what one transaction holds or waits for in one group.
@@ -1687,7 +1724,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
-	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\"\xd7\x02\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\"\xc4\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1699,7 +1736,10 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x10history_sequence\x18\a \x01(\x04R\x0fhistorySequence\x120\n" +
 	"\x14inheritance_end_time\x18\b \x01(\x03R\x12inheritanceEndTime\x12\x1d\n" +
 	"\n" +
-	"last_clock\x18\t \x01(\x03R\tlastClock\"\xaa\x01\n" +
+	"last_clock\x18\t \x01(\x03R\tlastClock\x12'\n" +
+	"\x0fresumption_time\x18\n" +
+	" \x01(\x03R\x0eresumptionTime\x12B\n" +
+	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\"\xaa\x01\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
@@ -1719,7 +1759,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\xd2\x06\n" +
+	" \x01(\x04R\brevision\"\xf8\x06\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1744,7 +1784,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0estopped_timers\x18\x15 \x03(\v2\x1f.reprise.engine.v1.StoppedTimerR\rstoppedTimers\x12/\n" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
-	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\"v\n" +
+	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
+	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
@@ -1764,7 +1805,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xda\x02\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xf5\x02\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1776,7 +1817,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aclaimed\x18\b \x01(\bR\aclaimed\x123\n" +
 	"\x05fetch\x18\t \x01(\v2\x1d.reprise.engine.v1.FetchStateR\x05fetch\x12-\n" +
 	"\x12unconfirmed_groups\x18\n" +
-	" \x03(\rR\x11unconfirmedGroups\"\xa1\x01\n" +
+	" \x03(\rR\x11unconfirmedGroups\x12\x19\n" +
+	"\bfetch_id\x18\x0f \x01(\x06R\afetchId\"\xa1\x01\n" +
 	"\rParticipation\x12-\n" +
 	"\x05holds\x18\x01 \x03(\v2\x17.reprise.engine.v1.HoldR\x05holds\x12+\n" +
 	"\x11prepare_timestamp\x18\x02 \x01(\x03R\x10prepareTimestamp\x124\n" +
@@ -1883,25 +1925,26 @@ var file_reprise_engine_v1_state_proto_depIdxs = []int32{
 	2,  // 4: reprise.engine.v1.Root.restoration:type_name -> reprise.engine.v1.Restoration
 	19, // 5: reprise.engine.v1.Root.shard_map:type_name -> reprise.engine.v1.ShardMap
 	20, // 6: reprise.engine.v1.Root.configuration:type_name -> reprise.engine.v1.Configuration
-	21, // 7: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
-	0,  // 8: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
-	9,  // 9: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
-	8,  // 10: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
-	6,  // 11: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
-	7,  // 12: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
-	22, // 13: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
-	23, // 14: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
-	24, // 15: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
-	11, // 16: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
-	25, // 17: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
-	26, // 18: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
-	27, // 19: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
-	16, // 20: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 7: reprise.engine.v1.Restoration.predecessors:type_name -> reprise.engine.v1.Restoration
+	21, // 8: reprise.engine.v1.Deployment.manifest:type_name -> reprise.program.v1.Manifest
+	0,  // 9: reprise.engine.v1.Transaction.phase:type_name -> reprise.engine.v1.Phase
+	9,  // 10: reprise.engine.v1.Transaction.pending:type_name -> reprise.engine.v1.PendingOperation
+	8,  // 11: reprise.engine.v1.Transaction.ending:type_name -> reprise.engine.v1.Ending
+	6,  // 12: reprise.engine.v1.Transaction.stopped_timers:type_name -> reprise.engine.v1.StoppedTimer
+	7,  // 13: reprise.engine.v1.Transaction.deadlock_check:type_name -> reprise.engine.v1.DeadlockCheck
+	22, // 14: reprise.engine.v1.Ending.failure:type_name -> reprise.engine.v1.Failure
+	23, // 15: reprise.engine.v1.PendingOperation.kind:type_name -> reprise.program.v1.OperationKind
+	24, // 16: reprise.engine.v1.PendingOperation.fetch:type_name -> reprise.engine.v1.FetchState
+	11, // 17: reprise.engine.v1.Participation.holds:type_name -> reprise.engine.v1.Hold
+	25, // 18: reprise.engine.v1.Participation.effects:type_name -> reprise.program.v1.Effect
+	26, // 19: reprise.engine.v1.Hold.operation:type_name -> reprise.program.v1.Operation
+	27, // 20: reprise.engine.v1.StoredMessage.content:type_name -> reprise.engine.v1.MessageContent
+	16, // 21: reprise.engine.v1.Subscribers.subscribers:type_name -> reprise.engine.v1.Subscriber
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_reprise_engine_v1_state_proto_init() }

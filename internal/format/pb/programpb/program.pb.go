@@ -290,6 +290,9 @@ type Operation struct {
 	Endpoint string `protobuf:"bytes,9,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// The JSON request body of a FETCH.
 	Body []byte `protobuf:"bytes,10,opt,name=body,proto3" json:"body,omitempty"`
+	// Identifies a FETCH within its transaction independently of id, and so of the order of the choices. digest does not
+	// cover it. Zero if the executable's SDK predates Step.has_fetch_ids.
+	FetchId uint64 `protobuf:"fixed64,11,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	// For a SELECT that follows a Rejection: 1 plus the ID of the rejected operation, whose timeout time it keeps.
 	// digest does not cover it. From worker protocol 2.
 	ContinuedOperation uint32 `protobuf:"varint,15,opt,name=continued_operation,json=continuedOperation,proto3" json:"continued_operation,omitempty"`
@@ -395,6 +398,13 @@ func (x *Operation) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *Operation) GetFetchId() uint64 {
+	if x != nil {
+		return x.FetchId
+	}
+	return 0
 }
 
 func (x *Operation) GetContinuedOperation() uint32 {
@@ -558,8 +568,11 @@ type Choice struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// If set, this is the only field, and the element is a marker instead of an answer: every later execution skips
 	// that message, even on a deployment that could decode it. From worker protocol 2.
-	StrictBody    bool       `protobuf:"varint,13,opt,name=strict_body,json=strictBody,proto3" json:"strict_body,omitempty"`
-	Rejection     *Rejection `protobuf:"bytes,15,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	StrictBody bool       `protobuf:"varint,13,opt,name=strict_body,json=strictBody,proto3" json:"strict_body,omitempty"`
+	Rejection  *Rejection `protobuf:"bytes,15,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// FETCH: the Operation.fetch_id from which the idempotency key was derived, or zero if it was derived from operation.
+	// From format version 4.
+	FetchId       uint64 `protobuf:"fixed64,14,opt,name=fetch_id,json=fetchId,proto3" json:"fetch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +703,13 @@ func (x *Choice) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *Choice) GetFetchId() uint64 {
+	if x != nil {
+		return x.FetchId
+	}
+	return 0
 }
 
 // Rejection states that the message that answered a SELECT is not valid for the program. The message becomes
@@ -995,8 +1015,10 @@ type Task struct {
 	KnownOperationCount uint32 `protobuf:"varint,6,opt,name=known_operation_count,json=knownOperationCount,proto3" json:"known_operation_count,omitempty"`
 	// The engine already has this many cancelled operations; the result omits them.
 	KnownCancellationCount uint32 `protobuf:"varint,7,opt,name=known_cancellation_count,json=knownCancellationCount,proto3" json:"known_cancellation_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Fetches that the engine already has, in ascending order of operation.
+	LoggedFetches []*LoggedFetch `protobuf:"bytes,12,rep,name=logged_fetches,json=loggedFetches,proto3" json:"logged_fetches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1078,6 +1100,66 @@ func (x *Task) GetKnownCancellationCount() uint32 {
 	return 0
 }
 
+func (x *Task) GetLoggedFetches() []*LoggedFetch {
+	if x != nil {
+		return x.LoggedFetches
+	}
+	return nil
+}
+
+// LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
+type LoggedFetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operation     uint32                 `protobuf:"varint,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedFetch) Reset() {
+	*x = LoggedFetch{}
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedFetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedFetch) ProtoMessage() {}
+
+func (x *LoggedFetch) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedFetch.ProtoReflect.Descriptor instead.
+func (*LoggedFetch) Descriptor() ([]byte, []int) {
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LoggedFetch) GetOperation() uint32 {
+	if x != nil {
+		return x.Operation
+	}
+	return 0
+}
+
+func (x *LoggedFetch) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Step is the progress of an execution beyond what the engine already knows.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1096,14 +1178,16 @@ type Step struct {
 	// The rejections that have no marker in the record. From worker protocol 2.
 	Rejections []*Rejection `protobuf:"bytes,15,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// REPLAY only, from protocol 2: each distinct decoding of the input or of a value of the record, in program order.
-	Readings      []*Reading `protobuf:"bytes,12,rep,name=readings,proto3" json:"readings,omitempty"`
+	Readings []*Reading `protobuf:"bytes,12,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Set in a transaction's first step if the executable sets Operation.fetch_id.
+	HasFetchIds   bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1199,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[9]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1212,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{9}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Step) GetOperations() []*Operation {
@@ -1187,6 +1271,13 @@ func (x *Step) GetReadings() []*Reading {
 	return nil
 }
 
+func (x *Step) GetHasFetchIds() bool {
+	if x != nil {
+		return x.HasFetchIds
+	}
+	return false
+}
+
 // Reading describes what a program has decoded from a recorded value.
 type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1208,7 +1299,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1311,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[10]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1324,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{10}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reading) GetSubject() string {
@@ -1294,7 +1385,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1397,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[11]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1410,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{11}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskResult) GetStep() []byte {
@@ -1366,7 +1457,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1469,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[12]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1482,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{12}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Manifest) GetProtocolVersion() uint32 {
@@ -1452,7 +1543,7 @@ type TaskBatch struct {
 
 func (x *TaskBatch) Reset() {
 	*x = TaskBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1555,7 @@ func (x *TaskBatch) String() string {
 func (*TaskBatch) ProtoMessage() {}
 
 func (x *TaskBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[13]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1568,7 @@ func (x *TaskBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskBatch.ProtoReflect.Descriptor instead.
 func (*TaskBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{13}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskBatch) GetTasks() []*Task {
@@ -1497,7 +1588,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1600,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_program_v1_program_proto_msgTypes[14]
+	mi := &file_reprise_program_v1_program_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1613,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{14}
+	return file_reprise_program_v1_program_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResultBatch) GetResults() []*TaskResult {
@@ -1536,7 +1627,7 @@ var File_reprise_program_v1_program_proto protoreflect.FileDescriptor
 
 const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
-	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\xeb\x02\n" +
+	" reprise/program/v1/program.proto\x12\x12reprise.program.v1\"\x86\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1548,7 +1639,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\atimeout\x18\b \x01(\x03R\atimeout\x12\x1a\n" +
 	"\bendpoint\x18\t \x01(\tR\bendpoint\x12\x12\n" +
 	"\x04body\x18\n" +
-	" \x01(\fR\x04body\x12/\n" +
+	" \x01(\fR\x04body\x12\x19\n" +
+	"\bfetch_id\x18\v \x01(\x06R\afetchId\x12/\n" +
 	"\x13continued_operation\x18\x0f \x01(\rR\x12continuedOperation\"\xba\x01\n" +
 	"\n" +
 	"SelectCase\x12\x14\n" +
@@ -1561,7 +1653,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x05 \x01(\x03R\rafterSequence\"5\n" +
 	"\tAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x86\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xa1\x04\n" +
 	"\x06Choice\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1582,7 +1674,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1f\n" +
 	"\vstrict_body\x18\r \x01(\bR\n" +
 	"strictBody\x12;\n" +
-	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\"A\n" +
+	"\trejection\x18\x0f \x01(\v2\x1d.reprise.program.v1.RejectionR\trejection\x12\x19\n" +
+	"\bfetch_id\x18\x0e \x01(\x06R\afetchId\"A\n" +
 	"\tRejection\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
@@ -1608,7 +1701,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
-	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\x8f\x02\n" +
+	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xd7\x02\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -1616,7 +1709,11 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x05input\x18\x04 \x01(\fR\x05input\x12\x16\n" +
 	"\x06record\x18\x05 \x01(\fR\x06record\x122\n" +
 	"\x15known_operation_count\x18\x06 \x01(\rR\x13knownOperationCount\x128\n" +
-	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\"\xf9\x02\n" +
+	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\x12F\n" +
+	"\x0elogged_fetches\x18\f \x03(\v2\x1f.reprise.program.v1.LoggedFetchR\rloggedFetches\"C\n" +
+	"\vLoggedFetch\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9d\x03\n" +
 	"\x04Step\x12=\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x1d.reprise.program.v1.OperationR\n" +
@@ -1633,7 +1730,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\n" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
-	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\"\xab\x01\n" +
+	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x12\"\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xab\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
@@ -1701,7 +1799,7 @@ func file_reprise_program_v1_program_proto_rawDescGZIP() []byte {
 }
 
 var file_reprise_program_v1_program_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_reprise_program_v1_program_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_reprise_program_v1_program_proto_goTypes = []any{
 	(OperationKind)(0),  // 0: reprise.program.v1.OperationKind
 	(ChoiceStatus)(0),   // 1: reprise.program.v1.ChoiceStatus
@@ -1716,12 +1814,13 @@ var file_reprise_program_v1_program_proto_goTypes = []any{
 	(*Effect)(nil),      // 10: reprise.program.v1.Effect
 	(*Completion)(nil),  // 11: reprise.program.v1.Completion
 	(*Task)(nil),        // 12: reprise.program.v1.Task
-	(*Step)(nil),        // 13: reprise.program.v1.Step
-	(*Reading)(nil),     // 14: reprise.program.v1.Reading
-	(*TaskResult)(nil),  // 15: reprise.program.v1.TaskResult
-	(*Manifest)(nil),    // 16: reprise.program.v1.Manifest
-	(*TaskBatch)(nil),   // 17: reprise.program.v1.TaskBatch
-	(*ResultBatch)(nil), // 18: reprise.program.v1.ResultBatch
+	(*LoggedFetch)(nil), // 13: reprise.program.v1.LoggedFetch
+	(*Step)(nil),        // 14: reprise.program.v1.Step
+	(*Reading)(nil),     // 15: reprise.program.v1.Reading
+	(*TaskResult)(nil),  // 16: reprise.program.v1.TaskResult
+	(*Manifest)(nil),    // 17: reprise.program.v1.Manifest
+	(*TaskBatch)(nil),   // 18: reprise.program.v1.TaskBatch
+	(*ResultBatch)(nil), // 19: reprise.program.v1.ResultBatch
 }
 var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	0,  // 0: reprise.program.v1.Operation.kind:type_name -> reprise.program.v1.OperationKind
@@ -1736,16 +1835,17 @@ var file_reprise_program_v1_program_proto_depIdxs = []int32{
 	6,  // 9: reprise.program.v1.Effect.attributes:type_name -> reprise.program.v1.Attribute
 	10, // 10: reprise.program.v1.Completion.effects:type_name -> reprise.program.v1.Effect
 	3,  // 11: reprise.program.v1.Task.kind:type_name -> reprise.program.v1.TaskKind
-	4,  // 12: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
-	8,  // 13: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
-	14, // 14: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
-	12, // 15: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
-	15, // 16: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 12: reprise.program.v1.Task.logged_fetches:type_name -> reprise.program.v1.LoggedFetch
+	4,  // 13: reprise.program.v1.Step.operations:type_name -> reprise.program.v1.Operation
+	8,  // 14: reprise.program.v1.Step.rejections:type_name -> reprise.program.v1.Rejection
+	15, // 15: reprise.program.v1.Step.readings:type_name -> reprise.program.v1.Reading
+	12, // 16: reprise.program.v1.TaskBatch.tasks:type_name -> reprise.program.v1.Task
+	16, // 17: reprise.program.v1.ResultBatch.results:type_name -> reprise.program.v1.TaskResult
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_reprise_program_v1_program_proto_init() }
@@ -1759,7 +1859,7 @@ func file_reprise_program_v1_program_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_program_v1_program_proto_rawDesc), len(file_reprise_program_v1_program_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

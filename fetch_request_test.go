@@ -1,0 +1,41 @@
+package reprise_test
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
+
+type payment struct {
+	Units big.Int `json:"units"`
+}
+
+var payments = reprise.NewEndpoint[payment, struct{}]("payments")
+
+func payUnits(tx *reprise.Tx) (any, error) {
+	_, err := payments.Fetch(tx, payment{*big.NewInt(5000)})
+	return "paid", err
+}
+
+func TestFetchCallsMarshalJSONWithPointerReceiver(t *testing.T) {
+	requireEqual(t, string(startProgram(t, payUnits).Operations[0].Body), `{"units":5000}`)
+}
+
+// legacyPayments encodes its zero request as the SDKs of earlier releases encode every payment.
+var legacyPayments = reprise.NewEndpoint[struct {
+	Units struct{} `json:"units"`
+}, struct{}]("payments")
+
+func TestFetchThatWasRecordedWithLegacyBodyReplays(t *testing.T) {
+	x := startProgram(t, func(tx *reprise.Tx) (any, error) { return fetchZeroRequest(tx, legacyPayments) })
+	x.SetRuntime(newRuntime(payUnits))
+	x.Answer(0, &programpb.Choice{Number: 200})
+	x.RequireCommit("paid")
+}
+
+func fetchZeroRequest[Request any](tx *reprise.Tx, endpoint reprise.Endpoint[Request, struct{}]) (any, error) {
+	var request Request
+	return endpoint.Fetch(tx, request)
+}
