@@ -77,6 +77,7 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	s.beginEntry()
 	s.prefetchDirectories(entry)
 	s.root.FormatVersion = max(s.root.FormatVersion, entry.FormatVersion)
+	s.resetScans()
 	isApplicable := s.applyShardMap(entry)
 	if !isApplicable {
 		return &s.result
@@ -110,6 +111,10 @@ func (s *State) Apply(entry *enginepb.Entry) *Result {
 	applyEach(s, entry.Cancellations, s.cancelTransaction)
 	applyEach(s, entry.Chunks, s.receiveChunk)
 	s.continueWakeUps(int(entry.WakeBudget))
+	s.continueScans()
+	if !entry.PausesAnswers {
+		s.deliverAnswers()
+	}
 	applyPrefetched(s, entry.FetchReplies, s.prefetchFetchReplies, s.recordFetchReply)
 	s.applySteps(entry.Steps)
 	// A migration before the steps would void a step that ran on the source deployment.
@@ -169,6 +174,7 @@ func (s *State) beginEntry() {
 		table.ReclaimRecords()
 	}
 	s.scratch.releaseElements()
+	s.answers.usedBytes, s.answers.valueKeys = 0, nil
 	s.usedWork, s.acceptedStepCount, s.requestsHash = 0, 0, 0
 	r := &s.result
 	r.Cancellations, r.ScheduledStarts, r.StartChecks = r.Cancellations[:0], r.ScheduledStarts[:0], r.StartChecks[:0]

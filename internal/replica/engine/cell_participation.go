@@ -13,6 +13,8 @@ const (
 	holdHasMessage
 	holdOwnsMessage
 	holdHasDefaultTTL
+	holdHasStartTime
+	holdIsScanning
 )
 
 func (p *participation) appendFields(buffer []byte) []byte {
@@ -42,12 +44,22 @@ func (p *participation) readFields(r *cellReader) {
 func (h *hold) appendFields(buffer []byte) []byte {
 	flags := encodeFlag(holdIsExclusive, h.exclusive) | encodeFlag(holdIsRejected, h.isRejected) |
 		encodeFlag(holdIsWaiting, h.position != 0) | encodeFlag(holdHasMessage, h.message != 0) |
-		encodeFlag(holdOwnsMessage, h.owned.content != nil) | encodeFlag(holdHasDefaultTTL, h.owned.hasDefaultTTL)
+		encodeFlag(holdOwnsMessage, h.owned.content != nil) | encodeFlag(holdHasDefaultTTL, h.owned.hasDefaultTTL) |
+		encodeFlag(holdHasStartTime, h.startTime != 0) | encodeFlag(holdIsScanning, h.isScanning())
 	buffer = appendNumber(append(buffer, flags, byte(h.kind)), h.id)
 	buffer = appendNumber(appendBytes(buffer, h.address), h.amount)
 	if h.position != 0 {
 		buffer = appendNumber(appendNumber(appendNumber(buffer, h.position), h.timeoutTime), h.blockingTimestamp)
 		buffer = appendBytes(appendBytes(buffer, h.cases), h.selectors)
+	}
+	if h.startTime != 0 {
+		buffer = appendWord(buffer, h.startTime)
+	}
+	if h.isScanning() {
+		buffer = appendNumber(append(buffer, encodeFlag(1, h.isLastScan)), len(h.scanRanks))
+		for _, rank := range h.scanRanks {
+			buffer = appendNumber(buffer, rank)
+		}
 	}
 	if h.message != 0 {
 		buffer = appendNumber(buffer, h.message)
@@ -66,6 +78,15 @@ func (h *hold) readFields(r *cellReader) {
 	if flags&holdIsWaiting != 0 {
 		h.position, h.timeoutTime, h.blockingTimestamp = r.readNumber(), r.readInt64(), r.readInt64()
 		h.cases, h.selectors = r.readBytes(), r.readString()
+	}
+	if flags&holdHasStartTime != 0 {
+		h.startTime = int64(r.readWord())
+	}
+	if flags&holdIsScanning != 0 {
+		h.isLastScan = r.readByte() != 0
+		for range r.readNumber() {
+			h.scanRanks = append(h.scanRanks, r.readNumber())
+		}
 	}
 	if flags&holdHasMessage != 0 {
 		h.message = r.readNumber()

@@ -191,7 +191,8 @@ func (s *State) sendOutcome(t *Transaction, message *groupMessage) {
 func (s *State) handleAborted(source int, number uint64) {
 	if t := s.transactions.modifyRecord(number); t != nil {
 		t.removeAwaited(source)
-		if len(t.Ending.Awaited) == 0 {
+		// releaseAborted has paid for the report if source is this group.
+		if len(t.Ending.Awaited) == 0 && (source == s.group || !s.HasVersion4() || s.takeOutcomeWork(t)) {
 			s.reportAbort(t)
 		}
 	}

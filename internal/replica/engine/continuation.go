@@ -3,7 +3,7 @@ package engine
 import "github.com/gendry-freight/reprise/internal/replica/memory"
 
 // The size of an entry bounds the work of its commands, except where a short command affects much state: it ends a
-// large transaction, unblocks many reservations, or starts or ends a subscription with many publications. Such work is
+// large transaction, unblocks many waiters, or starts or ends a subscription with many publications. Such work is
 // paid from a budget. What exceeds the budget becomes a continuation, which is a timer that is already due.
 //
 // A continuation keeps the time of its cause, so it precedes every later timeout. For the same reason handleExpire
@@ -15,6 +15,8 @@ const (
 	defaultWorkBudget = 2048
 	// freeOutcomeWork holds and effects are covered by the command that ends their transaction.
 	freeOutcomeWork = 8
+	// From format version 4 on, copying bytesPerWork bytes counts as one item.
+	bytesPerWork = 4 << 10
 )
 
 // takeWork reports whether any budget is left, and then charges count. The last charge may exceed the budget.
@@ -26,9 +28,22 @@ func (s *State) takeWork(count int) bool {
 	return true
 }
 
+// getByteWork returns the charge for copying byteCount bytes.
+func (s *State) getByteWork(byteCount int) int {
+	if !s.HasVersion4() {
+		return 0
+	}
+	return byteCount / bytesPerWork
+}
+
+// getAuditWork returns the charge for moving t to the history.
+func (s *State) getAuditWork(t *Transaction) int {
+	return s.getByteWork(len(t.Input) + len(t.Record) + len(t.Ending.Completion))
+}
+
 // takeOutcomeWork reports whether this entry can end the local participation of t. Otherwise continueOutcome follows.
 func (s *State) takeOutcomeWork(t *Transaction) bool {
-	hasBudget := s.takeWork(len(t.local.holds) + len(t.local.effects) - freeOutcomeWork)
+	hasBudget := s.takeWork(max(0, len(t.local.holds)+len(t.local.effects)-freeOutcomeWork) + s.getAuditWork(t))
 	if !hasBudget {
 		s.timers.Insert(newTimer(s.getAcceptTime(), timerOutcome, 0, t.Number))
 	}
@@ -43,13 +58,35 @@ func (s *State) continueOutcome(number uint64) {
 	}
 }
 
-// continuation is unfinished work on an address.
+// handleOutcome applies a COMMIT or an ABORT from the group source, or defers it for lack of budget.
+func (s *State) handleOutcome(source int, message *groupMessage) {
+	transaction := newReference(source, message.transaction)
+	if p := s.participations.findRecord(transaction); p != nil && s.HasVersion4() {
+		byteCount := 0
+		for i := range p.effects {
+			byteCount += len(p.effects[i].encoded)
+		}
+		if !s.takeWork(max(0, len(p.holds)+len(p.effects)-freeOutcomeWork) + s.getByteWork(byteCount)) {
+			c := s.newContinuation(timerRemoteOutcome, message.encodeStored())
+			c.group = uint32(source)
+			s.deferContinuation(c)
+			return
+		}
+	}
+	if message.kind == kindCommit {
+		s.handleCommit(transaction, message.timestamp, message.mayHaveRunInSource)
+	} else {
+		s.handleAbort(transaction)
+	}
+}
+
+// continuation is unfinished work on an address. A timerRemoteOutcome has the stored message instead of an address.
 type continuation struct {
 	kind    timerKind
 	address []byte
 	// acceptTime is the result of getAcceptTime for the cause.
 	acceptTime int64
-	// group is the subscriber of a timerPublications.
+	// group is the subscriber of a timerPublications, or the source of a timerRemoteOutcome.
 	group uint32
 	// isResumed is set when the timer fires, after every earlier continuation.
 	isResumed bool

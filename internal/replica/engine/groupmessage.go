@@ -137,3 +137,14 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 	}
 	requireWellFormed(!reader.IsMalformed)
 }
+
+// encodeStored returns the form of m for a table of the state.
+func (m *groupMessage) encodeStored() []byte { return m.appendField(nil, chunkMessagesTag) }
+
+// decodeStoredGroupMessage reverses encodeStored. The result is valid until the end of the command.
+func (s *State) decodeStoredGroupMessage(encoded []byte) *groupMessage {
+	field, message := wire.NewReader(encoded), s.scratch.groupMessages.allocateElement()
+	requireWellFormed(field.Next())
+	message.decodeFields(field.Bytes, &s.scratch)
+	return message
+}

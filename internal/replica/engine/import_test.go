@@ -54,7 +54,7 @@ func (c *cluster) importAsVersion2(group int) {
 
 func copyParameters(destination, source *State) {
 	destination.SetAddressHashBits(64 - int(source.addressHasher.shift))
-	destination.workBudget = source.workBudget
+	destination.workBudget, destination.scanBudget = source.workBudget, source.scanBudget
 }
 
 func exportRecords(source *State, importer *Importer) {

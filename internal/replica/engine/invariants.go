@@ -165,16 +165,22 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 	switch h.kind {
 	case operationLock:
 		c.expected.addKeyWaiter(p, h)
-		_, isLocked := s.locks.Get(h.address)
-		c.requireCondition(isLocked || s.hasContinuations(), "reference %#x waits for the free lock %s",
+		var lock enginepb.LockState
+		loadRecord(&s.locks, h.address, &lock)
+		c.requireCondition(lock.HoldCount > 0 || lock.HasContinuation, "reference %#x waits for the free lock %s",
 			p.getReference(),
 			describeAddress(h.address))
 	case operationSelect:
+		if h.isScanning() {
+			c.expected.updateScanItems(p, h, h.appendCases(nil), (*memory.Set).Insert)
+		}
 		for selected := range h.visitCases {
 			if isTopic(selected.address) {
 				c.topicWaiterCounts[string(selected.address)]++
 			}
-			c.requireCondition(s.HasWakeUps() || s.findMessage(p, h, &selected) == nil,
+			s.scans = scanState{remainingSeekCount: math.MaxInt}
+			m, _, _ := s.findMessage(p, h, &selected, 0)
+			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || m == nil,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
 		}
@@ -200,7 +206,8 @@ func (c *invariantChecker) checkMessages() {
 		if m.Waking && !m.isCopy() {
 			queuedCount++
 		}
-		if m.Listed && !m.Waking && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
+		isRetained := s.hasExpired(m) && s.root.RetentionTimerTime != 0
+		if m.Listed && !m.Waking && !isRetained && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
 			c.requireTimer(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
 		}
 	})
@@ -252,9 +259,20 @@ func (c *invariantChecker) compareContainers() {
 			name, actual.GetCount(), actual.GetHash(), expected.GetCount(), expected.GetHash())
 	}
 	a, e := c.actual, c.expected
-	compare("locks", &a.locks, &e.locks)
+	var holdCounts memory.Table
+	a.locks.Scan(func(address, encoded []byte) {
+		var lock enginepb.LockState
+		decodeMessage(encoded, &lock)
+		c.requireCondition(!lock.HasContinuation || a.hasContinuations(), "the lock %s has lost its continuation",
+			describeAddress(address))
+		e.storeRecord(&holdCounts, address,
+			&enginepb.LockState{HoldCount: lock.HoldCount, ExclusiveHoldCount: lock.ExclusiveHoldCount})
+	})
+	compare("locks", &holdCounts, &e.locks)
 	compare("lockHolders", &a.lockHolders, &e.lockHolders)
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
+	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
+	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)
 	for i, index := range a.indexes.listHashed() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])

@@ -3,6 +3,8 @@ package engine
 import (
 	"slices"
 	"sort"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // truncateSlice empties a slice for reuse without keeping its elements reachable.
@@ -27,4 +29,13 @@ func deleteElement[T any](elements []*T, index int) []*T {
 	}
 	copy(elements[1:], elements[:index])
 	return elements[1:]
+}
+
+// hasKey reports whether set has an item with the given Key.
+func hasKey(set *memory.Set, key uint64) bool {
+	if set.GetCount() == 0 {
+		return false
+	}
+	_, exists := set.SeekKey(key, 0)
+	return exists
 }

@@ -22,19 +22,41 @@ func (s *State) requestLock(p *participation, h *hold) {
 	}
 	p.insertHold(h)
 	s.addKeyWaiter(p, h)
-	s.serveLockWaiters(h.address, h)
+	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), h)
+}
+
+// conflictsWithHolders reports whether h is incompatible with the holds of other transactions.
+func conflictsWithHolders(lock *enginepb.LockState, p *participation, h *hold) bool {
+	return lock.HoldCount > p.sumGrants(h.address).lockCount && (h.exclusive || lock.ExclusiveHoldCount > 0)
+}
+
+// getFreeTime returns the time from which a lock without conflicting holders has been free for h.
+func (s *State) getFreeTime(lock *enginepb.LockState, h *hold) int64 {
+	switch {
+	case !s.HasVersion4():
+		return s.getAcceptTime()
+	case h.exclusive:
+		return lock.ReleaseTime
+	default:
+		return lock.ExclusiveReleaseTime
+	}
+}
+
+// isLockTooLate reports whether the timeout of h has passed before the lock became free for it.
+func (s *State) isLockTooLate(lock *enginepb.LockState, p *participation, h *hold) bool {
+	return h.isTooLate(s.getAcceptTime()) && (conflictsWithHolders(lock, p, h) || h.isTooLate(s.getFreeTime(lock, h)))
 }
 
 // tryLock grants a new or waiting hold if it is compatible with the holds of other transactions.
 func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
-	if lock.HoldCount > p.sumGrants(h.address).lockCount && (h.exclusive || lock.ExclusiveHoldCount > 0) {
+	if conflictsWithHolders(&lock, p, h) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()
 	choice.Value = s.accounts.getAccount(h.address).value
-	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getAcceptTime()))
+	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, h)))
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
 	s.addLockHold(p, h)
@@ -53,23 +75,50 @@ func (s *State) addLockHold(p *participation, h *hold) {
 }
 
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
-// It drops the waiters whose timeout has passed, except newHold: a request gets a free lock however late it arrives.
+// It drops the waiters for which it is too late, except newHold: a request gets a free lock however late it arrives.
 //
-// It takes no work budget: a continuation could not tell for which waiters the lock had been free before their timeout.
-func (s *State) serveLockWaiters(address []byte, newHold *hold) {
-	addressHash := s.hashAddress(address)
+// From format version 4 on, all waiters but the first are paid from the work budget. The release times tell a
+// continuation for which waiters the lock was free before their timeout.
+func (s *State) serveLockWaiters(c continuation, newHold *hold) {
+	var lock enginepb.LockState
+	loadRecord(&s.locks, c.address, &lock)
+	if lock.HasContinuation && !c.isResumed {
+		return
+	}
+	addressHash, servedCount, hasBudget := s.hashAddress(c.address), 0, true
 	item, exists := s.lockWaiters.SeekKey(addressHash, 0)
 	for ; exists; item, exists = s.lockWaiters.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
-		if !bytes.Equal(h.address, address) {
+		if !bytes.Equal(h.address, c.address) {
 			continue
 		}
-		if h != newHold && h.isTooLate(s.getAcceptTime()) {
+		isTooLate := h != newHold && s.isLockTooLate(&lock, p, h)
+		if !isTooLate && conflictsWithHolders(&lock, p, h) {
+			break
+		}
+		hasBudget = !s.HasVersion4() || servedCount == 0 || s.takeWork(1+s.getByteWork(p.getRecordBytes()))
+		if !hasBudget {
+			s.deferContinuation(c)
+			break
+		}
+		if isTooLate {
 			s.removeWaiter(p, h)
 			p.removeHold(h)
-		} else if !s.tryLock(p, h) {
-			return
+		} else {
+			s.tryLock(p, h)
 		}
+		servedCount++
+		lock = enginepb.LockState{}
+		loadRecord(&s.locks, c.address, &lock)
+	}
+	if !s.HasVersion4() {
+		return
+	}
+	if lock.HoldCount == 0 && hasBudget {
+		s.locks.Delete(c.address)
+	} else if lock.HasContinuation == hasBudget {
+		lock.HasContinuation = !hasBudget
+		s.storeRecord(&s.locks, c.address, &lock)
 	}
 }
 
@@ -86,7 +135,13 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 		if h.exclusive {
 			lock.ExclusiveHoldCount--
 		}
+		if s.HasVersion4() {
+			lock.ReleaseTime = s.getAcceptTime()
+			if h.exclusive {
+				lock.ExclusiveReleaseTime = lock.ReleaseTime
+			}
+		}
 		s.storeRecord(&s.locks, h.address, &lock)
 	}
-	s.serveLockWaiters(h.address, nil)
+	s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
 }

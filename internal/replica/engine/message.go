@@ -81,6 +81,7 @@ func (s *State) setListed(m *storedMessage, listed bool) {
 	m.Listed, m.modified = listed, true
 	if timer := newTimer(m.ExpiryTime, timerMessage, 0, m.Number); listed {
 		s.indexes.messages.addMessage(m)
+		s.scans.invalidateRanges(m.getSequence())
 		s.timers.Insert(timer)
 	} else {
 		s.indexes.messages.removeMessage(m)
@@ -94,7 +95,7 @@ func (s *State) updateMessageIndex(m *storedMessage) {
 	if m.Waking {
 		return
 	}
-	isAvailable := !s.hasExpired(m) && (m.RemainingCount > 0 || isTopic(m.Content.Address))
+	isAvailable := (m.RemainingCount > 0 || isTopic(m.Content.Address)) && (!s.hasExpired(m) || s.retainMessage(m))
 	s.setListed(m, isAvailable)
 	if !isAvailable && m.HeldCount == 0 {
 		s.deleteMessage(m)
@@ -107,52 +108,70 @@ func (s *State) deleteMessage(m *storedMessage) {
 	s.messages.deleteRecord(m)
 }
 
-// findMessage returns the earliest listed message that one case of hold can receive, or nil.
-func (s *State) findMessage(p *participation, h *hold, c *selectCase) (found *storedMessage) {
-	s.indexes.messages.visitCandidates(c, func(sequence uint64) bool {
-		if m := s.messages.findRecord(sequence); s.canReceive(p, h, c, m) {
-			found = m
-		}
-		return found == nil
-	})
-	return found
+// isWithinTTL reports whether the wait of h began before m expired.
+func (s *State) isWithinTTL(h *hold, m *storedMessage) bool {
+	precededMessage := h.position != 0 && h.position < m.Number
+	return precededMessage || !s.hasExpired(m) ||
+		(h.startTime != 0 && h.startTime < m.ExpiryTime && !s.isMonotonicTimerDue(timerMessage, m.Number))
 }
 
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
-	precededMessage := h.position != 0 && h.position < m.Number
-	return (precededMessage || !s.hasExpired(m)) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
+	return s.isWithinTTL(h, m) && !h.isTooLate(m.AcceptTime) && matchesCase(m.Content, c) &&
 		// A message for several consumers reaches each transaction once.
 		!p.hasMessage(m.Number)
 }
 
-// tryReceive grants a hold the earliest message of its first case that has one. It leaves out a message that earlier
-// waiters must be offered first, and reports that as isDeferred. A wake-up then reaches the hold.
-func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (isGranted, isDeferred bool) {
+// receiveResult is the result of tryReceive.
+type receiveResult uint8
+
+const (
+	receiveNothing receiveResult = iota
+	receiveGranted
+	// receiveDeferred means that earlier waiters must be offered the message first. A wake-up then reaches the hold.
+	receiveDeferred
+	// receiveIncomplete means that the search has exceeded its budget.
+	receiveIncomplete
+)
+
+// tryReceive grants a hold the earliest message on the address of its first case that has one.
+func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (result receiveResult) {
 	for i := range cases {
-		m := s.findMessage(p, h, &cases[i])
+		m, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i)
+		if !isComplete {
+			return receiveIncomplete
+		}
 		if m == nil {
 			continue
 		}
 		if waking := s.findPrecedingWakeUp(m); waking != nil {
 			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
-			isDeferred = true
+			result = receiveDeferred
 			continue
 		}
-		s.grantMessage(p, h, cases, i, m)
+		s.grantMessage(p, h, cases, caseIndex, m)
 		s.updateMessageIndex(m)
-		return true, false
+		return receiveGranted
 	}
-	return false, isDeferred
+	return result
 }
 
 func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
-	isGranted, _ := s.tryReceive(p, h, cases)
-	if isGranted {
+	result := receiveIncomplete
+	if !s.hasScanningWaiter(cases) {
+		result = s.tryReceive(p, h, cases)
+	}
+	if result == receiveGranted {
 		return
+	}
+	if s.HasVersion4() {
+		h.startTime = s.getExpiryTime()
 	}
 	h.position = s.takeSequence()
 	p.insertHold(h)
 	s.indexes.waiters.addWaiter(p.getReference(), h, cases)
+	if result == receiveIncomplete {
+		s.startScan(p, h, cases)
+	}
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
 			s.addSubscriptionWaiter(c.address)
@@ -167,6 +186,7 @@ func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCas
 	}
 	s.prefetches.Flush()
 	s.indexes.waiters.removeWaiter(p.getReference(), h, cases)
+	s.endScan(p, h, cases)
 	for i := range cases {
 		if c := &cases[i]; isTopic(c.address) {
 			s.removeSubscriptionWaiter(c.address)
@@ -223,6 +243,7 @@ func (s *State) releaseMessage(h *hold, consumed bool) {
 	m.HeldCount--
 	if !consumed {
 		m.RemainingCount++
+		s.scans.invalidateRanges(m.Number)
 		if !m.Waking && !s.hasExpired(m) {
 			s.setListed(m, false)
 			s.startWakeUp(m)

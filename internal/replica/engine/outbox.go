@@ -141,10 +141,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:
 		s.handlePrepare(transaction, message.effects)
-	case kindCommit:
-		s.handleCommit(transaction, message.timestamp, message.mayHaveRunInSource)
-	case kindAbort:
-		s.handleAbort(transaction)
+	case kindCommit, kindAbort:
+		s.handleOutcome(source, message)
 	case kindAnswer:
 		s.recordTimedAnswer(source, s.expireOrModifyTransaction(message.transaction), message.choice, message.timestamp)
 	case kindPrepared:

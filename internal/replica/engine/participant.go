@@ -60,13 +60,18 @@ func (s *State) findWaiter(item memory.Item) (*participation, *hold) {
 // answerHold passes the choice for a hold to its transaction. answerTime is from getAnswerTime, or zero.
 func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, answerTime int64) {
 	p.record.modified, choice.Operation = true, h.id
-	if p.transaction != nil {
+	isDeferred := s.HasVersion4() && !s.takeAnswerBytes(p, choice)
+	if p.transaction != nil && !isDeferred {
 		s.localQueue.answers = append(s.localQueue.answers, localAnswer{p.transaction, choice, answerTime})
 		return
 	}
 	message := s.newGroupMessage(kindAnswer, p.number)
 	message.choice, message.timestamp = choice, answerTime
-	s.sendMessage(p.home, message)
+	if isDeferred {
+		s.deferAnswer(p.home, message)
+	} else {
+		s.sendMessage(p.home, message)
+	}
 }
 
 // handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
@@ -96,6 +101,7 @@ func (s *State) handleRelease(p *participation, operationID uint32) {
 	if h.message == 0 {
 		return
 	}
+	s.scans.invalidateRanges(h.message)
 	// The hold has kept the transaction's other waiters from the message, so a wake-up may have passed them.
 	if m := s.messages.modifyRecord(h.message); m != nil && m.Listed && (h.isRejected || m.Waking) {
 		s.startWakeUp(m)

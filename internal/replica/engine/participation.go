@@ -43,6 +43,12 @@ type hold struct {
 	selectors  string
 	isRejected bool
 	owned      ownedMessage
+	// startTime is when a SELECT began to wait in this group. It is zero before format version 4.
+	startTime int64
+	// scanRanks is nil, or has for each case of a scanning waiter the rank at which its search continues.
+	scanRanks []uint64
+	// isLastScan is set in a scanning waiter whose timeout has passed.
+	isLastScan bool
 }
 
 // isReservation reports whether h is part of the reserved amount of its counter.
@@ -66,6 +72,14 @@ func (p *participation) initializeLists(record *recordHeader) {
 }
 
 func (p *participation) getReference() reference { return newReference(p.home, p.number) }
+
+// getRecordBytes returns the size of the transaction's choice record if it is in this group, and otherwise zero.
+func (p *participation) getRecordBytes() int {
+	if p.transaction == nil {
+		return 0
+	}
+	return len(p.transaction.Record)
+}
 
 // allocateHold returns a zero hold, which is valid until the end of the command even if it is never inserted.
 func (p *participation) allocateHold() *hold {
@@ -111,6 +125,7 @@ func (p *participation) grantHold(h *hold, message uint64) {
 	}
 	p.index.updateTotals(h, -1)
 	h.position, h.timeoutTime, h.blockingTimestamp, h.cases, h.selectors, h.message = 0, 0, 0, nil, "", message
+	h.startTime = 0
 	p.index.updateTotals(h, 1)
 }
 

@@ -130,9 +130,15 @@ func (s *State) predictSelect(record []byte, step *decodedStep) (predicted []byt
 	if issued == nil {
 		return nil
 	}
-	for _, c := range issued.decodedCases {
-		if m := s.findMessage(&s.scratch.emptyParticipation, &hold{}, &c); m != nil {
-			choice := s.newMessageChoice(m.Content, &c)
+	s.scans.remainingSeekCount = 0
+	for i := range issued.decodedCases {
+		m, caseIndex, isComplete :=
+			s.findEarliestMessage(&s.scratch.emptyParticipation, &hold{}, issued.decodedCases, i)
+		if !isComplete {
+			return nil
+		}
+		if m != nil {
+			choice := s.newMessageChoice(m.Content, &issued.decodedCases[caseIndex])
 			choice.Operation, choice.Number = issued.id, int64(m.OriginSequence)
 			return s.predictRecord(record, &enginepb.PendingOperation{Kind: issued.kind, Digest: issued.digest}, choice)
 		}

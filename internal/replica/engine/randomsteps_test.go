@@ -157,6 +157,9 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	for _, state := range c.states {
 		state.SetAddressHashBits(hashBitCount)
 		state.workBudget = workBudget
+		if workBudget == 1 {
+			state.scanBudget = 1
+		}
 		marginRounds = append(marginRounds, generator.IntN(2*roundCount)-roundCount/2)
 	}
 	c.executeStep = func(t *Transaction) []byte { return generator.drawStep(t.OperationCount) }

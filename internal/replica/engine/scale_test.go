@@ -28,7 +28,10 @@ type scaleScenario struct {
 }
 
 func listScaleScenarios() []scaleScenario {
-	scenarios := []scaleScenario{{"locks", 9000, runManyLocks}, {"waiters", 9000, runManyWaiters}}
+	scenarios := []scaleScenario{
+		{"locks", 9000, runManyLocks}, {"waiters", 9000, runManyWaiters},
+		{"interleaved terms", 2000, runInterleavedTerms}, {"shared messages", 2000, runSharedMessages},
+	}
 	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
 		for _, messagesComeFirst := range []bool{false, true} {
 			scenarios = append(scenarios, scaleScenario{

@@ -69,6 +69,14 @@ type State struct {
 	// lockHolders holds (address hash, hash of the reference and the operation ID, reference) for each granted lock.
 	lockHolders memory.Set
 
+	// The following containers exist from format version 4 on.
+	answers answerQueue
+	// scanningWaiters holds (0, position, reference) for each scanning waiter, and scannedAddresses
+	// (address hash, position, 0) for each of its cases.
+	scanningWaiters, scannedAddresses memory.Set
+	// retained holds (time, kind, subject); see retention.go.
+	retained memory.Set
+
 	// The remaining fields are derived, or are empty between entries.
 	routes      map[route]uint32
 	randomSeed  []byte
@@ -80,6 +88,9 @@ type State struct {
 	requestsHash uint64
 	// workBudget limits usedWork; see takeWork.
 	workBudget, usedWork int
+	// scanBudget limits the searches for messages; see messagescan.go.
+	scanBudget int
+	scans      scanState
 	// localParticipationCount counts the cells of transactions with holds or effects in this group.
 	localParticipationCount int
 
@@ -100,6 +111,7 @@ type State struct {
 func New(group, groupCount int) *State {
 	s := &State{group: group, groupCount: groupCount, root: &enginepb.Root{}, workBudget: defaultWorkBudget}
 	s.shardMap, s.outgoing = keyspace.NewInitialShardMap(groupCount), make([]outgoingChunk, groupCount)
+	s.scanBudget = defaultScanBudget
 	s.transactions.handleWrite = s.updateSummaries
 	for range groupCount {
 		s.root.Streams = append(s.root.Streams, &enginepb.Stream{})
@@ -118,16 +130,31 @@ func (s *State) listCellTables() [3]*memory.CellTable {
 	return [...]*memory.CellTable{&s.transactions.cells, &s.participations.cells, &s.messages.cells}
 }
 
-func (s *State) listTables() [8]*memory.Table {
-	return [...]*memory.Table{
+func (s *State) listTables() []*memory.Table {
+	const version3Count = 8
+	tables := []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations, &s.continuations,
+		&s.answers.messages, &s.answers.values,
 	}
+	if !s.HasVersion4() {
+		return tables[:version3Count]
+	}
+	return tables
 }
 
 // listSets omits leaderWork, which is exact only after flushRecords.
-func (s *State) listSets() [6]*memory.Set {
-	return [...]*memory.Set{&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders}
+func (s *State) listSets() []*memory.Set {
+	const version3Count = 6
+	sets := []*memory.Set{
+		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
+		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
+		&s.retained,
+	}
+	if !s.HasVersion4() {
+		return sets[:version3Count]
+	}
+	return sets
 }
 
 // flushRecords makes every container exact.

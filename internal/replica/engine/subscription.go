@@ -76,11 +76,11 @@ func (s *State) deleteCopies(c continuation) {
 	}
 }
 
-// hasCopy reports whether an earlier subscription has left a copy of publication.
-func (s *State) hasCopy(publication *enginepb.TopicMessage) bool {
-	copies, address := &s.indexes.messages.copies, publication.Content.Address
-	item, exists := copies.SeekKey(s.hashAddress(address), publication.Sequence)
-	for ; exists && item.Rank == publication.Sequence; item, exists = copies.Seek(getSuccessor(item)) {
+// hasCopy reports whether this group has a copy of the publication with the given sequence at its owner.
+func (s *State) hasCopy(address []byte, sequence uint64) bool {
+	copies := &s.indexes.messages.copies
+	item, exists := copies.SeekKey(s.hashAddress(address), sequence)
+	for ; exists && item.Rank == sequence; item, exists = copies.Seek(getSuccessor(item)) {
 		if bytes.Equal(s.messages.findRecord(item.Value).Content.Address, address) {
 			return true
 		}
@@ -130,6 +130,7 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 		// The TTL counts as of the subscription. The publication's timer follows the continuation.
 		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime)
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
+			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
 		}
 	}
@@ -171,7 +172,9 @@ func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessag
 func (s *State) handlePublication(source int, publication *enginepb.TopicMessage) {
 	var subscription enginepb.Subscription
 	loadRecord(&s.subscriptions, publication.Content.Address, &subscription)
-	if subscription.Generation != publication.Generation || s.hasCopy(publication) {
+	// An earlier subscription may have left a copy.
+	if subscription.Generation != publication.Generation ||
+		s.hasCopy(publication.Content.Address, publication.Sequence) {
 		return
 	}
 	m := s.messages.createRecord(s.takeSequence())

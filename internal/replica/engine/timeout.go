@@ -170,18 +170,38 @@ func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	p := s.modifyParticipation(transaction)
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		// The wake-up of an earlier message may not have reached the waiter yet.
-		isGranted, isDeferred := s.tryReceive(p, h, s.scratch.decodeCases(&h.request))
-		if isDeferred {
+		result := s.tryLastReceive(p, h)
+		if result == receiveDeferred || result == receiveIncomplete {
 			retryTime := s.root.Time + confirmationRetryInterval.Microseconds()
 			s.timers.Insert(newTimer(retryTime, timerConfirmation, operationID, transaction))
 			return
 		}
-		if !isGranted {
+		if result != receiveGranted {
 			s.handleRelease(p, operationID)
 		}
 	}
 	home, number := splitReference(transaction)
-	s.sendOperationMessage(home, kindExpired, number, operationID)
+	message := s.newGroupMessage(kindExpired, number)
+	message.operationID = operationID
+	if s.answers.hasTransaction(transaction) {
+		s.deferAnswer(home, message)
+	} else {
+		s.sendMessage(home, message)
+	}
+}
+
+// tryLastReceive is tryReceive for a waiter whose timeout has passed. If the search has to continue in later entries,
+// continueScans releases the hold unless it finds a message.
+func (s *State) tryLastReceive(p *participation, h *hold) receiveResult {
+	if !h.isScanning() {
+		cases := s.scratch.decodeCases(&h.request)
+		if result := s.tryReceive(p, h, cases); result != receiveIncomplete {
+			return result
+		}
+		s.startScan(p, h, cases)
+	}
+	h.isLastScan = true
+	return receiveIncomplete
 }
 
 func (s *State) handleExpired(source int, number uint64, operationID uint32) {

@@ -11,19 +11,22 @@ import (
 type timerKind uint64
 
 const (
-	timerDeadline     timerKind = 0 // A transaction's deadline.
-	timerOperation    timerKind = 1 // The timeout of a transaction's pending operation.
-	timerRelease      timerKind = 2 // An aborted transaction's wait for its participants.
-	timerMessage      timerKind = 3 // A listed message's expiry.
-	timerSubscription timerKind = 4 // The end of an idle subscription, by generation.
-	timerConfirmation timerKind = 5 // The next attempt to confirm a timeout, by reference.
-	timerDeadlock     timerKind = 6 // A transaction's next deadlock probe.
+	timerDeadline     timerKind = 0  // A transaction's deadline.
+	timerOperation    timerKind = 1  // The timeout of a transaction's pending operation.
+	timerRelease      timerKind = 2  // An aborted transaction's wait for its participants.
+	timerMessage      timerKind = 3  // A listed message's expiry.
+	timerSubscription timerKind = 4  // The end of an idle subscription, by generation.
+	timerConfirmation timerKind = 5  // The next attempt to confirm a timeout, by reference.
+	timerDeadlock     timerKind = 6  // A transaction's next deadlock probe.
+	timerRetention    timerKind = 22 // The next visit of the retention queue.
 
 	// The remaining kinds are continuations.
 	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
 	timerBlockedWaiters timerKind = 8  // The answers to reservations and reads after a prepared transaction has ended.
 	timerPublications   timerKind = 9  // The retained publications for a new subscriber.
 	timerCopies         timerKind = 10 // The deletion of an ended subscription's copies.
+	timerLockWaiters    timerKind = 20 // The grants of a released lock.
+	timerRemoteOutcome  timerKind = 21 // The commit or abort of another group's transaction.
 )
 
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
@@ -105,7 +108,9 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerOperation:
 		s.expireOperation(subject, uint32(timer.Rank))
 	case timerRelease:
-		s.reportAbort(s.transactions.modifyRecord(subject))
+		t := s.transactions.modifyRecord(subject)
+		s.usedWork += s.getAuditWork(t)
+		s.reportAbort(t)
 	case timerMessage:
 		s.expireMessage(s.messages.modifyRecord(subject))
 	case timerConfirmation:
@@ -120,6 +125,13 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.resumeBlockedWaiters(s.takeContinuation(timer))
 	case timerPublications:
 		s.sendRetainedPublications(s.takeContinuation(timer))
+	case timerLockWaiters:
+		s.serveLockWaiters(s.takeContinuation(timer), nil)
+	case timerRemoteOutcome:
+		c := s.takeContinuation(timer)
+		s.handleOutcome(int(c.group), s.decodeStoredGroupMessage(c.address))
+	case timerRetention:
+		s.visitRetained()
 	case timerCopies:
 		s.deleteCopies(s.takeContinuation(timer))
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -68,6 +69,14 @@ func (s *State) endWakeUp(m *storedMessage) {
 func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
 	p, h := s.findWaiter(waiter)
 	cases := s.scratch.decodeCases(&h.request)
+	if h.isScanning() {
+		p.rewindScan(h, cases, m)
+		return
+	}
+	isMatch := func(c selectCase) bool { return matchesCase(m.Content, &c) }
+	if m.isCopy() && s.HasVersion4() && !slices.ContainsFunc(cases, isMatch) {
+		return
+	}
 	for i := range cases {
 		c := &cases[i]
 		if !bytes.Equal(c.address, m.Content.Address) {
@@ -75,8 +84,11 @@ func (s *State) offerMessage(m *storedMessage, waiter memory.Item) {
 		}
 		if m.isCopy() {
 			// An earlier publication whose wake-up has not reached this waiter takes precedence.
-			if earliest := s.findMessage(p, h, c); earliest != nil {
-				s.grantMessage(p, h, cases, i, earliest)
+			if earliest, caseIndex, isComplete := s.findEarliestMessage(p, h, cases, i); !isComplete {
+				s.startScan(p, h, cases)
+				return
+			} else if earliest != nil {
+				s.grantMessage(p, h, cases, caseIndex, earliest)
 				return
 			}
 		} else if s.canReceive(p, h, c, m) {
@@ -106,5 +118,7 @@ func (s *State) continueWakeUps(budget int) {
 	}
 }
 
-// HasWakeUps reports whether a wake-up waits for an entry with a wake budget.
-func (s *State) HasWakeUps() bool { return s.wakeUps.GetCount() > 0 }
+// HasWakeUps reports whether a wake-up, a scanning waiter or a deferred answer waits for an entry.
+func (s *State) HasWakeUps() bool {
+	return s.wakeUps.GetCount()+s.scanningWaiters.GetCount() > 0 || s.hasDeliverableAnswers()
+}

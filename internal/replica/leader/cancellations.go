@@ -8,11 +8,17 @@ import (
 
 // A cancellation is proposed first. Its ID is looked up in the history only if Apply finds no open transaction.
 
+// maxEntryCancellations bounds the work of an entry: Apply decodes the whole record of each cancelled transaction.
+const maxEntryCancellations = 64
+
 // admitCancellation lets w wait for an admitted start with the same ID, so that w cannot overtake that start.
 func (a *admission) admitCancellation(w *write) {
 	if start := a.starts.Get(w.idHash, w.cancelledID); start != nil {
 		start.successors = append(start.successors, w)
 		return
+	}
+	if len(a.proposals.getOpenEntry().GetCancellations()) >= maxEntryCancellations {
+		a.proposals.sealEntry()
 	}
 	batch := a.reserveCommand(w, len(w.cancelledID))
 	batch.entry.Cancellations = append(batch.entry.Cancellations, w.cancelledID)

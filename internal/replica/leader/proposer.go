@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -16,6 +17,10 @@ const (
 	idleEntryInterval = time.Second
 	auditInterval     = 100 * time.Millisecond
 	fullAuditInterval = 5 * time.Second
+	// Each deferred answer adds a large value to a record. With maxBusyCountForAnswers busy transactions, only one entry
+	// per minAnswerInterval delivers any.
+	maxBusyCountForAnswers = 512
+	minAnswerInterval      = 250 * time.Millisecond
 )
 
 type proposerConfig struct {
@@ -40,6 +45,8 @@ type proposerConfig struct {
 type proposer struct {
 	proposerConfig
 	lastProposeTime, lastAuditTime, lastFullAuditTime time.Duration
+	// lastAnswerTime is when the last entry without PausesAnswers was proposed.
+	lastAnswerTime time.Duration
 	// encoded is reused for each entry.
 	encoded []byte
 }
@@ -94,6 +101,8 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 	entry.TimerBudget = uint32(p.background.getTimerBudget(commandCount))
 	wakeBudget := p.background.takeWakeBudget(p.getBusyTransactionCount(), p.streams.hasRecoveringPeer())
 	entry.WakeBudget = max(entry.WakeBudget, uint32(wakeBudget))
+	entry.PausesAnswers = entry.FormatVersion >= formatversion.Version4 &&
+		p.getBusyTransactionCount() >= maxBusyCountForAnswers && now-p.lastAnswerTime < minAnswerInterval
 	entry.Audit = entry.FullAudit || now-p.lastAuditTime >= auditInterval
 	entry.FullAudit = entry.FullAudit || (entry.Audit && now-p.lastFullAuditTime >= fullAuditInterval)
 	p.backups.addCut(entry) // A cut overrides Audit and FullAudit.
@@ -109,6 +118,9 @@ func (p *proposer) tryProposeEntry(entry *enginepb.Entry, commandCount int, now 
 		return false
 	}
 	p.configuration.handleProposed()
+	if !entry.PausesAnswers {
+		p.lastAnswerTime = now
+	}
 	if entry.Audit {
 		p.lastAuditTime = now
 	}

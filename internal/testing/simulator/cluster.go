@@ -123,7 +123,7 @@ func newCluster(options Options) *Cluster {
 	c.Checker = checker.New(checker.Config{
 		GroupCount: options.GroupCount, Coverage: c.coverage, Execute: c.runtimes.executeReference,
 		GetTrueTime: c.getTrueTime, AddressHashBits: options.AddressHashBits,
-		SetWorkBudget: c.setWorkBudget, HasExhaustedWorkBudget: c.hasExhaustedWorkBudget,
+		SetWorkBudget: c.setWorkBudget, HasExhaustedWorkBudget: c.hasExhaustedWorkBudget, GetWorkBudget: getWorkBudget,
 	})
 	for group := range options.GroupCount {
 		nodes := make([]*Node, platform.GroupSize)

@@ -10,6 +10,7 @@ import (
 func (c *Cluster) setWorkBudget(state *engine.State) {
 	if budget := c.options.WorkBudget; budget != 0 {
 		getField(reflect.ValueOf(state), "workBudget").SetInt(int64(budget))
+		getField(reflect.ValueOf(state), "scanBudget").SetInt(int64(budget))
 	}
 }
 
@@ -17,4 +18,8 @@ func (c *Cluster) setWorkBudget(state *engine.State) {
 func (c *Cluster) hasExhaustedWorkBudget(state *engine.State) bool {
 	budget := c.options.WorkBudget
 	return budget != 0 && getField(reflect.ValueOf(state), "usedWork").Int() >= int64(budget)
+}
+
+func getWorkBudget(state *engine.State) int {
+	return int(getField(reflect.ValueOf(state), "workBudget").Int())
 }

@@ -121,8 +121,10 @@ type Root struct {
 	LastVersion2HistorySequence uint64 `protobuf:"varint,21,opt,name=last_version2_history_sequence,json=lastVersion2HistorySequence,proto3" json:"last_version2_history_sequence,omitempty"`
 	// The sequence of the last publication that this group has accepted under format version 3.
 	PublicationSequence uint64 `protobuf:"varint,30,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The due time of the timer of the retention queue, or zero.
+	RetentionTimerTime int64 `protobuf:"varint,60,opt,name=retention_timer_time,json=retentionTimerTime,proto3" json:"retention_timer_time,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Root) Reset() {
@@ -302,6 +304,13 @@ func (x *Root) GetPublicationSequence() uint64 {
 	return 0
 }
 
+func (x *Root) GetRetentionTimerTime() int64 {
+	if x != nil {
+		return x.RetentionTimerTime
+	}
+	return 0
+}
+
 type Restoration struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -443,8 +452,12 @@ type Stream struct {
 	LastAcknowledged    uint64                 `protobuf:"varint,2,opt,name=last_acknowledged,json=lastAcknowledged,proto3" json:"last_acknowledged,omitempty"`
 	LastReceived        uint64                 `protobuf:"varint,3,opt,name=last_received,json=lastReceived,proto3" json:"last_received,omitempty"`
 	UnacknowledgedBytes uint64                 `protobuf:"varint,4,opt,name=unacknowledged_bytes,json=unacknowledgedBytes,proto3" json:"unacknowledged_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The time of the barrier that the group has not answered, or zero.
+	PendingBarrierTime int64 `protobuf:"varint,5,opt,name=pending_barrier_time,json=pendingBarrierTime,proto3" json:"pending_barrier_time,omitempty"`
+	// Everything that the group had sent before this group's log reached this time has arrived.
+	PassedBarrierTime int64 `protobuf:"varint,6,opt,name=passed_barrier_time,json=passedBarrierTime,proto3" json:"passed_barrier_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -501,6 +514,20 @@ func (x *Stream) GetLastReceived() uint64 {
 func (x *Stream) GetUnacknowledgedBytes() uint64 {
 	if x != nil {
 		return x.UnacknowledgedBytes
+	}
+	return 0
+}
+
+func (x *Stream) GetPendingBarrierTime() int64 {
+	if x != nil {
+		return x.PendingBarrierTime
+	}
+	return 0
+}
+
+func (x *Stream) GetPassedBarrierTime() int64 {
+	if x != nil {
+		return x.PassedBarrierTime
 	}
 	return 0
 }
@@ -971,8 +998,10 @@ type Ending struct {
 	Failure   *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// When an abort is reported without the remaining releases.
 	ReleaseTimeoutTime int64 `protobuf:"varint,8,opt,name=release_timeout_time,json=releaseTimeoutTime,proto3" json:"release_timeout_time,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
+	Sequence      uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1057,6 +1086,13 @@ func (x *Ending) GetFailure() *Failure {
 func (x *Ending) GetReleaseTimeoutTime() int64 {
 	if x != nil {
 		return x.ReleaseTimeoutTime
+	}
+	return 0
+}
+
+func (x *Ending) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -1346,8 +1382,18 @@ type LockState struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	HoldCount          uint32                 `protobuf:"varint,1,opt,name=hold_count,json=holdCount,proto3" json:"hold_count,omitempty"`
 	ExclusiveHoldCount uint32                 `protobuf:"varint,2,opt,name=exclusive_hold_count,json=exclusiveHoldCount,proto3" json:"exclusive_hold_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The remaining fields exist from format version 4 on.
+	// When the last hold, and the last exclusive hold, was released. They are compared with Hold.timeout_time.
+	ReleaseTime          int64 `protobuf:"varint,3,opt,name=release_time,json=releaseTime,proto3" json:"release_time,omitempty"`
+	ExclusiveReleaseTime int64 `protobuf:"varint,4,opt,name=exclusive_release_time,json=exclusiveReleaseTime,proto3" json:"exclusive_release_time,omitempty"`
+	// The reference of the transaction that has released last.
+	LastHolder uint64 `protobuf:"varint,5,opt,name=last_holder,json=lastHolder,proto3" json:"last_holder,omitempty"`
+	// A continuation serves the waiters.
+	HasContinuation bool `protobuf:"varint,6,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
+	// The retention queue has an item for this lock.
+	IsRetained    bool `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockState) Reset() {
@@ -1392,6 +1438,41 @@ func (x *LockState) GetExclusiveHoldCount() uint32 {
 		return x.ExclusiveHoldCount
 	}
 	return 0
+}
+
+func (x *LockState) GetReleaseTime() int64 {
+	if x != nil {
+		return x.ReleaseTime
+	}
+	return 0
+}
+
+func (x *LockState) GetExclusiveReleaseTime() int64 {
+	if x != nil {
+		return x.ExclusiveReleaseTime
+	}
+	return 0
+}
+
+func (x *LockState) GetLastHolder() uint64 {
+	if x != nil {
+		return x.LastHolder
+	}
+	return 0
+}
+
+func (x *LockState) GetHasContinuation() bool {
+	if x != nil {
+		return x.HasContinuation
+	}
+	return false
+}
+
+func (x *LockState) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 // StoredMessage is a channel message, a publication retained by its owner, or a subscriber's copy.
@@ -1640,7 +1721,9 @@ type Subscriber struct {
 	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The retained publications from this sequence on have not been sent. Zero once the subscriber has caught up.
-	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// When the first wait of the subscription began, or zero.
+	StartTime     int64 `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,11 +1779,18 @@ func (x *Subscriber) GetNextSequence() uint64 {
 	return 0
 }
 
+func (x *Subscriber) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 var File_reprise_engine_v1_state_proto protoreflect.FileDescriptor
 
 const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\x85\b\n" +
+	"\x1dreprise/engine/v1/state.proto\x12\x11reprise.engine.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1dreprise/engine/v1/fetch.proto\x1a\x1breprise/engine/v1/log.proto\x1a reprise/program/v1/program.proto\"\xb7\b\n" +
 	"\x04Root\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12%\n" +
 	"\x0emonotonic_time\x18( \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1724,7 +1814,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\voutput_hash\x18\x14 \x01(\x06R\n" +
 	"outputHash\x12C\n" +
 	"\x1elast_version2_history_sequence\x18\x15 \x01(\x04R\x1blastVersion2HistorySequence\x121\n" +
-	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\"\xc4\x03\n" +
+	"\x14publication_sequence\x18\x1e \x01(\x04R\x13publicationSequence\x120\n" +
+	"\x14retention_timer_time\x18< \x01(\x03R\x12retentionTimerTime\"\xc4\x03\n" +
 	"\vRestoration\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vbackup_time\x18\x02 \x01(\x03R\n" +
@@ -1739,12 +1830,14 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"last_clock\x18\t \x01(\x03R\tlastClock\x12'\n" +
 	"\x0fresumption_time\x18\n" +
 	" \x01(\x03R\x0eresumptionTime\x12B\n" +
-	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\"\xaa\x01\n" +
+	"\fpredecessors\x18\v \x03(\v2\x1e.reprise.engine.v1.RestorationR\fpredecessors\"\x8c\x02\n" +
 	"\x06Stream\x12\x1b\n" +
 	"\tlast_sent\x18\x01 \x01(\x04R\blastSent\x12+\n" +
 	"\x11last_acknowledged\x18\x02 \x01(\x04R\x10lastAcknowledged\x12#\n" +
 	"\rlast_received\x18\x03 \x01(\x04R\flastReceived\x121\n" +
-	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\"\x82\x03\n" +
+	"\x14unacknowledged_bytes\x18\x04 \x01(\x04R\x13unacknowledgedBytes\x120\n" +
+	"\x14pending_barrier_time\x18\x05 \x01(\x03R\x12pendingBarrierTime\x12.\n" +
+	"\x13passed_barrier_time\x18\x06 \x01(\x03R\x11passedBarrierTime\"\x82\x03\n" +
 	"\n" +
 	"Deployment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x128\n" +
@@ -1792,7 +1885,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"F\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\x03R\binterval\"\x9e\x02\n" +
+	"\binterval\x18\x02 \x01(\x03R\binterval\"\xba\x02\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -1805,7 +1898,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\aawaited\x18\x05 \x03(\rR\aawaited\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
-	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\"\xf5\x02\n" +
+	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x12\x1a\n" +
+	"\bsequence\x18\x14 \x01(\x04R\bsequence\"\xf5\x02\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1830,11 +1924,18 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
 	"\vis_rejected\x18\x06 \x01(\bR\n" +
-	"isRejected\"\\\n" +
+	"isRejected\"\xa2\x02\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
-	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\"\xb8\x03\n" +
+	"\x14exclusive_hold_count\x18\x02 \x01(\rR\x12exclusiveHoldCount\x12!\n" +
+	"\frelease_time\x18\x03 \x01(\x03R\vreleaseTime\x124\n" +
+	"\x16exclusive_release_time\x18\x04 \x01(\x03R\x14exclusiveReleaseTime\x12\x1f\n" +
+	"\vlast_holder\x18\x05 \x01(\x04R\n" +
+	"lastHolder\x12)\n" +
+	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1f\n" +
+	"\vis_retained\x18\a \x01(\bR\n" +
+	"isRetained\"\xb8\x03\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -1858,14 +1959,16 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fwaiter_count\x18\x02 \x01(\x04R\vwaiterCount\x12*\n" +
 	"\x11idle_timeout_time\x18\x03 \x01(\x03R\x0fidleTimeoutTime\"N\n" +
 	"\vSubscribers\x12?\n" +
-	"\vsubscribers\x18\x01 \x03(\v2\x1d.reprise.engine.v1.SubscriberR\vsubscribers\"g\n" +
+	"\vsubscribers\x18\x01 \x03(\v2\x1d.reprise.engine.v1.SubscriberR\vsubscribers\"\x86\x01\n" +
 	"\n" +
 	"Subscriber\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence*R\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\x03R\tstartTime*R\n" +
 	"\x05Phase\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FINISHED\x10\x01\x12\x12\n" +

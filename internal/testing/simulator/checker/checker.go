@@ -41,6 +41,7 @@ const (
 	CheckOrder        Check = "order"
 	CheckConflict     Check = "conflict"
 	CheckInvariant    Check = "invariant"
+	CheckEntryBound   Check = "entry-bound"
 	// CheckPanic means that production code has panicked.
 	CheckPanic Check = "panic"
 )
@@ -71,6 +72,7 @@ type Config struct {
 	// budget has ended the timers of the last entry.
 	SetWorkBudget          func(*engine.State)
 	HasExhaustedWorkBudget func(*engine.State) bool
+	GetWorkBudget          func(*engine.State) int
 	// GetTrueTime returns the time that a correct clock shows.
 	GetTrueTime func() time.Time
 	// Execute runs a task with the correct code of the executable that has the SHA-256 digest.

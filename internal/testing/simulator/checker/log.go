@@ -263,7 +263,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 		c.countEvent("exclusion")
 	}
 
+	entryBytes, outboxBytes := entry.SizeVT(), g.state.GetUsage().OutboxBytes
 	result := g.state.Apply(entry)
+	c.checkEntryBound(g, entryBytes, outboxBytes, result)
 
 	g.resolveMigrations(migrating)
 	if g.state.HasWakeUps() {
