@@ -65,8 +65,11 @@ type workspace struct {
 func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, workerProtocol uint32) *workspace {
 	w := &workspace{directory: directory}
 	buildWorker := buildPresent
-	if workerProtocol == 1 {
+	switch workerProtocol {
+	case 1:
 		buildWorker = previousrelease.Version2.Build
+	case 2:
+		buildWorker = previousrelease.Version3.Build
 	}
 	linkerFlags := fmt.Sprintf("-ldflags=-X %s=%v", wallClockOffset, clockOffset)
 	testkit.RequireNoError(t, buildWorker(t.Context(), w.getPath(workerName), workerPackage, "-trimpath"))
@@ -74,7 +77,7 @@ func newWorkspace(t *testing.T, directory string, clockOffset time.Duration, wor
 	return w.bindTest(t)
 }
 
-// buildPresent is previousrelease.Version2.Build for this source tree.
+// buildPresent is previousrelease.Release.Build for this source tree.
 func buildPresent(ctx context.Context, outputPath, packagePath string, flags ...string) error {
 	arguments := append([]string{"build", "-buildvcs=false", "-o", outputPath}, flags...)
 	output, err := exec.CommandContext(ctx, "go", append(arguments, "../../"+packagePath)...).CombinedOutput()

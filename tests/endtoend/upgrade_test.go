@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/localcluster"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/testing/previousrelease"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
@@ -82,12 +83,12 @@ func (h upgradeHarness) getStatus(id platform.NodeID) *reprisev1.NodeStatus {
 }
 
 // raiseGroupVersion calls a group's leader directly, without the command's check of all nodes.
-func (h upgradeHarness) raiseGroupVersion(group int) error {
+func (h upgradeHarness) raiseGroupVersion(group int, version uint32) error {
 	h.Helper()
 	leader, err := h.cluster.FindLeader(h.ctx, group)
 	h.requireNoError(err)
 	service := reprisev1connect.NewUpgradeServiceClient(h.cluster.GetHTTPClient(), h.cluster.GetBaseURL(leader))
-	request := &reprisev1.RaiseFormatVersionRequest{FormatVersion: formatversion.Latest + 1}
+	request := &reprisev1.RaiseFormatVersionRequest{FormatVersion: version}
 	_, err = service.RaiseFormatVersion(h.ctx, request)
 	return err
 }
@@ -118,15 +119,27 @@ func (h upgradeHarness) requireRefusal(executable string, id platform.NodeID, ex
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	const version, latest = formatversion.Latest, formatversion.Latest + 1
+	t.Run("from_version_3", func(t *testing.T) {
+		previous := buildReleasePackage(t, previousrelease.Version3, "cmd/reprise", "-ldflags=-s")
+		programPath := buildReleasePackage(t, previousrelease.Version3, "tests/endtoend/testdata/program")
+		runRollingUpgrade(t, 3, previous, filepath.Join(binaryDirectory, "reprise"), programPath)
+	})
+	t.Run("to_the_next_version", func(t *testing.T) {
+		runRollingUpgrade(t, formatversion.Latest,
+			filepath.Join(binaryDirectory, "reprise"), buildNextRelease(t), filepath.Join(binaryDirectory, "program"))
+	})
+}
+
+// runRollingUpgrade upgrades from the executable previous, which supports version, to current, which supports one more.
+func runRollingUpgrade(t *testing.T, version uint32, previous, current, programPath string) {
+	latest := version + 1
 	toLatest := fmt.Sprint("--to=", latest)
-	previous, current := filepath.Join(binaryDirectory, "reprise"), buildNextRelease(t)
 	refusal := fmt.Sprintf("memory dump: %v: it has format version %d", formatversion.ErrUnsupportedFormat, latest)
 	config := startCountedFeed(t).newConfig(2)
 	config.Settings.SnapshotLogBytes = 128 << 10
 	h, c := startUpgradableCluster(t, config, previous)
 	initialJoinCount := h.countLogText(joinMessage)
-	program, err := os.ReadFile(filepath.Join(binaryDirectory, "program"))
+	program, err := os.ReadFile(programPath)
 	h.requireNoError(err)
 	_, err = h.client.Deploy(h.ctx, program)
 	h.requireNoError(err)
@@ -148,7 +161,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	h.restartWith(previous, last)
 	load.waitForCommits(100)
 	h.requireCommand(false, fmt.Sprint("node 1/4 supports at most ", version), "cluster", "upgrade", toLatest)
-	if err := h.raiseGroupVersion(1); err == nil {
+	if err := h.raiseGroupVersion(1, latest); err == nil {
 		t.Fatal("a group with a node of the previous release has raised its version")
 	}
 	h.requireNoError(h.cluster.Kill(last))
@@ -161,7 +174,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 
 	// An interrupted command leaves the groups at different versions.
-	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0) == nil })
+	h.waitUntil("group 0 has raised its version", func() bool { return h.raiseGroupVersion(0, latest) == nil })
 	load.waitForCommits(100)
 	h.requireCommand(false, fmt.Sprint("supports at most ", latest),
 		"cluster", "upgrade", fmt.Sprint("--to=", latest+1))

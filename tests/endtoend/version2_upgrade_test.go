@@ -29,8 +29,12 @@ func buildPreviousRelease(t *testing.T) string {
 }
 
 func buildPreviousPackage(t *testing.T, packagePath string, flags ...string) string {
+	return buildReleasePackage(t, previousrelease.Version2, packagePath, flags...)
+}
+
+func buildReleasePackage(t *testing.T, release previousrelease.Release, packagePath string, flags ...string) string {
 	path := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	testkit.RequireNoError(t, previousrelease.Version2.Build(t.Context(), path, packagePath, flags...))
+	testkit.RequireNoError(t, release.Build(t.Context(), path, packagePath, flags...))
 	return path
 }
 
