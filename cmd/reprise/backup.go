@@ -37,11 +37,13 @@ func addBackupCommands(root *cobra.Command) {
 
 func newBackupCreateCommand() *cobra.Command {
 	var flags clusterFlags
+	var temporaryDirectory string
 	command := &cobra.Command{
 		Use:   "create DIRECTORY",
 		Short: "Download one consistent cut of a running cluster",
 		Long: `Download one consistent cut of all groups, with their history and executables, into an empty or new
-directory. The cluster keeps serving. The backup has every write that was acknowledged before the command began.`,
+directory. The cluster keeps serving. The backup has every write that was acknowledged before the command began.
+The command then checks it like 'reprise backup verify', with the same need for memory and temporary disk space.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
@@ -55,11 +57,15 @@ directory. The cluster keeps serving. The backup has every write that was acknow
 				if err != nil {
 					return err
 				}
+				if err := verifyBackup(ctx, command, source, temporaryDirectory); err != nil {
+					return fmt.Errorf("the backup in %s was downloaded, but is not verified: %w", arguments[0], err)
+				}
 				return printBackup(command, "Created", source, arguments[0], startTime, flags.printsJSON)
 			})
 		},
 	}
 	flags.registerFlags(command.Flags(), defaultBackupTimeout)
+	addTemporaryDirectoryFlag(command, &temporaryDirectory)
 	return command
 }
 
@@ -79,17 +85,13 @@ memory and the temporary disk space of one group's state.`,
 			if err != nil {
 				return err
 			}
-			progress := newByteProgress(command, "Verifying", source.GetStoredBytes())
-			source.OnProgress = progress.addBytes
-			err = source.Verify(command.Context(), temporaryDirectory)
-			progress.clearBar()
-			if err != nil {
+			if err := verifyBackup(command.Context(), command, source, temporaryDirectory); err != nil {
 				return err
 			}
 			return printBackup(command, "Verified", source, arguments[0], startTime, printsJSON)
 		},
 	}
-	command.Flags().StringVar(&temporaryDirectory, "temp-dir", "", "the `DIRECTORY` for temporary files (default: the system's)")
+	addTemporaryDirectoryFlag(command, &temporaryDirectory)
 	command.Flags().BoolVar(&printsJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -102,6 +104,17 @@ func printRepairs(command *cobra.Command, source *restore.Source) (count int) {
 		fmt.Fprintf(command.ErrOrStderr(), "The source cluster had lost map values. A restore repairs these %d keys; see \"Lost map values\" in docs/upgrade.md.\n%s", count, lines)
 	}
 	return count
+}
+
+func addTemporaryDirectoryFlag(command *cobra.Command, temporaryDirectory *string) {
+	command.Flags().StringVar(temporaryDirectory, "temp-dir", "", "the `DIRECTORY` for temporary files (default: the system's)")
+}
+
+func verifyBackup(ctx context.Context, command *cobra.Command, source *restore.Source, temporaryDirectory string) error {
+	progress := newByteProgress(command, "Verifying", source.GetStoredBytes())
+	defer progress.clearBar()
+	source.OnProgress = progress.addBytes
+	return source.Verify(ctx, temporaryDirectory)
 }
 
 func printBackup(command *cobra.Command, action string, source *restore.Source, directory string, startTime time.Time, printsJSON bool) error {

@@ -61,7 +61,7 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 	flags.BoolVar(&options.config.EnableFaultInjection, "enable-fault-injection", false, "serve POST /debug/partition, which cuts the node off from peers")
 	flags.BoolVar(&options.config.EnableProfiling, "enable-profiling", false, "serve Go profiles under /debug/pprof/")
 	flags.BoolVar(&options.config.AllowInsecureNetwork, "allow-insecure-network", false, "listen beyond loopback without --credentials, so that anyone who reaches the node can run code on it")
-	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options))
+	command.AddCommand(newNodeInitCommand(options), newNodeVouchCommand(options), newNodeReinstateCommand(options))
 	return command
 }
 

@@ -30,6 +30,8 @@ type testProcess struct {
 	isLoaded bool
 	// hasSnapshotWork is true from WriteSnapshot or LoadSnapshot until the operation has ended.
 	hasSnapshotWork bool
+	// syncedIndex is the applied index at the last call of Config.SyncApplication.
+	syncedIndex uint64
 	// installCount includes the initial snapshot.
 	installCount int
 	// reportedStatus is the status at the last ChangeRole.

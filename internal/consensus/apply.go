@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -36,11 +37,11 @@ func (n *Node) loadInitialSnapshot() {
 		n.loadSnapshot(directory, func(loaded loadedSnapshot, err error) {
 			switch {
 			case err != nil:
-				n.handleStorageError(fmt.Errorf("load the snapshot at index %d: %w", manifest.GetIndex(), err))
+				n.handleLoadError(fmt.Errorf("load the snapshot at index %d: %w", manifest.GetIndex(), err), manifest.GetIndex())
 			case n.haltReason != "":
 				n.discardSnapshot(loaded)
 			default:
-				n.installSnapshot(loaded, getSnapshotPosition(manifest))
+				n.installSnapshot(loaded, manifest)
 				// Raft starts after the readiness report of the installed state, which decides on the first election.
 				n.deliverCallback(func(c *Client) { c.postToNode(func() { n.isLoaded = true }) })
 			}
@@ -64,8 +65,9 @@ func (n *Node) loadSnapshot(directory string, done func(loadedSnapshot, error)) 
 }
 
 // installSnapshot requires that n.membership is that of the snapshot.
-func (n *Node) installSnapshot(loaded loadedSnapshot, position logPosition) {
-	n.applied = position
+func (n *Node) installSnapshot(loaded loadedSnapshot, manifest *snapshot.Manifest) {
+	position := getSnapshotPosition(manifest)
+	n.applied, n.snapshots.termEnds = position, slices.Clone(manifest.GetTermEnds())
 	membership := n.membership.encodeMembership()
 	n.deliverCallback(func(c *Client) { c.installSnapshot(loaded, position, membership) })
 }
@@ -138,6 +140,9 @@ func (n *Node) applyEntry(committed *raftpb.Entry) {
 		return
 	}
 	isFirstOfTerm := committed.GetTerm() != n.applied.term
+	if isFirstOfTerm {
+		n.recordTermEnd()
+	}
 	n.applied = logPosition{term: committed.GetTerm(), index: committed.GetIndex()}
 	if committed.GetType() != raftpb.EntryNormal {
 		n.applyMembershipChange(committed)

@@ -39,8 +39,9 @@ type Client struct {
 }
 
 // Open opens the replica in config.Directory. It must be called on the state stage, before the other stages run. If
-// the directory is empty, corrupt or marked corrupt, Open first quarantines all data in it, so the application opens
-// its own stores afterwards. The first call of the Application comes from Flush.
+// the directory has no identity or is marked corrupt, Open first quarantines all data in it, so the application opens
+// its own stores afterwards. The first call of the Application comes from Flush. If the directory is corrupt, the node
+// loads no snapshot, and behaves as after RebuildReplica.
 //
 // If the error matches platform.ErrUnsupportedFormat, the data is unchanged and a retry is useless.
 func Open(config Config) (*Client, error) {
@@ -126,17 +127,19 @@ func (c *Client) requestTransfer(startTransfer func()) {
 // RequestSnapshot causes a snapshot at or after the last applied entry, whatever the size of the log.
 func (c *Client) RequestSnapshot() {
 	index := c.applied.index
-	c.postToNode(func() { c.node.snapshots.requestedIndex = index })
+	c.postToNode(func() { c.node.requestSnapshot(index) })
 }
 
-// RebuildReplica durably marks this replica's data as corrupt and restarts it. It comes back empty and rejoins. No
-// further entry is applied, and the status is at once that of a node that has left Raft.
+// RebuildReplica halts the replica: no further entry is applied, and the status is at once that of a node that has left
+// Raft. Once its peers have a valid copy, it marks its data as corrupt, restarts empty and rejoins. If cause matches
+// platform.ErrIrreproducibleState, it keeps its data instead, and later restarts from it.
 func (c *Client) RebuildReplica(cause error) {
 	status := c.view.status
-	status.Role, status.LeaderSlot, status.Serving = RoleWaiting, platform.NoSlot, false
-	status.Reason, status.VoterSlots = describeRebuild(cause), status.VoterSlots&^(1<<c.config.Self.Slot)
+	status.Role, status.LeaderSlot, status.Serving, status.IsHalted = RoleWaiting, platform.NoSlot, false, true
+	status.Reason, status.VoterSlots = describeHalt(cause), status.VoterSlots&^(1<<c.config.Self.Slot)
 	c.view, c.isHalted = nodeView{status: status}, true
-	c.postToNode(func() { c.node.rebuildReplica(cause) })
+	index := c.applied.index
+	c.postToNode(func() { c.node.haltReplica(cause, index) })
 }
 
 func (c *Client) postToNode(callback func()) { c.stage.PostTo(platform.StageLog, callback) }
@@ -169,5 +172,6 @@ func (c *Client) notifyRoleChange() {
 func (c *Client) reportReadiness() {
 	report := readinessReport{canLead: c.config.Application.CanLead(), canVote: c.config.Application.CanVote()}
 	report.needsPreload = c.config.NeedsPreload != nil && c.config.NeedsPreload()
+	report.hasValidState, report.appliedIndex = c.config.HasValidState == nil || c.config.HasValidState(), c.applied.index
 	c.postToNode(func() { c.node.receiveReadiness(report) })
 }

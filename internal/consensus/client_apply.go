@@ -89,6 +89,16 @@ func (c *Client) writeSnapshot(directory string, manifest *snapshot.Manifest, do
 	})
 }
 
+// syncApplication calls done on the log stage.
+func (c *Client) syncApplication(done func(error)) {
+	finishSync := func(err error) { c.postToNode(func() { done(err) }) }
+	if c.config.SyncApplication == nil {
+		finishSync(nil)
+	} else {
+		c.config.SyncApplication(finishSync)
+	}
+}
+
 // loadedSnapshot holds the functions of Application.LoadSnapshot, which may be called only on the state stage.
 type loadedSnapshot struct{ install, discard func() }
 

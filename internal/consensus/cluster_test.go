@@ -193,6 +193,10 @@ func (c *testCluster) tryStart(slot int) error {
 		config := c.buildConfig(slot)
 		process := &testProcess{cluster: c, slot: slot, loop: loop, fileSystem: config.FileSystem}
 		config.Stages, config.Application = c.getMachine(slot).GetStages(), process
+		config.SyncApplication = func(done func(error)) {
+			process.syncedIndex = process.state.Index
+			done(nil)
+		}
 		var err error
 		process.client, err = Open(config)
 		if err != nil {

@@ -101,6 +101,15 @@ type Config struct {
 	// repeat entries. Both are called on the state stage.
 	Preload      func(index uint64, data []byte)
 	NeedsPreload func() bool
+	// VerifySnapshot loads what WriteSnapshot has written into directory, and frees it again. It is called in a job on
+	// platform.QueueSnapshot. An error keeps the snapshot from replacing the previous one and the log, and matches
+	// platform.ErrCorrupt if the files were read.
+	VerifySnapshot func(directory string) error
+	// SyncApplication makes durable what the application has derived from the applied entries and no snapshot contains.
+	// It is called on the state stage, before a leader's snapshot replaces the log.
+	SyncApplication func(done func(error))
+	// HasValidState reports whether a peer may discard its own data in favor of this node's. It is called on the state stage.
+	HasValidState func() bool
 	// SegmentBytes is wal.Config.SegmentBytes.
 	SegmentBytes int64
 	// HeartbeatInterval is two ticks. All timeouts are counted in ticks, so they stretch when the

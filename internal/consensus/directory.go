@@ -29,6 +29,10 @@ const (
 	identityVersion = 1
 )
 
+// ApplicationFilePath is the path in the data directory of a file that belongs to the application, and exists only as
+// long as the log.
+const ApplicationFilePath = consensusDirectory + "/confirmed_state"
+
 var applicationDirectories = []string{"data", "history", "executables"}
 
 // ErrNotEmpty is matched by the error of Initialize for a directory that holds a replica.
@@ -62,8 +66,7 @@ func Initialize(fileSystem platform.FileSystem, directory, clusterID string, sel
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))
 }
 
-// MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data. It is for
-// corruption that the application finds while no Node runs on directory; see also Node.RebuildReplica.
+// MarkCorrupt durably makes the next Open treat directory as empty and quarantine its data.
 func MarkCorrupt(fileSystem platform.FileSystem, directory string, cause error) error {
 	// A rename works on a full disk, and the note for the operator is optional.
 	err := fileSystem.Rename(path.Join(directory, identityPath), path.Join(directory, corruptMarkerPath))
@@ -82,7 +85,11 @@ func newIdentity(clusterID string, self platform.NodeID, raftID uint64) *consens
 }
 
 func readIdentity(fileSystem platform.FileSystem, directory, clusterID string, self platform.NodeID) (*consensuspb.Identity, error) {
-	payload, _, err := disk.ReadChecksummedFile(fileSystem, path.Join(directory, identityPath), identityVersion)
+	return readIdentityFile(fileSystem, path.Join(directory, identityPath), clusterID, self)
+}
+
+func readIdentityFile(fileSystem platform.FileSystem, filePath, clusterID string, self platform.NodeID) (*consensuspb.Identity, error) {
+	payload, _, err := disk.ReadChecksummedFile(fileSystem, filePath, identityVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -98,8 +98,9 @@ func (n *Node) updateReadiness() {
 	e := &n.election
 	isReady := n.canCampaign() && n.snapshots.incoming == nil && n.damageReason == ""
 	e.canLead = isReady && n.tickCount >= e.noCampaignUntilTick && n.readiness.canLead
+	// A report from before the installation of a snapshot describes another state.
 	e.requestsPromotion = isReady && n.identity.RaftId == n.membership.learnerIDs[n.config.Self.Slot] &&
-		n.readiness.canVote
+		n.readiness.canVote && n.readiness.appliedIndex >= n.snapshots.latest.GetIndex()
 }
 
 func (n *Node) sampleCommitIndex() {

@@ -4,7 +4,7 @@ package consensus
 // blocks, and must be called in the same loop event as Open.
 func (c *Client) ReadLogPrefix(maxBytes uint64) (payloads [][]byte, err error) {
 	log := c.node.log
-	if log.GetLastIndex() < log.GetFirstIndex() {
+	if log == nil || log.GetLastIndex() < log.GetFirstIndex() {
 		return nil, nil
 	}
 	entries, err := log.GetEntries(log.GetFirstIndex(), log.GetLastIndex()+1, maxBytes)

@@ -41,7 +41,8 @@ type Node struct {
 
 	identity  *consensuspb.Identity
 	diskState consensuspb.DiskState
-	log       *wal.Log
+	// log is nil in a node that has halted because its directory does not open.
+	log *wal.Log
 
 	// raft is nil while the node takes no part in Raft: until its snapshot is loaded and its disk is
 	// verified, while its disk fails, and after haltActivity. Stopping and starting it is equivalent to a
@@ -67,6 +68,7 @@ type Node struct {
 	readiness  readinessState
 	writer     logWriter
 	recovery   recoveryState
+	rebuild    rebuildState
 	election   electionState
 	reads      readQueue
 	lease      leaseState
@@ -80,10 +82,8 @@ type Node struct {
 	isFlushing    bool
 	// damageReason is not empty if stored data is corrupt that the running process does not need.
 	damageReason string
-	// haltReason is not empty once the node only waits for Loop.Restart.
+	// haltReason is not empty once the node only exchanges probes and waits for Loop.Restart.
 	haltReason string
-	// hasRemovedDamagedCopy means that this process has deleted the data that was quarantined, if any.
-	hasRemovedDamagedCopy bool
 }
 
 // newNode starts a Node on the log stage, which calls receive on the state stage.
@@ -101,8 +101,6 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 		log:           state.log,
 		hardState:     state.hardState,
 		membership:    state.membership,
-		writer:        logWriter{marker: state.marker, durableState: decodeHardState(state.log.GetHardState()), durableLast: getLastPosition(state.log)},
-		recovery:      recoveryState{isMarkedCurrent: state.diskState == diskCurrent && state.marker.stored.Kind == markerSetByOperator},
 		snapshots:     snapshotState{store: state.store, lastName: state.latestSnapshot.GetName()},
 	}
 	n.transfer = transfer.New(transfer.Config{
@@ -110,6 +108,21 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 		FileSystem: config.FileSystem, Directory: config.Directory,
 	})
 	n.notifiedState = n.getRoleState()
+	stage.SetFlush(n.flushBatch)
+	if state.corruption != nil {
+		n.haltActivity(describeHalt(state.corruption))
+		n.rebuild.cause = state.corruption
+	} else {
+		n.resumeFromDisk(state)
+	}
+	// The random phase keeps nodes that start together from timing out together.
+	stage.After(time.Duration(stage.Random().Int64N(int64(config.getTickInterval()))), n.handleTick)
+	return n
+}
+
+func (n *Node) resumeFromDisk(state *durableState) {
+	n.writer = logWriter{marker: state.marker, durableState: decodeHardState(state.log.GetHardState()), durableLast: getLastPosition(state.log)}
+	n.recovery.isMarkedCurrent = state.diskState == diskCurrent && state.marker.stored.Kind == markerSetByOperator
 	n.setLatestSnapshot(state.latestSnapshot)
 	for _, name := range state.obsoleteSnapshots {
 		n.removeSnapshot(name)
@@ -118,17 +131,17 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 	n.assumeEarlierGrants()
 	n.logger.Info("opened replica", "raft_id", formatID(n.identity.RaftId), "disk_state", n.diskState.String(), "term", n.hardState.term,
 		"snapshot_index", state.latestSnapshot.GetIndex(), "commit_index", n.hardState.commit, "last_index", n.writer.durableLast.index)
-
-	stage.SetFlush(n.flushBatch)
-	stage.After(0, n.loadInitialSnapshot)
-	// The random phase keeps nodes that start together from timing out together.
-	stage.After(time.Duration(stage.Random().Int64N(int64(config.getTickInterval()))), n.handleTick)
-	return n
+	n.stage.After(0, n.loadInitialSnapshot)
 }
 
 func formatID(raftID uint64) string { return fmt.Sprintf("%x", raftID) }
 
-func (n *Node) closeFiles() error { return errors.Join(n.log.Close(), n.writer.marker.closeFile()) }
+func (n *Node) closeFiles() error {
+	if n.log == nil {
+		return nil
+	}
+	return errors.Join(n.log.Close(), n.writer.marker.closeFile())
+}
 
 // flushBatch sends messages, starts log writes and delivers committed entries. It follows each batch of events.
 func (n *Node) flushBatch() {
@@ -276,11 +289,12 @@ func (n *Node) stepRaft(message *raftpb.Message) {
 
 // handleTick schedules each tick from the previous one, so a paused process fires no burst of them.
 func (n *Node) handleTick() {
+	n.stage.After(n.config.getTickInterval(), n.handleTick)
+	n.tickCount++
+	n.sendSurveyProbes()
 	if n.haltReason != "" {
 		return
 	}
-	n.stage.After(n.config.getTickInterval(), n.handleTick)
-	n.tickCount++
 	n.pollStages()
 	n.sampleCommitIndex()
 	n.updateReadiness()
@@ -292,74 +306,6 @@ func (n *Node) handleTick() {
 	n.tickSnapshots()
 	n.cleanUpDamage()
 	n.takeTickSample()
-}
-
-func describeRebuild(cause error) string { return fmt.Sprintf("discarding this replica: %v", cause) }
-
-// rebuildReplica implements Client.RebuildReplica.
-func (n *Node) rebuildReplica(cause error) {
-	if n.haltActivity(describeRebuild(cause)) {
-		n.markCorruptAndRestart(cause)
-	}
-}
-
-func (n *Node) markCorruptAndRestart(cause error) {
-	// The log's queue orders this after a pending write of the identity file.
-	n.stage.Submit(platform.QueueLog, func() func() {
-		err := MarkCorrupt(n.config.FileSystem, n.config.Directory, cause)
-		return func() {
-			if err == nil {
-				n.stage.Restart(cause)
-				return
-			}
-			n.logger.Error("cannot condemn the replica; retrying", "error", err)
-			n.stage.After(retryDelay, func() { n.markCorruptAndRestart(cause) })
-		}
-	})
-}
-
-// handleStorageError handles a failure to read data that the node cannot run without.
-func (n *Node) handleStorageError(err error) {
-	if errors.Is(err, platform.ErrCorrupt) {
-		n.rebuildReplica(err)
-	} else if n.haltActivity(fmt.Sprintf("restarting: %v", err)) {
-		n.stage.After(retryDelay, func() { n.stage.Restart(err) })
-	}
-}
-
-// haltActivity stops all activity permanently, and reports whether this is the first call.
-func (n *Node) haltActivity(reason string) bool {
-	if n.haltReason != "" {
-		return false
-	}
-	n.logger.Error("replica halted", "reason", reason)
-	n.haltReason = reason
-	n.stopRaft()
-	return true
-}
-
-// reportDamage records corruption of data that only a peer or a restart would need. The node gives up
-// leadership, and is rebuilt once the group can spare it.
-func (n *Node) reportDamage(err error) {
-	if n.damageReason == "" {
-		n.logger.Error("stored data is corrupt; the replica will be rebuilt", "error", err)
-		n.damageReason = err.Error()
-	}
-}
-
-// cleanUpDamage acts on reportDamage, and deletes the data that an earlier rebuild quarantined. Both wait
-// until this node is a voter that follows a working leader.
-func (n *Node) cleanUpDamage() {
-	voterSlots := n.getVoterSlots()
-	if n.softState.Lead == raft.None || voterSlots&(1<<n.config.Self.Slot) == 0 || n.applied.term != n.hardState.term {
-		return
-	}
-	if n.damageReason != "" && !n.isLeader() && voterSlots == 1<<platform.GroupSize-1 {
-		n.rebuildReplica(fmt.Errorf("%w: found while serving a peer: %s", platform.ErrCorrupt, n.damageReason))
-	} else if !n.hasRemovedDamagedCopy {
-		n.hasRemovedDamagedCopy = true
-		n.submitCleanup(func() error { return removeDamagedCopy(n.config.FileSystem, n.config.Directory) })
-	}
 }
 
 // submitCleanup deletes files in the background, and repeats the job until it succeeds.

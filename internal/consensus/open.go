@@ -40,6 +40,9 @@ func (h hardState) encodeHardState() *raftpb.HardState {
 
 // durableState is a data directory and its marker as a process finds them.
 type durableState struct {
+	// corruption is not nil if the directory does not open. Only identity and membership are set then, as for an empty one.
+	corruption error
+
 	identity  *consensuspb.Identity
 	log       *wal.Log
 	marker    *marker
@@ -54,7 +57,7 @@ type durableState struct {
 	membership membership
 }
 
-// openOrResetDirectory opens the replica in config.Directory. If there is none or it is corrupt, it
+// openOrResetDirectory opens the replica in config.Directory. If there is none or it is marked corrupt, it
 // quarantines all data and opens an empty one without a Raft ID.
 func openOrResetDirectory(config *Config) (*durableState, error) {
 	identity, err := readIdentity(config.FileSystem, config.Directory, config.ClusterID, config.Self)
@@ -67,10 +70,7 @@ func openOrResetDirectory(config *Config) (*durableState, error) {
 	}
 	switch {
 	case errors.Is(err, platform.ErrCorrupt):
-		config.Logger.Error("the replica is corrupt; setting its data aside", "error", err, "directory", path.Join(config.Directory, damagedDirectory))
-		if err := MarkCorrupt(config.FileSystem, config.Directory, err); err != nil {
-			return nil, err
-		}
+		return &durableState{corruption: err, identity: newIdentity(config.ClusterID, config.Self, raft.None), membership: getInitialMembership()}, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}

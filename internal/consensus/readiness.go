@@ -21,7 +21,10 @@ var stallReasons = [platform.StageCount]string{
 }
 
 // readinessReport is the Application's answer to a poll.
-type readinessReport struct{ canLead, canVote, needsPreload bool }
+type readinessReport struct {
+	canLead, canVote, needsPreload, hasValidState bool
+	appliedIndex                                  uint64
+}
 
 // readinessState is what the Node knows about the other stages.
 type readinessState struct {

@@ -16,7 +16,7 @@ const readContextBytes = 8
 // receiveEnvelope handles a message on platform.ChannelConsensus and takes ownership of payload. It treats a
 // malformed or foreign message as lost.
 func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
-	if n.haltReason != "" || from.Slot < 0 || from.Slot >= platform.GroupSize || from == n.config.Self {
+	if from.Slot < 0 || from.Slot >= platform.GroupSize || from == n.config.Self {
 		return
 	}
 	var envelope consensuspb.Envelope
@@ -29,10 +29,13 @@ func (n *Node) receiveEnvelope(from platform.NodeID, payload []byte) {
 		return
 	}
 	switch {
-	case envelope.RaftMessage != nil:
-		n.receiveRaftMessage(from.Slot, envelope.RaftMessage)
 	case envelope.Probe != nil:
 		n.receiveProbe(from.Slot, envelope.Probe)
+	case envelope.ProbeReply != nil && n.rebuild.survey.endTick != 0 && envelope.ProbeReply.Nonce == n.rebuild.survey.nonce:
+		n.receiveSurveyReply(from.Slot, envelope.ProbeReply)
+	case n.haltReason != "":
+	case envelope.RaftMessage != nil:
+		n.receiveRaftMessage(from.Slot, envelope.RaftMessage)
 	case envelope.ProbeReply != nil:
 		n.receiveProbeReply(from.Slot, envelope.ProbeReply)
 	case envelope.SnapshotReport != nil:

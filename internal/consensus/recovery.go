@@ -111,7 +111,15 @@ func (n *Node) sendProbes() {
 	if age := n.tickCount - n.recovery.round.startTick; age > 0 && age%n.electionTicks == 0 {
 		n.setBlockedReason(fmt.Sprintf("no leader is known, and slots %v do not answer", n.listSilentSlots()))
 	}
-	probe := &consensuspb.Probe{Nonce: n.recovery.round.nonce, DiskState: n.diskState, JoinId: n.recovery.joinID}
+	n.broadcastProbe(&consensuspb.Probe{Nonce: n.recovery.round.nonce})
+}
+
+// broadcastProbe adds the state of this node to probe.
+func (n *Node) broadcastProbe(probe *consensuspb.Probe) {
+	probe.DiskState = n.getReportedDiskState()
+	if n.haltReason == "" {
+		probe.JoinId = n.recovery.joinID
+	}
 	payload := n.encodeEnvelope(&consensuspb.Envelope{Probe: probe})
 	for slot := range platform.GroupSize {
 		n.sendPayload(slot, payload)
@@ -120,6 +128,9 @@ func (n *Node) sendProbes() {
 
 func (n *Node) receiveProbe(slot int, probe *consensuspb.Probe) {
 	n.peers[slot].recordProbe(slot, probe, n.tickCount)
+	if probe.RequiredSnapshotIndex <= n.applied.index {
+		n.requestSnapshot(probe.RequiredSnapshotIndex)
+	}
 	reply := n.buildProbeReply()
 	reply.Nonce = probe.Nonce
 	n.sendPayload(slot, n.encodeEnvelope(&consensuspb.Envelope{ProbeReply: reply}))
@@ -127,13 +138,14 @@ func (n *Node) receiveProbe(slot int, probe *consensuspb.Probe) {
 
 func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 	reply := &consensuspb.ProbeReply{
-		DiskState: n.diskState, RaftId: n.identity.RaftId, Term: n.hardState.term,
+		DiskState: n.getReportedDiskState(), RaftId: n.identity.RaftId, Term: n.hardState.term,
 		LastTerm: n.writer.durableLast.term, LastIndex: n.writer.durableLast.index,
 		// Entries that are not applied yet may promote this node.
 		MayBeVoter:  n.membership.isVoter(n.identity.RaftId) || n.applied.index < n.hardState.commit || n.membership.index < n.identity.ClaimIndex,
 		AppliedTerm: n.applied.term, AppliedIndex: n.applied.index,
 		Membership: n.membership.encodeMembership(),
 	}
+	n.describeCopy(reply)
 	if n.raft != nil {
 		// The last Ready may predate a won election.
 		status := n.raft.BasicStatus()

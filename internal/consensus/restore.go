@@ -25,7 +25,7 @@ func InitializeFromSnapshot(fileSystem platform.FileSystem, directory, clusterID
 	if err := writeState(store.GetStagingDirectory(manifest.Name)); err != nil {
 		return err
 	}
-	if err := store.Seal(manifest, nil); err != nil {
+	if err := store.Seal(manifest, nil, nil); err != nil {
 		return err
 	}
 	return writeIdentity(fileSystem, directory, newIdentity(clusterID, self, getOriginalID(self.Slot)))

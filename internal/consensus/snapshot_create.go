@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/pb/consensuspb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -32,8 +33,10 @@ type snapshotState struct {
 	latestBytes int64
 	// triggerBytes is the log volume after latest at which the next snapshot is written.
 	triggerBytes int64
-	// requestedIndex is the index that Client.RequestSnapshot requires of latest.
+	// requestedIndex is the index that the application or a peer requires of latest.
 	requestedIndex uint64
+	// termEnds is SnapshotManifest.TermEnds as of the applied entry.
+	termEnds []*consensuspb.LogPosition
 	// retired are the older snapshots, which are deleted when no follower downloads them.
 	retired []*snapshot.Manifest
 
@@ -43,8 +46,9 @@ type snapshotState struct {
 	isSuspect   bool
 	isVerifying bool
 	// fault is why the last attempt to write a snapshot failed. The next one waits for retryTick.
-	fault     string
-	retryTick int
+	fault      string
+	retryTick  int
+	unloadable unloadableSnapshots
 
 	incoming *incomingSnapshot
 	outgoing []*outgoingSnapshot
@@ -62,9 +66,14 @@ func (n *Node) setLatestSnapshot(manifest *snapshot.Manifest) {
 		s.retired = append(s.retired, s.latest)
 	}
 	s.latest, s.latestBytes, s.isSuspect, s.fault = manifest, snapshot.GetTotalBytes(manifest), false, ""
+	s.unloadable = unloadableSnapshots{}
 	// The jitter keeps the replicas from writing their snapshots at the same time.
 	intervalBytes := n.getSnapshotIntervalBytes()
 	s.triggerBytes = intervalBytes + n.stage.Random().Int64N(intervalBytes/2+1)
+}
+
+func (n *Node) requestSnapshot(index uint64) {
+	n.snapshots.requestedIndex = max(n.snapshots.requestedIndex, index)
 }
 
 func (n *Node) removeSnapshot(name string) {
@@ -77,6 +86,7 @@ func (n *Node) tickSnapshots() {
 		return
 	}
 	s := &n.snapshots
+	n.prepareIncomingSnapshot()
 	n.reportIncomingProgress()
 	n.expireOutgoingSnapshots()
 	s.retired = slices.DeleteFunc(s.retired, func(manifest *snapshot.Manifest) bool {
@@ -123,12 +133,16 @@ func (n *Node) writeSnapshot(manifest *snapshot.Manifest) {
 	}
 	store, previous := n.snapshots.store, n.snapshots.latest
 	sealSnapshot := func(err error) {
+		if n.haltReason != "" {
+			err = snapshot.ErrCanceled
+		}
 		if err != nil {
 			n.finishSnapshot(manifest, err)
 			return
 		}
+		manifest.TermEnds = n.listTermEndsBefore(manifest.Term)
 		n.stage.Submit(platform.QueueSnapshot, func() func() {
-			err := store.Seal(manifest, previous)
+			err := store.Seal(manifest, previous, n.config.verifySnapshot)
 			return func() { n.finishSnapshot(manifest, err) }
 		})
 	}
@@ -143,8 +157,10 @@ func (n *Node) finishSnapshot(manifest *snapshot.Manifest, err error) {
 	case err == nil:
 		n.setLatestSnapshot(manifest)
 		n.logger.Info("wrote snapshot", "index", manifest.Index, "bytes", s.latestBytes, "file_count", len(manifest.Files))
+	case errors.Is(err, errUnloadableSnapshot):
+		n.handleUnloadableSnapshot(manifest, err)
 	case errors.Is(err, platform.ErrCorrupt):
-		n.rebuildReplica(err)
+		n.haltReplica(err, n.applied.index)
 	case errors.Is(err, snapshot.ErrCanceled):
 		n.removeSnapshot(manifest.Name)
 	default:

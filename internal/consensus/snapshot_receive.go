@@ -15,10 +15,12 @@ import (
 // application installs it when the log has been reset.
 type incomingSnapshot struct {
 	leaderID, term uint64
-	remoteName     string
+	remote         *snapshot.Manifest
 	localName      string
 	membership     membership
-	download       *snapshot.Download
+	// hasRequestedSync means that the stored entries are applied. download is nil until their results are durable.
+	hasRequestedSync bool
+	download         *snapshot.Download
 	// manifest is set when the download has finished, and loaded when the application has loaded it.
 	manifest  *snapshot.Manifest
 	isLoading bool
@@ -30,7 +32,9 @@ type incomingSnapshot struct {
 
 func (i *incomingSnapshot) cancelDownload() {
 	i.isCanceled = true
-	i.download.Cancel()
+	if i.download != nil {
+		i.download.Cancel()
+	}
 }
 
 func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
@@ -43,7 +47,7 @@ func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
 		return
 	}
 	incoming := &incomingSnapshot{
-		leaderID: offer.From, term: offer.Term, remoteName: offer.Snapshot.Name, membership: snapshotMembership,
+		leaderID: offer.From, term: offer.Term, remote: offer.Snapshot, membership: snapshotMembership,
 		localName: n.generateSnapshotName(),
 	}
 	if offer.Snapshot.Index <= n.hardState.commit || n.writer.isIdle() && containsPosition(n.log, getSnapshotPosition(offer.Snapshot)) {
@@ -51,11 +55,17 @@ func (n *Node) receiveSnapshotOffer(offer *consensuspb.RaftMessage) {
 		n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_FINISHED)
 		return
 	}
-	n.logger.Info("downloading snapshot", "from_slot", getSlot(offer.From), "index", offer.Snapshot.Index, "bytes", snapshot.GetTotalBytes(offer.Snapshot))
 	n.snapshots.incoming = incoming
+	n.updateReadiness()
+	n.prepareIncomingSnapshot()
+}
+
+func (n *Node) startDownload() {
+	incoming := n.snapshots.incoming
+	n.logger.Info("downloading snapshot", "from_slot", getSlot(incoming.leaderID), "index", incoming.remote.Index, "bytes", snapshot.GetTotalBytes(incoming.remote))
 	incoming.download = snapshot.StartDownload(snapshot.DownloadConfig{
 		Loop: n.stage, Transfer: n.transfer, Store: n.snapshots.store,
-		From: n.getNodeID(getSlot(offer.From)), Remote: offer.Snapshot, Name: incoming.localName,
+		From: n.getNodeID(getSlot(incoming.leaderID)), Remote: incoming.remote, Name: incoming.localName,
 		Done: func(manifest *snapshot.Manifest, err error) {
 			incoming.manifest = manifest
 			if err != nil {
@@ -121,7 +131,7 @@ func (n *Node) installIncomingSnapshot() {
 	n.setLatestSnapshot(incoming.manifest)
 	n.logger.Info("installed snapshot", "index", incoming.manifest.Index)
 	n.sendSnapshotReport(incoming, consensuspb.SnapshotReport_STATE_FINISHED)
-	n.installSnapshot(incoming.loaded, getSnapshotPosition(incoming.manifest))
+	n.installSnapshot(incoming.loaded, incoming.manifest)
 }
 
 func (n *Node) dropIncomingSnapshot(cause error) {
@@ -148,6 +158,6 @@ func (n *Node) reportIncomingProgress() {
 }
 
 func (n *Node) sendSnapshotReport(incoming *incomingSnapshot, state consensuspb.SnapshotReport_State) {
-	report := &consensuspb.SnapshotReport{RaftId: n.identity.RaftId, Name: incoming.remoteName, State: state}
+	report := &consensuspb.SnapshotReport{RaftId: n.identity.RaftId, Name: incoming.remote.Name, State: state}
 	n.sendPayload(getSlot(incoming.leaderID), n.encodeEnvelope(&consensuspb.Envelope{SnapshotReport: report}))
 }

@@ -46,6 +46,8 @@ type Status struct {
 	SnapshotIndex uint64
 	// IsReceivingSnapshot means that a leader's snapshot is in flight. It waits for a running WriteSnapshot.
 	IsReceivingSnapshot bool
+	// IsHalted means that the node applies no further entry before it restarts.
+	IsHalted bool
 	// VoterSlots has the bit 1<<slot for each slot whose current incarnation is a voter, as far as this
 	// node knows. A node's own bit also requires that its disk is established as current. A node that
 	// is merely unreachable keeps its bit.
@@ -83,6 +85,7 @@ func (n *Node) getStatus() Status {
 		VoterSlots:    n.getVoterSlots(),
 
 		IsReceivingSnapshot: n.snapshots.incoming != nil,
+		IsHalted:            n.haltReason != "",
 	}
 }
 
@@ -98,7 +101,7 @@ func (n *Node) getRoleState() roleState {
 
 func (n *Node) getRole() Role {
 	switch {
-	case !n.isLoaded:
+	case !n.isLoaded && n.haltReason == "":
 		return RoleStarting
 	case n.raft == nil:
 		return RoleWaiting

@@ -103,6 +103,11 @@ func (r *Replica) handleOwnershipError(index uint64, err error) {
 // distributeResult passes the result of the entry at index to the components.
 func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *engine.Result) {
 	state := r.machine.state
+	stateHash := state.GetAttestedHash()
+	if err := r.replayCheck.checkEntry(index, stateHash); err != nil {
+		r.stopForReplacement(err)
+		return
+	}
 	// The configuration precedes the history, which would otherwise expire results by an outdated retention.
 	r.configuration.propagateSettings()
 	if r.config.Observer != nil {
@@ -110,7 +115,6 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	}
 	r.clock.ObserveEntry(entry.Time)
 	r.config.Statistics.recordTerm(r.consensus.GetStatus().Term)
-	stateHash := state.GetAttestedHash()
 	if !r.IsLeading() {
 		// The leader's outputs wait for the confirmation, so it leaves before the audit and the replays.
 		r.appliedHash.Index, r.appliedHash.Hash = index, stateHash
@@ -121,7 +125,9 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 	if entry.FullAudit {
 		auditHash = state.GetHash()
 	}
-	if entry.FullAudit || entry.Audit {
+	// Replicas that replay alike and wrongly must not outvote those that have kept running, or confirm a snapshot.
+	isVerified := !r.replayCheck.isPending()
+	if (entry.FullAudit || entry.Audit) && isVerified {
 		r.divergence.recordOwnHash(index, auditHash)
 	}
 	// The history precedes the Leader. An ID that has just left the state would otherwise be in neither, and could
@@ -156,7 +162,7 @@ func (r *Replica) distributeResult(index uint64, entry *enginepb.Entry, result *
 		r.watchers.notifyOutcomes(result, serving.AwaitConfirmation)
 	}
 	// This may begin a snapshot, which must find the entry's block in the history.
-	if entry.FullAudit && !r.isStopped {
+	if entry.FullAudit && isVerified && !r.isStopped {
 		r.confirmation.recordFullAudit(index, auditHash)
 	}
 }

@@ -163,8 +163,12 @@ func (c *checkpointer) writeFiles(target *storedCheckpoint) {
 	})
 }
 
+// listFiles first proves that the files load, so that no backup gets a checkpoint that cannot be restored.
 func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
-	c.loop.Submit(platform.QueueMaintenance, func() func() {
+	c.loop.Submit(platform.QueueSnapshot, func() func() {
+		if err == nil {
+			err = c.loader.verifySnapshot(target.directory)
+		}
 		var files [3][]CheckpointFile
 		for i, subdirectory := range [...]string{"", checkpointDirectoryName, executables.Subdirectory} {
 			if err == nil {

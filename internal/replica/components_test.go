@@ -72,7 +72,7 @@ func TestDivergenceSelectsRebuildOrReload(t *testing.T) {
 				slot := []int{0, 2, 3, 4}[i]
 				statuses.recordStatus(slot, &peerpb.Status{
 					Voter: true, HistoryComplete: true, EchoedMonotonicTime: int64(loop.now),
-					Diverged: slot == 0 && test.isSlot0Diverged,
+					Diverged: slot == 0 && test.isSlot0Diverged, AppliedIndex: new(uint64(index)),
 				}, index)
 				detector.recordPeerHashes(slot, []*peerpb.StateHash{{Index: index, Hash: hash}})
 			}

@@ -31,8 +31,9 @@ type divergenceDetector struct {
 	// hashes has the state hashes of each slot, in order of index.
 	hashes [platform.GroupSize][]*peerpb.StateHash
 	// isDiverged is final: the replica no longer serves, and waits until it may be rebuilt.
-	isDiverged     bool
-	divergenceTime time.Duration
+	isDiverged      bool
+	divergenceTime  time.Duration
+	divergenceIndex uint64
 	// failedIndex is the entry at which Apply has panicked, or zero. It implies isDiverged.
 	failedIndex uint64
 	// reloadTime is when the replica restarts if its state may still be damaged.
@@ -118,13 +119,13 @@ func (d *divergenceDetector) hasPeerHash(index, hash uint64) bool {
 
 func (d *divergenceDetector) recordApplyFailure(index uint64, failure any) {
 	d.failedIndex = index
-	d.markDiverged(fmt.Sprintf("applying log entry %d has failed: %v", index, failure))
+	d.markDiverged(index, fmt.Sprintf("applying log entry %d has failed: %v", index, failure))
 }
 
 func (d *divergenceDetector) hasApplyFailed() bool { return d.failedIndex != 0 }
 
-func (d *divergenceDetector) markDiverged(cause string) {
-	d.isDiverged, d.divergenceTime = true, d.loop.Now()
+func (d *divergenceDetector) markDiverged(index uint64, cause string) {
+	d.isDiverged, d.divergenceTime, d.divergenceIndex = true, d.loop.Now(), index
 	d.alarms.raiseAlarm(alarmDiverged, permanentAlarmDuration, cause)
 	d.stopServing()
 }
@@ -155,7 +156,7 @@ func (d *divergenceDetector) compareWithMajority() {
 			continue
 		}
 		if majorityHash != own.Hash && !d.isDiverged {
-			d.markDiverged(fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x",
+			d.markDiverged(own.Index, fmt.Sprintf("the state hash at log index %d is %016x, but the majority's is %016x",
 				own.Index, own.Hash, majorityHash))
 		}
 		return
@@ -197,5 +198,5 @@ func (d *divergenceDetector) mayRebuild() bool {
 			return false
 		}
 	}
-	return d.statuses.countPeers(hasCompleteHistory) >= platform.Majority
+	return d.statuses.countHistoryCopies(d.divergenceIndex) >= platform.Majority
 }

@@ -75,6 +75,9 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 // acceptHeader handles what a frame for either stage says about its sender. No part of the frame may take effect
 // unless isAccepted is set.
 func (r *Replica) acceptHeader(from platform.NodeID, frame *peerpb.Frame) (isAccepted, leaderChanged bool) {
+	if r.isStopped {
+		return false, false
+	}
 	mayUnblockLeader, err := r.shardMap.checkFrame(from, frame)
 	if err != nil {
 		r.alarms.raiseAlarm(alarmShardMap, statusTimeout, err.Error())

@@ -81,6 +81,14 @@ func hasCompleteHistory(status *peerpb.Status) bool {
 	return status.HistoryComplete && !status.Diverged
 }
 
+// countHistoryCopies returns the number of peers whose disks have the history of the log up to index. A history is
+// complete relative to its own replica's position, so that of an empty replica is too.
+func (s *peerStatuses) countHistoryCopies(index uint64) int {
+	return s.countPeers(func(status *peerpb.Status) bool {
+		return hasCompleteHistory(status) && status.GetAppliedIndex() >= index
+	})
+}
+
 // describeMember tells the leader whether a replica can attest, and how far away it is.
 func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	peer, status := &s.peers[slot], s.getStatus(slot)

@@ -43,7 +43,7 @@ type Replica struct {
 	Inspection   *InspectionService
 
 	config Config
-	// isStopped is set once the loop has been told to restart.
+	// isStopped is set once the replica has halted, or the loop has been told to restart.
 	isStopped bool
 	// entry is reused for each log entry.
 	entry        enginepb.Entry
@@ -70,6 +70,7 @@ type Replica struct {
 	shardMap      *shardMapGuard
 	leadership    *leadership
 	divergence    *divergenceDetector
+	replayCheck   *replayCheck
 	confirmation  *snapshotConfirmation
 	replicator    *executableReplicator
 	configuration *configurationManager
@@ -102,6 +103,9 @@ func Open(config Config) (*Replica, error) {
 	// The shard map is checked first, so that a wrong topology leaves the history untouched.
 	err := r.checkStoredLog()
 	if err == nil {
+		r.replayCheck, err = openReplayCheck(env, config.FileSystem, config.Directory)
+	}
+	if err == nil {
 		err = r.openHistory()
 	}
 	if err != nil {
@@ -121,6 +125,8 @@ func (r *Replica) openConsensus() (err error) {
 		MarkerFileSystem: config.MarkerFileSystem, MarkerPath: config.MarkerPath, BootID: config.BootID,
 		Application: r, Logger: config.Logger,
 		NeedsPreload: values.needsPreload, Preload: values.preloadEntry, PrepareEntry: values.prepareEntry,
+		VerifySnapshot: r.loader.verifySnapshot, HasValidState: r.hasValidState,
+		SyncApplication:  func(done func(error)) { r.history.Sync(done) },
 		SnapshotLogBytes: config.Settings.SnapshotLogBytes, SegmentBytes: config.SegmentBytes,
 	})
 	return err
@@ -152,15 +158,27 @@ func (r *Replica) checkStoredLog() error {
 
 func (r *Replica) openHistory() (err error) {
 	config := &r.config
-	r.history, err = history.Open(history.Config{
+	historyConfig := history.Config{
 		Self: config.Self, Loop: config.Loop, Network: config.Network, FileSystem: config.FileSystem,
 		Engine: config.Engine, Directory: filepath.Join(config.Directory, history.Subdirectory),
-		Retention: history.UnlimitedRetention, Logger: config.Logger, OnCorruption: r.stopForReplacement,
-	})
+		Retention: history.UnlimitedRetention, Logger: config.Logger, OnCorruption: r.handleHistoryCorruption,
+		MayCommit: func() bool { return !r.replayCheck.isPending() },
+	}
+	r.history, err = history.Open(historyConfig)
 	if errors.Is(err, platform.ErrCorrupt) {
-		err = errors.Join(err, consensus.MarkCorrupt(config.FileSystem, config.Directory, err))
+		r.history = history.NewStopped(historyConfig, err)
+		r.stopForReplacement(err)
+		return nil
 	}
 	return err
+}
+
+// handleHistoryCorruption blames the replay for a contradiction with blocks that a confirmed state has produced.
+func (r *Replica) handleHistoryCorruption(cause error) {
+	if errors.Is(cause, history.ErrContradiction) && r.replayCheck.isPending() {
+		cause = newReplayError(cause)
+	}
+	r.stopForReplacement(cause)
 }
 
 // createComponents passes each component only earlier ones, so their references have no cycle.
@@ -222,18 +240,21 @@ func (r *Replica) newTaskQueue() *taskqueue.Queue {
 	})
 }
 
-// stopForReplacement replaces the replica by a new one: from its peers if cause matches platform.ErrCorrupt, and from
-// its disk otherwise.
+// stopForReplacement replaces the replica by a new one from its disk. If cause matches platform.ErrCorrupt or
+// platform.ErrIrreproducibleState, the replica halts instead, and consensus.Client.RebuildReplica decides.
 func (r *Replica) stopForReplacement(cause error) {
 	if r.isStopped {
 		return
 	}
 	r.isStopped = true
-	if errors.Is(cause, platform.ErrCorrupt) {
-		r.consensus.RebuildReplica(cause)
-	} else {
+	if !errors.Is(cause, platform.ErrCorrupt) && !errors.Is(cause, platform.ErrIrreproducibleState) {
 		r.config.Loop.Restart(cause)
+		return
 	}
+	r.history.Stop(cause)
+	r.consensus.RebuildReplica(cause)
+	// The caller may be the Leader.
+	r.config.Loop.After(0, func() { r.leadership.stopLeading() })
 }
 
 // GetNodeID returns the group and the slot of this replica.
@@ -258,5 +279,5 @@ func (r *Replica) Flush() {
 
 // Close closes the replica's files after its loop and its jobs have stopped.
 func (r *Replica) Close() error {
-	return errors.Join(r.consensus.Close(), r.history.Close(), r.loader.shutDownStores())
+	return errors.Join(r.consensus.Close(), r.history.Close(), r.loader.shutDownStores(), r.replayCheck.storeLastHash())
 }

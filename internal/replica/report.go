@@ -89,6 +89,8 @@ func (r *Replica) checkReadiness() error {
 		return errors.New("no leader is known")
 	case !isVoter(status.Role):
 		return fmt.Errorf("the role is %v, expected follower or leader", status.Role)
+	case r.replayCheck.isPending():
+		return errors.New("the log is being replayed")
 	case isLeader && !r.IsLeading():
 		return errors.New("the node is elected but does not serve yet")
 	case !isLeader && r.statuses.getStatus(status.LeaderSlot) == nil:
@@ -137,7 +139,7 @@ func (r *Replica) listAlarms() (list alarmList) {
 		list.addGroupAlarms(state, r.leadership.leader)
 	}
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
-	if isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
+	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
 		list.addAlarm(alarmStorage, status.Reason)
 	}
 	return list

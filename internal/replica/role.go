@@ -113,10 +113,16 @@ func (r *Replica) checkEligibility() error {
 }
 
 // CanVote implements consensus.Application. It lets a rebuilt replica vote before its history is complete, as long as
-// three peers have a complete history.
+// three peers have the blocks that it lacks, all of which precede its snapshot.
 func (r *Replica) CanVote() bool {
-	return r.machine.state != nil && r.replicator.hasActiveExecutables() &&
-		(r.history.IsComplete() || r.statuses.countPeers(hasCompleteHistory) >= platform.Majority)
+	return r.machine.state != nil && r.replicator.hasActiveExecutables() && (r.history.IsDurablyComplete() ||
+		r.statuses.countHistoryCopies(r.consensus.GetStatus().SnapshotIndex) >= platform.Majority)
+}
+
+// hasValidState implements consensus.Config.HasValidState. A rebuild needs the whole history from one peer at least.
+func (r *Replica) hasValidState() bool {
+	return r.machine.state != nil && !r.divergence.isDiverged && !r.replayCheck.isPending() &&
+		(r.consensus.GetStatus().Role != consensus.RoleLeader || r.history.IsDurablyComplete())
 }
 
 // StepDown hands leadership to another replica, if this one has it.

@@ -29,6 +29,10 @@ func newReadService(
 
 // ReadSnapshot returns one snapshot of addresses in any groups. The replica need not lead.
 func (s *ReadService) ReadSnapshot(addresses [][]byte, done func(*read.Snapshot, *request.Error)) {
+	if s.leadership.consensus.GetStatus().IsHalted {
+		done(nil, request.NewError(request.NotLeader, "node %v has stopped its replica", s.leadership.self))
+		return
+	}
 	if s.shardMap.refusal != nil {
 		done(nil, newOwnershipError(s.shardMap.refusal))
 		return

@@ -75,6 +75,7 @@ func (r *Replica) installState(loaded stateMachine) {
 		r.loader.closeStore(r.machine.data)
 	}
 	*r.machine = loaded
+	r.replayCheck.handleSnapshot(r.consensus.GetStatus().AppliedIndex)
 	r.announceState()
 }
 

@@ -12,6 +12,9 @@ import (
 
 // handleTick runs the periodic work of the components, once per statusInterval.
 func (r *Replica) handleTick() {
+	if r.isStopped {
+		return
+	}
 	r.replicator.requireExecutables()
 	r.replicator.deleteUnusedExecutables()
 	r.checkExecutor()
@@ -28,6 +31,7 @@ func (r *Replica) handleTick() {
 	}
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	r.checkpoints.handleTick()
+	r.replayCheck.handleTick()
 	r.updateLeadership()
 	if r.IsLeading() {
 		r.leadership.leader.HandleTick()
@@ -66,12 +70,13 @@ func (r *Replica) sendStatus(slot int) {
 	status := &peerpb.Status{
 		StateHashes:       r.divergence.listLatestHashes(r.config.Self.Slot, reportedHashCount),
 		StoredDeployments: r.replicator.listStoredDeployments(),
-		HistoryComplete:   r.machine.state != nil && r.history.IsComplete(),
+		HistoryComplete:   r.machine.state != nil && r.history.IsDurablyComplete(),
 		Diverged:          r.divergence.isDiverged,
 		MaxFormatVersion:  formatversion.GetMax(),
 		Voter:             consensusStatus.VoterSlots&(1<<r.config.Self.Slot) != 0,
 		EchoDelay:         int64(r.statuses.getStatusAge(slot)),
 		AppliedIndex:      new(consensusStatus.AppliedIndex),
+		AppliedHash:       r.replayCheck.getLatestHash(),
 		AwaitsFullAudit:   r.confirmation.awaitsFullAudit(),
 	}
 	if r.IsServing() {
@@ -88,6 +93,7 @@ func (r *Replica) receiveStatus(slot int, status *peerpb.Status) {
 	r.clock.ReceiveStatus(slot, status)
 	r.statuses.recordStatus(slot, status, r.appliedIndex)
 	r.divergence.recordPeerHashes(slot, status.StateHashes)
+	r.replayCheck.recordPeerHash(status.AppliedHash)
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	if !r.IsLeading() {
 		// An elected replica may be waiting for this peer's clock.

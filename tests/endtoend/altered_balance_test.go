@@ -93,7 +93,7 @@ func (s storedSnapshot) rewriteBalance() {
 	name := s.manifest.Name
 	s.requireNoError(os.Rename(filepath.Dir(s.store.GetStateDirectory(name)), filepath.Dir(s.store.GetStagingDirectory(name))))
 	s.manifest.Files, s.manifest.Directories = nil, nil
-	s.requireNoError(s.store.Seal(s.manifest, nil))
+	s.requireNoError(s.store.Seal(s.manifest, nil, nil))
 	s.requireNoError(s.store.Verify(s.manifest))
 	if _, _, balance := s.openCopy(); balance != 2*storedBalance {
 		s.Fatalf("the rewritten balance is %d, expected %d", balance, 2*storedBalance)

@@ -112,7 +112,7 @@ func (d *Download) publishSnapshot() {
 	remote := d.config.Remote
 	manifest := &Manifest{
 		Name: d.config.Name, Index: remote.Index, Term: remote.Term,
-		Membership: remote.Membership, Directories: remote.Directories, Files: remote.Files,
+		Membership: remote.Membership, Directories: remote.Directories, Files: remote.Files, TermEnds: remote.TermEnds,
 	}
 	d.config.Loop.Submit(platform.QueueSnapshot, func() func() {
 		err := d.config.Store.publishSnapshot(manifest)

@@ -31,12 +31,17 @@ func IsImmutablePath(relativePath string) bool {
 // Seal lists, checksums and syncs the files in GetStagingDirectory(manifest.Name), adds them to
 // manifest, and publishes the snapshot. Immutable files that are also in previous, which may be nil,
 // are not read again. Previous must be the snapshot that the state was last written to or loaded from.
-func (s Store) Seal(manifest, previous *Manifest) error {
+//
+// verifyState, unless nil, must accept the directory first. It follows the checksums, so that no damage can pass both.
+func (s Store) Seal(manifest, previous *Manifest, verifyState func(directory string) error) error {
 	sealer := sealer{store: s, manifest: manifest, previous: previous, previousFiles: map[string]*consensuspb.SnapshotFile{}}
 	for _, file := range previous.GetFiles() {
 		sealer.previousFiles[file.Path] = file
 	}
 	err := sealer.addDirectory("")
+	if err == nil && verifyState != nil {
+		err = verifyState(s.GetStagingDirectory(manifest.Name))
+	}
 	if err == nil {
 		err = s.publishSnapshot(manifest)
 	}

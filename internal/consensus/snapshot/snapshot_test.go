@@ -47,7 +47,7 @@ func writeSnapshot(store Store, previous *Manifest, files map[string][]byte) (*M
 	if err != nil {
 		return nil, err
 	}
-	return manifest, store.Seal(manifest, previous)
+	return manifest, store.Seal(manifest, previous, nil)
 }
 
 func openWithSnapshot(t *testing.T, fileSystem platform.FileSystem) (Store, *Manifest) {

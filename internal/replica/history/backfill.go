@@ -199,6 +199,8 @@ func (s *Store) storeBackfilledBlocks(blocks []encodedBlock, delay time.Duration
 		s.scheduleCommit(backfillCommitDelay)
 		if s.IsComplete() {
 			s.config.Logger.Info("history backfill finished", "sequence", s.position)
+			s.scheduleCommit(0)
+			s.startCommit()
 		}
 		s.resumeBackfill(delay)
 	})

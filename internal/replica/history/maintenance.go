@@ -61,7 +61,11 @@ func (s *Store) handleTick() {
 	s.startConversion()
 	s.startRetention()
 	s.startScrub()
-	if m := &s.maintenance; m.isCommitScheduled && s.config.Loop.Now() >= m.commitTime {
+	s.startCommit()
+}
+
+func (s *Store) startCommit() {
+	if m := &s.maintenance; m.isCommitScheduled && s.config.Loop.Now() >= m.commitTime && s.mayCommit() {
 		m.isCommitScheduled = false
 		s.Sync(func(err error) {
 			if err != nil {

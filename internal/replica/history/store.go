@@ -50,6 +50,8 @@ type Config struct {
 	// MaxUnflushedEntryCount is the number of IDs and digests that are indexed in memory, at about 32 bytes
 	// each, before they are written to disk. It has no effect on results.
 	MaxUnflushedEntryCount int
+	// MayCommit, unless nil, returns false to delay the commits that the store makes for its maintenance.
+	MayCommit func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// OnCorruption is called on the loop, at most once, when stored data is damaged or contradicts the state
@@ -73,6 +75,8 @@ type Store struct {
 	// hashes.
 	stored storageStatus
 	known  rangeSet
+	// durablePrefixLength is the number of blocks before the first gap as of the last commit.
+	durablePrefixLength uint64
 	// maxExpiryTime is set by LimitExpiryTime.
 	maxExpiryTime int64
 
@@ -100,7 +104,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{config: config, storage: opened, stored: opened.getStatus(), known: opened.ranges.copyWithoutHashes()}
 	s.maintenance.cursors, s.maxExpiryTime = progress, math.MaxInt64
 	s.backfill = backfill{peerSlot: s.getNextPeerSlot(config.Self.Slot), timeout: minResponseTimeout}
-	s.position = s.known.getLastSequence()
+	s.position, s.durablePrefixLength = s.known.getLastSequence(), s.known.getPrefixLength()
 	return s, nil
 }
 
@@ -116,6 +120,9 @@ func (s *Store) SetPosition(sequence, hash uint64) {
 			return func() { s.handleError("verify position", err) }
 		})
 	}
+	if s.durablePrefixLength < sequence {
+		s.scheduleCommit(0)
+	}
 	s.startMaintenance()
 	s.requestBlocks()
 }
@@ -127,7 +134,7 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 	s.position = sequence
 	s.startMaintenance()
 	if stored, isFound := s.stored.ranges.findRange(sequence); isFound && stored.Last == sequence {
-		s.handleError("compare with the state machine", verifyBlockHash(sequence, encoded, stored.LastHash))
+		s.reportContradiction(verifyBlockHash(sequence, encoded, stored.LastHash))
 	}
 	// A block below the tail can follow a SetPosition that went back. It is left to the backfill.
 	if s.err != nil || s.known.containsBlock(sequence) || sequence < s.tail.lastSequence {
@@ -142,9 +149,8 @@ func (s *Store) Append(sequence uint64, encoded []byte) {
 // block of that time in the store comes from a damaged state, and Append might never reach it.
 func (s *Store) VerifyNotAhead(entryTime int64) {
 	if lastSequence := s.stored.ranges.getLastSequence(); lastSequence > s.position && s.stored.latestTime < entryTime {
-		s.handleError("compare with the state machine",
-			fmt.Errorf("%w: the history has %d blocks, but the log has produced %d",
-				platform.ErrCorrupt, lastSequence, s.position))
+		s.reportContradiction(fmt.Errorf("%w: the history has %d blocks, but the log has produced %d",
+			platform.ErrCorrupt, lastSequence, s.position))
 	}
 }
 

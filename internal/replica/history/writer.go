@@ -113,6 +113,9 @@ func (s *Store) submitWrite(blocks []encodedBlock, needsCommit bool, done func(e
 		return func() {
 			s.stored = status
 			s.handleError("write", err)
+			if err == nil && needsCommit && status.isUpgraded {
+				s.durablePrefixLength = status.ranges.getPrefixLength()
+			}
 			if err == nil && (isIndexFull || needsCommit) {
 				s.handleCommit()
 			}

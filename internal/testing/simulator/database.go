@@ -34,7 +34,7 @@ func (e checkedEngine) Open(directory string) (kv.Database, error) {
 }
 
 func (e checkedEngine) Restore(checkpointDirectory, directory string) (kv.Database, error) {
-	return e.wrapDatabase(e.Engine.Restore(checkpointDirectory, directory))
+	return e.wrapDatabase(e.node.alterLoadedCheckpoint(e.Engine.Restore(checkpointDirectory, directory)))
 }
 
 func (e checkedEngine) wrapDatabase(database kv.Database, err error) (kv.Database, error) {

@@ -158,9 +158,10 @@ func (n *Node) hasFlippedByte() bool {
 
 // checkRebuild requires that a replica discards its data only after that data was damaged.
 func (n *Node) checkRebuild() {
-	if !n.loss.isUnrecovered {
+	if !n.loss.isUnrecovered && !n.isRebuildAllowed {
 		checker.Fail(checker.CheckDurability, "node %v discards its data, although no fault has damaged it", n.ID)
 	}
+	n.isRebuildAllowed = false
 	n.recordLoss("replica discards its data")
 }
 

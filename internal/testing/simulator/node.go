@@ -33,13 +33,15 @@ type Node struct {
 	ID platform.NodeID
 	// ExecutionAlteration makes this node's workers differ from those of the others.
 	ExecutionAlteration Alteration
+	StorageDefect       StorageDefect
 	workerCapacity
 
 	cluster *Cluster
 	// downUntil is the time before which the process is not restarted.
-	downUntil time.Duration
-	logFiles  logFileTracker
-	clock     clockState
+	downUntil        time.Duration
+	logFiles         logFileTracker
+	isRebuildAllowed bool
+	clock            clockState
 	// These three belong to the present process, and are nil until it has loaded a snapshot.
 	history *history.Store
 	state   *engine.State
@@ -161,6 +163,7 @@ func (o observer) ObserveState(state *engine.State, data engine.Data, history *h
 	o.cluster.setWorkBudget(state)
 	o.endAlteration()
 	o.cluster.Checker.ObserveSnapshot(o.ID, state.GetHash())
+	o.alterLoadedState()
 }
 
 func (o observer) ObserveProposal(data []byte) {

@@ -3,6 +3,7 @@ package simulator_test
 import (
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
@@ -66,19 +67,22 @@ func TestFixedSchedules(t *testing.T) {
 	}
 }
 
+// Any change to the code changes what a seed does, so further seeds run until the rare events have occurred.
 func TestOutageSchedules(t *testing.T) {
-	const firstSeed, seedCount, seedStride = 603, 20, 10
-	coverage := checker.Coverage{}
-	for seed := uint64(firstSeed); seed < firstSeed+seedCount*seedStride; seed += seedStride {
+	const firstSeed, minSeedCount, maxSeedCount, seedStride = 603, 20, 200, 10
+	coverage, expectedEvents := checker.Coverage{}, []string{"timer margin", "deadline by monotonic time"}
+	isMissing := func(name string) bool { return coverage[name] == 0 }
+	for seedCount := uint64(0); seedCount < minSeedCount || seedCount < maxSeedCount && slices.ContainsFunc(expectedEvents, isMissing); seedCount++ {
+		seed := firstSeed + seedCount*seedStride
 		result := simulator.RunSchedule(seed, nil)
 		checkResult(t, seed, result)
 		for name, count := range result.Coverage {
 			coverage[name] += count
 		}
 	}
-	for _, name := range []string{"timer margin", "deadline by monotonic time"} {
-		if coverage[name] == 0 {
-			t.Errorf("none of %d schedules reaches %q", seedCount, name)
+	for _, name := range expectedEvents {
+		if isMissing(name) {
+			t.Errorf("none of %d schedules reaches %q", maxSeedCount, name)
 		}
 	}
 }

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/gendry-freight/reprise/internal/consensus"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
+)
+
+const (
+	confirmedStateVersion = 1
+	// The file has two records, which are overwritten alternately, so that a torn write leaves the earlier one. Each is
+	// an indexedHash in little-endian order inside disk.EncodeChecksummed, at the start of its own disk block.
+	confirmedStateRecordCount = 2
+	confirmedStateBlockBytes  = 4 << 10
+	// recentHashCount is the number of entries by which a peer may lag and still confirm a hash.
+	recentHashCount = 1024
+)
+
+// indexedHash is the attested state hash after the log entry at Index.
+type indexedHash struct{ Index, Hash uint64 }
+
+func (h indexedHash) encodeRecord() []byte {
+	payload := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.Index), h.Hash)
+	return disk.EncodeChecksummed(confirmedStateVersion, payload)
+}
+
+// replayCheck verifies that a restart replays the log to the state that the group had before. The comparison with the
+// peers cannot, because a defect can make all of them replay it differently in the same way.
+//
+// It stores the latest state hash that a peer has had too. That hash includes a chain over all earlier entries. One
+// that no peer has confirmed may come from damaged memory, which a restart is meant to repair.
+type replayCheck struct {
+	environment
+	fileSystem platform.FileSystem
+	path       string
+
+	// expected is what an earlier process has stored. It is zero once the replica has reached its index.
+	expected indexedHash
+	latest   indexedHash
+	// recentHashes is indexed by Index modulo its length.
+	recentHashes [recentHashCount]indexedHash
+	// confirmed is the latest hash that a peer has had too, and stored the latest one in the file.
+	confirmed, stored indexedHash
+	// nextRecord is the record that does not hold stored.
+	nextRecord int
+	isWriting  bool
+}
+
+// openReplayCheck blocks. It ignores a damaged record, which only makes the check cover less of the log.
+func openReplayCheck(env environment, fileSystem platform.FileSystem, directory string) (*replayCheck, error) {
+	c := &replayCheck{
+		environment: env, fileSystem: fileSystem, path: filepath.Join(directory, consensus.ApplicationFilePath),
+	}
+	content, err := disk.ReadFile(fileSystem, c.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	recordBytes := len(indexedHash{}.encodeRecord())
+	for record := range confirmedStateRecordCount {
+		encoded := content[min(record*confirmedStateBlockBytes, len(content)):]
+		var decoded indexedHash
+		payload, _, err := disk.DecodeChecksummed(encoded[:min(recordBytes, len(encoded))], confirmedStateVersion)
+		if err == nil {
+			_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
+		}
+		if err == nil && decoded.Index > c.stored.Index {
+			c.stored, c.nextRecord = decoded, (record+1)%confirmedStateRecordCount
+		}
+	}
+	c.expected, c.confirmed = c.stored, c.stored
+	return c, nil
+}
+
+// isPending reports whether the state may still turn out to differ. Nothing durable may be derived from it until then.
+func (c *replayCheck) isPending() bool { return c.expected.Index != 0 }
+
+// handleSnapshot is called when the state is replaced by that after the entry at index, which a peer has confirmed.
+func (c *replayCheck) handleSnapshot(index uint64) {
+	if index >= c.expected.Index {
+		c.expected = indexedHash{}
+	}
+}
+
+// checkEntry takes the attested state hash after each entry.
+func (c *replayCheck) checkEntry(index, hash uint64) error {
+	c.latest = indexedHash{index, hash}
+	c.recentHashes[index%recentHashCount] = c.latest
+	if !c.isPending() || index < c.expected.Index {
+		return nil
+	}
+	if c.expected != c.latest {
+		return newReplayError(fmt.Errorf("the state hash at log index %d is %016x, but it was %016x at index %d",
+			index, hash, c.expected.Hash, c.expected.Index))
+	}
+	c.expected = indexedHash{}
+	return nil
+}
+
+func newReplayError(difference error) error {
+	return fmt.Errorf("%w: the replay of the log differs from its first application (%v); "+
+		"start the release that wrote the log, and see docs/recovery.md", platform.ErrIrreproducibleState, difference)
+}
+
+func (c *replayCheck) getLatestHash() *peerpb.StateHash {
+	return &peerpb.StateHash{Index: c.latest.Index, Hash: c.latest.Hash}
+}
+
+// recordPeerHash accepts nil.
+func (c *replayCheck) recordPeerHash(reported *peerpb.StateHash) {
+	peerHash := indexedHash{reported.GetIndex(), reported.GetHash()}
+	if peerHash.Index > c.confirmed.Index && c.recentHashes[peerHash.Index%recentHashCount] == peerHash {
+		c.confirmed = peerHash
+	}
+}
+
+// handleTick stores the confirmed hash. After an error the next tick tries again.
+func (c *replayCheck) handleTick() {
+	if c.isWriting || c.confirmed == c.stored {
+		return
+	}
+	c.isWriting = true
+	confirmed, record := c.confirmed, c.nextRecord
+	c.loop.Submit(platform.QueueMaintenance, func() func() {
+		err := c.writeRecord(record, confirmed)
+		return func() {
+			c.isWriting = false
+			if err == nil {
+				c.stored, c.nextRecord = confirmed, (record+1)%confirmedStateRecordCount
+			}
+		}
+	})
+}
+
+// storeLastHash is called after the loop and its jobs have stopped.
+func (c *replayCheck) storeLastHash() error {
+	if c.confirmed == c.stored {
+		return nil
+	}
+	return c.writeRecord(c.nextRecord, c.confirmed)
+}
+
+func (c *replayCheck) writeRecord(record int, confirmed indexedHash) error {
+	file, err := c.fileSystem.Open(c.path)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
+		file, err = c.fileSystem.Create(c.path)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(confirmed.encodeRecord(), int64(record*confirmedStateBlockBytes))
+	err = errors.Join(err, file.Sync(), file.Close())
+	if isNew {
+		err = errors.Join(err, c.fileSystem.SyncDirectory(filepath.Dir(c.path)))
+	}
+	return err
+}
