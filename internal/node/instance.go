@@ -15,6 +15,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/platform/kv/pebblekv"
 	"github.com/gendry-freight/reprise/internal/program/workerpool"
 	"github.com/gendry-freight/reprise/internal/replica"
+	"github.com/gendry-freight/reprise/internal/replica/executables"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -68,6 +69,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	})
 	workers := workerpool.New(workerpool.Config{
 		Post: loop.Post, Logger: config.Logger, OnWorkerFailure: n.metrics.CountWorkerRestart,
+		VerifyExecutable: func(path string) error { return executables.VerifyContent(disk.OS{}, path) },
 	})
 	defer workers.Close()
 

@@ -63,6 +63,11 @@ func (r *Replica) receiveStateFrame(from platform.NodeID, payload []byte) {
 	if len(frame.FetchReplayRequests) > 0 && from.Group == r.config.Self.Group {
 		r.replayer.ReplayRequestedFetches(r.appliedIndex, frame.FetchReplayRequests)
 	}
+	if from.Group == r.config.Self.Group {
+		for _, check := range frame.TaskChecks {
+			r.replayer.CheckTask(check)
+		}
+	}
 	for _, reply := range frame.ReadReplies {
 		r.readCoordinator.ReceiveReply(from.Group, reply)
 	}

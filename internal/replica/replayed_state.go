@@ -17,6 +17,9 @@ func (s replayedState) FindFetch(key stateview.FetchKey) (view stateview.Fetch, 
 }
 
 func (s replayedState) GetDeploymentDigest(number uint32) []byte {
+	if s.machine.state == nil || !s.isIntact() {
+		return nil
+	}
 	return s.machine.state.GetDeployment(number).GetDigest()
 }
 

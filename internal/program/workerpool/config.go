@@ -19,6 +19,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnWorkerFailure is called, with the pool locked, when a worker does not start or ends without being told to.
 	OnWorkerFailure func()
+	// VerifyExecutable, unless nil, is called before each start of a worker, which an error prevents. It may block.
+	VerifyExecutable func(path string) error
 
 	// CPULimit bounds the CPU time, and the blocked time, of one task. The default is 1 s.
 	CPULimit time.Duration

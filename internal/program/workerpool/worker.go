@@ -94,6 +94,11 @@ func (p *Pool) runWorker(ctx context.Context, w *worker) {
 // startProcess starts the process of w and reads its manifest.
 func (p *Pool) startProcess(ctx context.Context, w *worker) (*process, *programpb.Manifest, error) {
 	path := w.executable.path
+	if verify := p.config.VerifyExecutable; verify != nil {
+		if err := verify(path); err != nil {
+			return nil, nil, err
+		}
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		child, err := spawnProcess(ctx, path, w.settings, p.config.Logger)
 		if err != nil {

@@ -50,6 +50,8 @@ type Member struct {
 	// SkipReason and SkipDetail are set if the replica is down or catching up.
 	SkipReason SkipReason
 	SkipDetail string
+	// IgnoresTaskChecks is set if its release is too old for the FailureGate.
+	IgnoresTaskChecks bool
 }
 
 func (m Member) isHealthy() bool { return m.SkipReason == NotSkipped }

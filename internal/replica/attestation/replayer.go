@@ -66,6 +66,8 @@ type Replayer struct {
 	config ReplayerConfig
 	// runningFetches keeps the leader's repeated requests from multiplying a slow replay.
 	runningFetches map[stateview.FetchKey]*fetchBatch
+	// runningChecks does the same for CheckTask.
+	runningChecks map[uint64]bool
 	// replays is keyed by transaction. evictionQueue has each of its keys once.
 	replays       flatmap.Map[uint64, replayedTransaction]
 	evictionQueue fifo.Queue[uint64]
@@ -109,7 +111,9 @@ type replayWaiter struct {
 
 // NewReplayer returns an idle Replayer.
 func NewReplayer(config ReplayerConfig) *Replayer {
-	return &Replayer{config: config, runningFetches: map[stateview.FetchKey]*fetchBatch{}}
+	return &Replayer{
+		config: config, runningFetches: map[stateview.FetchKey]*fetchBatch{}, runningChecks: map[uint64]bool{},
+	}
 }
 
 func (p *Replayer) isBehind() bool {

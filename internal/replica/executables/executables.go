@@ -7,8 +7,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"path/filepath"
 
 	"github.com/gendry-freight/reprise/internal/consensus/transfer"
@@ -115,6 +117,7 @@ func (s *Store) AcquireExecutable(digest Digest, source platform.NodeID) {
 		s.installFile(f, func() error { return s.verifyFile(f.path, digest) })
 	case source.Slot != platform.NoSlot:
 		f.isBusy = true
+		s.config.Executor.Release(f.path) // Its workers may run a damaged file.
 		downloadPath := f.path + ".download"
 		s.config.Transfer.Download(source, GetRelativePath(digest), downloadPath, func(downloadErr error) {
 			s.installFile(f, func() error {
@@ -167,6 +170,23 @@ func (s *Store) readFile(path string, digest Digest) ([]byte, error) {
 		err = fmt.Errorf("the SHA-256 of %s is not %x", path, digest)
 	}
 	return content, err
+}
+
+// VerifyContent returns an error unless the stored executable at path has the SHA-256 that names it.
+func VerifyContent(fileSystem platform.FileSystem, path string) error {
+	stored, err := fileSystem.OpenReadOnly(path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, io.NewSectionReader(stored, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	if digest := hex.EncodeToString(hash.Sum(nil)); digest != filepath.Base(path) {
+		return fmt.Errorf("the executable %s is damaged: its SHA-256 is %s", path, digest)
+	}
+	return nil
 }
 
 // verifyFile also completes a write that a crash interrupted after the rename.

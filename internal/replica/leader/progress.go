@@ -22,9 +22,9 @@ type progressMonitor struct {
 func (s *scheduler) newProgressMonitors() []*progressMonitor {
 	gate := s.fetches.getGate()
 	return []*progressMonitor{
-		{description: "tasks wait for the leader's workers", getCounts: func() (int, uint64) {
+		{description: "tasks wait for a worker", getCounts: func() (int, uint64) {
 			taskCount, _ := s.tasks.GetBacklog()
-			return taskCount, s.tasks.GetFinishedCount()
+			return taskCount + s.tasks.GetHeldCount(), s.tasks.GetFinishedCount()
 		}},
 		{description: "transactions wait for a verdict", getCounts: func() (int, uint64) {
 			return s.collector.GetUndecidedCount(), s.collector.GetDecisionCount()

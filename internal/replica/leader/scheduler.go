@@ -66,6 +66,7 @@ type scheduler struct {
 	lookahead     *lookahead
 	steps         *stepScheduler
 	collector     *attestation.Collector
+	failures      *attestation.FailureGate
 	fetches       *fetchScheduler
 	streams       *streamManager
 	load          *loadMeter
@@ -119,6 +120,7 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 			return s.proposals.reserveEntryWithCallback(0, done)
 		},
 	})
+	s.failures = attestation.NewFailureGate(s.collector, s.peers, s.tasks, s.lookahead.inspector.IsMalformed)
 	s.fetches = newFetchScheduler(fetchConfig{
 		clusterID: c.ClusterID, term: s.term, loop: s.stage, logger: c.Logger, clock: s.clock, lease: c.Log.GetLease(),
 		fetcher: c.Fetcher, state: s.state, outputs: s.outputs, proposals: s.proposals,
@@ -265,6 +267,9 @@ func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	for _, received := range frame.FetchAttestations {
 		s.fetches.getGate().ReceiveAttestation(from.Slot, received)
 	}
+	for _, received := range frame.TaskCheckResults {
+		s.failures.ReceiveResult(from.Slot, received)
+	}
 	for _, received := range frame.Attestations {
 		s.collector.ReceiveAttestation(from.Slot, received)
 	}
@@ -278,6 +283,7 @@ func (s *scheduler) handleTick() {
 		s.fetches.renewCredit()
 	}
 	s.collector.HandleTick(now)
+	s.failures.HandleTick(now)
 	s.fetches.getGate().HandleTick(now)
 	s.fetches.continueDrain()
 	s.streams.handleTick(now)

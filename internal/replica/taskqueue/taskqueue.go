@@ -60,6 +60,8 @@ type Queue struct {
 	// queues has one element per deployment that has had a task.
 	queues                 []*deploymentQueue
 	taskCount, byteCount   int
+	reviewer               Reviewer
+	heldCount              int
 	finishedCount          uint64
 	closed                 bool
 	dropsAfterMachineFault bool
@@ -72,11 +74,18 @@ type Queue struct {
 }
 
 type batch struct {
-	encoded []byte
-	// callbacks is nil at the tasks that have had their result.
-	callbacks    []func(*programpb.TaskResult)
+	encoded      []byte
+	tasks        []queuedTask
 	hasDelivered bool
 	generation   uint64
+}
+
+type queuedTask struct {
+	// done is nil once the task has had its result.
+	done func(*programpb.TaskResult)
+	// start and end delimit the task in batch.encoded.
+	start, end int
+	retryCount int
 }
 
 type deploymentQueue struct {
@@ -108,7 +117,7 @@ func (q *Queue) EnableDropping() { q.dropsAfterMachineFault = true }
 func (q *Queue) DropTasks() {
 	q.generation++
 	for _, d := range q.queues {
-		if len(d.open.callbacks) > 0 {
+		if len(d.open.tasks) > 0 {
 			d.sealBatch()
 		}
 	}
@@ -116,6 +125,10 @@ func (q *Queue) DropTasks() {
 
 // Add queues a copy of task. done runs on the loop, unless the queue is closed first.
 func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
+	q.addTask(deployment, task, queuedTask{done: done})
+}
+
+func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTask) {
 	d := q.findDeploymentQueue(deployment)
 	if d == nil {
 		d = &deploymentQueue{deployment: deployment, pacer: pacer.New(q.config.Loop, q.config.Interval, 8)}
@@ -130,10 +143,11 @@ func (q *Queue) Add(deployment uint32, task *programpb.Task, done func(*programp
 	encoded = protowire.AppendVarint(encoded, uint64(size))
 	d.open.encoded = slices.Grow(encoded, size)[:len(encoded)+size]
 	_, _ = task.MarshalToSizedBufferVT(d.open.encoded[len(encoded):])
-	d.open.callbacks, d.open.generation = append(d.open.callbacks, done), q.generation
+	queued.start, queued.end = len(encoded), len(d.open.encoded)
+	d.open.tasks, d.open.generation = append(d.open.tasks, queued), q.generation
 	q.taskCount++
 	q.byteCount += len(d.open.encoded) - previousSize
-	if len(d.open.callbacks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
+	if len(d.open.tasks) == maxBatchTasks || len(d.open.encoded) >= maxBatchBytes {
 		d.sealBatch()
 	}
 }
@@ -168,7 +182,7 @@ func (q *Queue) Flush() {
 		return
 	}
 	for _, d := range q.queues {
-		if len(d.open.callbacks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
+		if len(d.open.tasks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
 			d.sealBatch()
 		}
 		for d.sealed.Len() > 0 && d.runningCount < maxRunningBatches {
@@ -181,7 +195,7 @@ func (q *Queue) Flush() {
 
 func (q *Queue) isPartialBatchDue(d *deploymentQueue) bool {
 	if d.runningCount < maxPacedBatches {
-		return d.pacer.TryAcquire(len(d.open.callbacks), false)
+		return d.pacer.TryAcquire(len(d.open.tasks), false)
 	}
 	delay := d.lastStartTime + overlapDelay - q.config.Loop.Now()
 	if delay > 0 && !d.timerIsSet {
@@ -232,7 +246,7 @@ func (q *Queue) handleMachineFault(d *deploymentQueue, b *batch, err error) {
 // failTasks ends the unanswered tasks of b.
 func (q *Queue) failTasks(d *deploymentQueue, b *batch, code, message string) {
 	failure := &programpb.TaskResult{FailureCode: code, FailureMessage: message}
-	q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.callbacks)))
+	q.deliverResults(d, b, slices.Repeat([]*programpb.TaskResult{failure}, len(b.tasks)))
 }
 
 func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programpb.TaskResult) {
@@ -245,17 +259,24 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 		q.byteCount -= len(b.encoded)
 	}
 	for i, result := range results {
-		if done := b.callbacks[i]; done != nil && result != nil && !q.closed {
-			b.callbacks[i] = nil
+		task := b.tasks[i]
+		if task.done == nil || result == nil || q.closed {
+			continue
+		}
+		b.tasks[i] = queuedTask{}
+		q.taskCount--
+		d.taskCount--
+		if q.reviewer != nil && result.FailureCode != CodeDeploymentRemoved && q.reviewer.NeedsReview(result) {
+			q.heldCount++
+			q.reviewer.ReviewResult(HeldTask{d.deployment, b.encoded[task.start:task.end], task.retryCount, task.done}, result)
+		} else {
 			q.finishedCount++
-			q.taskCount--
-			d.taskCount--
-			done(result)
+			task.done(result)
 		}
 	}
 	isReusable := isFirstDelivery && !slices.Contains(results, nil) && cap(b.encoded) <= maxReusableBytes
 	if isReusable && len(d.reusable) < maxRunningBatches {
-		d.reusable = append(d.reusable, batch{encoded: b.encoded[:0], callbacks: b.callbacks[:0]})
+		d.reusable = append(d.reusable, batch{encoded: b.encoded[:0], tasks: b.tasks[:0]})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise"
@@ -30,13 +31,27 @@ const (
 	AlteredChoices
 	// AlteredRequests changes the body of every fetch in a way of its own on each node, and keeps its digest.
 	AlteredRequests
+	// CrashingSteps ends every step with worker_crash, RejectingSteps rejects its input, and MalformedSteps returns bytes
+	// that do not decode.
+	CrashingSteps
+	RejectingSteps
+	MalformedSteps
 )
+
+var failedResults = map[Alteration]*programpb.TaskResult{
+	CrashingSteps:  {FailureCode: abortcode.WorkerCrash, FailureMessage: "simulated"},
+	RejectingSteps: {Rejection: "simulated"},
+	MalformedSteps: {Step: []byte{0xff}},
+}
 
 // WorkerFaults describes the workers of all nodes.
 type WorkerFaults struct {
 	// FailureProbability fails a batch, possibly after some of its results. SlowProbability delays a part of a
-	// batch by up to 300 ms. ExhaustionProbability ends a step with cpu_limit.
+	// batch by up to 300 ms. ExhaustionProbability ends a step with cpu_limit, and in half of the cases
+	// also the next execution of its transaction.
 	FailureProbability, SlowProbability, ExhaustionProbability float64
+	// repeatedID is the transaction of that next execution.
+	repeatedID string
 }
 
 // prologues distinguish the versions of the programs. Version 0 implements AlteredChoices.
@@ -179,7 +194,15 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 	}
 	result, fault := c.runtimes.getRuntime(version).Execute(task), checker.NoExecutionFault
 	removeStack(result)
-	if result.Rejection == "" && c.drawChance(c.WorkerFaults.ExhaustionProbability) {
+	isRepeated := c.WorkerFaults.repeatedID == task.TransactionId
+	if failed := failedResults[node.ExecutionAlteration]; failed != nil {
+		result, fault = failed, checker.AlteredExecution
+		defer c.Checker.ObserveFailure(node.ID, task)
+	} else if result.Rejection == "" && (isRepeated || c.drawChance(c.WorkerFaults.ExhaustionProbability)) {
+		c.WorkerFaults.repeatedID = ""
+		if !isRepeated && c.drawChance(0.5) {
+			c.WorkerFaults.repeatedID = strings.Clone(task.TransactionId)
+		}
 		result, fault = &programpb.TaskResult{FailureCode: abortcode.CPULimit, FailureMessage: "simulated"}, checker.ExhaustedWorker
 	} else if node.ExecutionAlteration != NoAlteration {
 		if altered := e.runAltered(task, result); !bytes.Equal(altered.Step, result.Step) {
@@ -193,6 +216,9 @@ func (e *executor) runTask(version int, task *programpb.Task) *programpb.TaskRes
 	// The scheduling stage learns of the end of a term later than the state stage.
 	isLeading := e.stage == platform.StageScheduling || node.GetReplica().IsLeading()
 	c.Checker.ObserveExecution(node.ID, task, fault, isLeading || node.loss.alteration != notAltered)
+	if result.Rejection != "" || fault == checker.ExhaustedWorker {
+		c.Checker.ObserveFailure(node.ID, task)
+	}
 	return result
 }
 

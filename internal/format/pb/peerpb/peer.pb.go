@@ -46,6 +46,9 @@ type Frame struct {
 	// From the leader, since format version 3: fetches to attest, in order of operation within a transaction.
 	FetchReplayRequests []*FetchReference   `protobuf:"bytes,16,rep,name=fetch_replay_requests,json=fetchReplayRequests,proto3" json:"fetch_replay_requests,omitempty"`
 	FetchAttestations   []*FetchAttestation `protobuf:"bytes,17,rep,name=fetch_attestations,json=fetchAttestations,proto3" json:"fetch_attestations,omitempty"`
+	// From the leader: tasks that have failed on it. A node whose max_format_version is below 4 ignores them.
+	TaskChecks       []*TaskCheck       `protobuf:"bytes,30,rep,name=task_checks,json=taskChecks,proto3" json:"task_checks,omitempty"`
+	TaskCheckResults []*TaskCheckResult `protobuf:"bytes,31,rep,name=task_check_results,json=taskCheckResults,proto3" json:"task_check_results,omitempty"`
 	// Between the leaders of two groups.
 	Chunks []*enginepb.Chunk `protobuf:"bytes,6,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The last chunk from the receiver's group that the sender has applied.
@@ -155,6 +158,20 @@ func (x *Frame) GetFetchReplayRequests() []*FetchReference {
 func (x *Frame) GetFetchAttestations() []*FetchAttestation {
 	if x != nil {
 		return x.FetchAttestations
+	}
+	return nil
+}
+
+func (x *Frame) GetTaskChecks() []*TaskCheck {
+	if x != nil {
+		return x.TaskChecks
+	}
+	return nil
+}
+
+func (x *Frame) GetTaskCheckResults() []*TaskCheckResult {
+	if x != nil {
+		return x.TaskCheckResults
 	}
 	return nil
 }
@@ -659,6 +676,138 @@ func (x *FetchAttestation) GetRequestHashes() []uint64 {
 	return nil
 }
 
+// TaskCheck asks a replica to execute a task, so that a failure does not rest on the leader's machine alone.
+type TaskCheck struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Deployment uint32                 `protobuf:"varint,2,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	// An encoded reprise.program.v1.Task.
+	Task          []byte `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskCheck) Reset() {
+	*x = TaskCheck{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskCheck) ProtoMessage() {}
+
+func (x *TaskCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskCheck.ProtoReflect.Descriptor instead.
+func (*TaskCheck) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TaskCheck) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TaskCheck) GetDeployment() uint32 {
+	if x != nil {
+		return x.Deployment
+	}
+	return 0
+}
+
+func (x *TaskCheck) GetTask() []byte {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+// TaskCheckResult summarizes the TaskResult for the TaskCheck with the same id.
+type TaskCheckResult struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FailureCode string                 `protobuf:"bytes,2,opt,name=failure_code,json=failureCode,proto3" json:"failure_code,omitempty"`
+	IsRejected  bool                   `protobuf:"varint,3,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
+	// The XXH3 of TaskResult.step.
+	StepHash      uint64 `protobuf:"fixed64,4,opt,name=step_hash,json=stepHash,proto3" json:"step_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskCheckResult) Reset() {
+	*x = TaskCheckResult{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskCheckResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskCheckResult) ProtoMessage() {}
+
+func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskCheckResult.ProtoReflect.Descriptor instead.
+func (*TaskCheckResult) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TaskCheckResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *TaskCheckResult) GetFailureCode() string {
+	if x != nil {
+		return x.FailureCode
+	}
+	return ""
+}
+
+func (x *TaskCheckResult) GetIsRejected() bool {
+	if x != nil {
+		return x.IsRejected
+	}
+	return false
+}
+
+func (x *TaskCheckResult) GetStepHash() uint64 {
+	if x != nil {
+		return x.StepHash
+	}
+	return 0
+}
+
 // Mismatch explains a replay that differs from the logged completion.
 type Mismatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -670,7 +819,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +831,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +844,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mismatch) GetPosition() uint32 {
@@ -726,7 +875,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +887,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +900,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -798,7 +947,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +959,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +972,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -865,7 +1014,7 @@ var File_reprise_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xd9\x06\n" +
+	"\x1areprise/peer/v1/peer.proto\x12\x0freprise.peer.v1\x1a%reprise/engine/v1/configuration.proto\x1a\x1breprise/engine/v1/log.proto\"\xe6\a\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
 	"\vleader_slot\x18\x02 \x01(\rH\x00R\n" +
@@ -877,7 +1026,10 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\fattestations\x18\x05 \x03(\v2\x1c.reprise.peer.v1.AttestationR\fattestations\x12>\n" +
 	"\fconfirmation\x18\x0f \x01(\v2\x1a.reprise.peer.v1.StateHashR\fconfirmation\x12S\n" +
 	"\x15fetch_replay_requests\x18\x10 \x03(\v2\x1f.reprise.peer.v1.FetchReferenceR\x13fetchReplayRequests\x12P\n" +
-	"\x12fetch_attestations\x18\x11 \x03(\v2!.reprise.peer.v1.FetchAttestationR\x11fetchAttestations\x120\n" +
+	"\x12fetch_attestations\x18\x11 \x03(\v2!.reprise.peer.v1.FetchAttestationR\x11fetchAttestations\x12;\n" +
+	"\vtask_checks\x18\x1e \x03(\v2\x1a.reprise.peer.v1.TaskCheckR\n" +
+	"taskChecks\x12N\n" +
+	"\x12task_check_results\x18\x1f \x03(\v2 .reprise.peer.v1.TaskCheckResultR\x10taskCheckResults\x120\n" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.reprise.engine.v1.ChunkR\x06chunks\x123\n" +
 	"\x15acknowledged_sequence\x18\a \x01(\x04R\x14acknowledgedSequence\x12!\n" +
 	"\fbackup_epoch\x18\n" +
@@ -931,7 +1083,19 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\rR\n" +
 	"operations\x12%\n" +
-	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"H\n" +
+	"\x0erequest_hashes\x18\x04 \x03(\x06R\rrequestHashes\"O\n" +
+	"\tTaskCheck\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x02 \x01(\rR\n" +
+	"deployment\x12\x12\n" +
+	"\x04task\x18\x03 \x01(\fR\x04task\"\x82\x01\n" +
+	"\x0fTaskCheckResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
+	"\ffailure_code\x18\x02 \x01(\tR\vfailureCode\x12\x1f\n" +
+	"\vis_rejected\x18\x03 \x01(\bR\n" +
+	"isRejected\x12\x1b\n" +
+	"\tstep_hash\x18\x04 \x01(\x06R\bstepHash\"H\n" +
 	"\bMismatch\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\rR\bposition\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\"}\n" +
@@ -959,7 +1123,7 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Status)(nil),                 // 1: reprise.peer.v1.Status
@@ -967,11 +1131,13 @@ var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Attestation)(nil),            // 3: reprise.peer.v1.Attestation
 	(*FetchReference)(nil),         // 4: reprise.peer.v1.FetchReference
 	(*FetchAttestation)(nil),       // 5: reprise.peer.v1.FetchAttestation
-	(*Mismatch)(nil),               // 6: reprise.peer.v1.Mismatch
-	(*ReadRequest)(nil),            // 7: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 8: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 9: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 10: reprise.engine.v1.Configuration
+	(*TaskCheck)(nil),              // 6: reprise.peer.v1.TaskCheck
+	(*TaskCheckResult)(nil),        // 7: reprise.peer.v1.TaskCheckResult
+	(*Mismatch)(nil),               // 8: reprise.peer.v1.Mismatch
+	(*ReadRequest)(nil),            // 9: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 10: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 11: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 12: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	1,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
@@ -979,18 +1145,20 @@ var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
 	4,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
 	5,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	9,  // 5: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	7,  // 6: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	8,  // 7: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	2,  // 8: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	2,  // 9: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	10, // 10: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	6,  // 11: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	7,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	11, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	9,  // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	10, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	2,  // 10: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	2,  // 11: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	12, // 12: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	8,  // 13: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1006,7 +1174,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

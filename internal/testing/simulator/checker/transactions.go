@@ -60,7 +60,8 @@ type transaction struct {
 
 	executions []execution
 	// These three record injected faults. Only a leader's execution can issue operations.
-	hasAlteredExecution, hasAlteredLeaderExecution, hasExhaustedWorker bool
+	hasAlteredExecution, hasAlteredLeaderExecution bool
+	failures                                       []failedTask
 
 	isCancelled       bool
 	overdueEntryCount int
@@ -104,7 +105,7 @@ func (c *Checker) getTransaction(id string) *transaction {
 func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, fault ExecutionFault, mayDiffer bool) {
 	t := c.getTransaction(task.TransactionId)
 	isFinalReplay := t.isFinished && bytes.Equal(task.Record, t.record) && bytes.Equal(task.Input, t.start.Input)
-	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) {
+	if !isFinalReplay && !mayDiffer && !c.isFetchReplay(t, task) && !t.hasFailed(task) {
 		Fail(CheckReplay, "node %v replays transaction %q on a record of %d bytes, expected its committed, final "+
 			"record and its input (equal input = %t)", node, t.id, len(task.Record), bytes.Equal(task.Input, t.start.Input))
 	}
@@ -112,11 +113,9 @@ func (c *Checker) ObserveExecution(node platform.NodeID, task *programpb.Task, f
 		t.executions = append(t.executions, execution{node.Slot, len(task.Record), xxh3.Hash(task.Record)})
 	}
 	switch fault {
-	case NoExecutionFault:
+	case NoExecutionFault, ExhaustedWorker:
 	case AlteredExecution, AlteredStepWithCorrectCompletion:
 		t.hasAlteredExecution, t.hasAlteredLeaderExecution = true, t.hasAlteredLeaderExecution || mayDiffer
-	case ExhaustedWorker:
-		t.hasExhaustedWorker = true
 	}
 }
 
@@ -320,8 +319,8 @@ func (c *Checker) checkAbort(t *transaction, now int64) {
 		isJustified = t.isCancelled && !t.disablesCancellation()
 	case abortcode.ReplayMismatch:
 		isJustified = t.hasAlteredExecution
-	case abortcode.CPULimit:
-		isJustified = t.hasExhaustedWorker
+	case abortcode.CPULimit, abortcode.WorkerCrash:
+		isJustified = t.hasReproducedFailure()
 	case abortcode.Overflow:
 		isJustified = t.hasLargeCredit()
 	case abortcode.StartConflict:
