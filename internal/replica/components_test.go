@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/snapshot"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -33,7 +34,8 @@ func TestPeerStatusExpires(t *testing.T) {
 	env, loop := newTestEnvironment()
 	statuses := newPeerStatuses(env)
 	statuses.recordStatus(0, &peerpb.Status{
-		Voter: true, EchoedMonotonicTime: int64(loop.now - 5*time.Millisecond), EchoDelay: int64(time.Millisecond),
+		MaxFormatVersion: formatversion.Latest,
+		Voter:            true, EchoedMonotonicTime: int64(loop.now - 5*time.Millisecond), EchoDelay: int64(time.Millisecond),
 	}, 0)
 	loop.now += statusTimeout
 	if member := statuses.describeMember(0); member != (attestation.Member{RoundTrip: 4 * time.Millisecond}) {

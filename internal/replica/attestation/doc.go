@@ -6,6 +6,7 @@
 //	What waits       For                           On the leader   On each replica
 //	an outcome       a majority, and no mismatch   Collector       Replayer
 //	a fetch request  two replicas                  FetchGate       Replayer
+//	a failed task    two replicas                  FailureGate     Replayer
 //	any other output one peer's state hash         OutputGate      a Frame.Confirmation after each entry
 //
 // # Outcomes
@@ -18,7 +19,8 @@
 //     waits for the other healthy replicas, each up to a timeout. It then proposes a decision: an abort if a replica
 //     has mismatched, and otherwise the set of attesters if they are a majority.
 //  4. For a transaction that remains undecided, and for each that a new leader inherits, the leader logs a replay
-//     request. That opens a new round, in which the leader replays too.
+//     request. That opens a new round. A replica that has executed the transaction, or is executing it, answers with
+//     that result, so a repeated request adds no work.
 //
 // Apply commits a transaction only after a decision with attesters, so a majority has then computed the same effects
 // from the same record on the same state. Replicas cannot finalize differently: a replay changes no replicated state,
@@ -36,6 +38,12 @@
 // compute another request instead, and the other healthy ones bring no second match, the transaction is aborted. Only
 // the first answer of a replica counts in each term. The request of a committed fetch never changes, so an answer from
 // any index is valid.
+//
+// # Failed tasks
+//
+// A step that exhausts its worker, rejects its input or is malformed aborts a transaction without a completion that
+// replicas could replay. A failed validation rejects a write. The FailureGate therefore sends the task itself to a
+// follower, and releases the failure only if it recurs there.
 //
 // # Other outputs
 //

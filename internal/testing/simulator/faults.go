@@ -40,7 +40,7 @@ var faultKinds = []weighted[func(*faultInjector, *Node)]{
 	{(*faultInjector).stallDisk, 2}, {(*faultInjector).fillDisk, 2}, {(*faultInjector).failSyncs, 2},
 	{(*faultInjector).wipeDisk, 2}, {(*faultInjector).rollBackDisk, 3}, {(*faultInjector).corruptDisk, 2},
 	{(*faultInjector).alterExecutions, 1}, {(*faultInjector).alterState, 2}, {(*faultInjector).damageState, 4},
-	{(*faultInjector).pauseBeforeRequest, 2},
+	{(*faultInjector).pauseBeforeRequest, 2}, {(*faultInjector).slowDownTasks, 2},
 }
 
 // recoveryFaultKinds stress the rules for disks that may be empty or old.
@@ -409,7 +409,7 @@ func (f *faultInjector) alterExecutions(node *Node) {
 		f.alteredWorkers[node.ID.Group] = node
 	}
 	node = f.alteredWorkers[node.ID.Group]
-	node.ExecutionAlteration = drawElement(f.random, AlteredEffects, AlteredChoices, AlteredRequests)
+	node.ExecutionAlteration = drawElement(f.random, AlteredEffects, AlteredChoices, AlteredRequests, CrashingSteps)
 	// A faulty machine often stays faulty, and only a lasting fault leads to an exclusion.
 	isLasting := f.drawChance(0.6)
 	f.beginFault("altered executions", node, func() {
