@@ -14,7 +14,7 @@ import (
 //
 // The history stores hashes of the result, so it must never change.
 func Canonicalize(data []byte) ([]byte, error) {
-	root, err := Split(data).parseValue()
+	root, err := Split(data).parseStoredValue()
 	if err != nil {
 		return nil, err
 	}

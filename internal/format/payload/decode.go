@@ -10,8 +10,8 @@ import (
 	"strings"
 )
 
-// unmarshalItem decodes root with encoding/json. It refuses two names for one field, of which encoding/json would
-// use the later one, because a payload does not keep their order.
+// unmarshalItem decodes root with encoding/json. It refuses two names for one field or key, of which encoding/json
+// would use the later one, because a payload does not keep their order.
 func unmarshalItem(root item, target any, strict bool) error {
 	var err error
 	if text := appendJSON(make([]byte, 0, 2*len(root.encoded)), root); strict {
@@ -21,7 +21,7 @@ func unmarshalItem(root item, target any, strict bool) error {
 	} else {
 		err = json.Unmarshal(text, target)
 	}
-	if err == nil && !hasSimilarNames(root) {
+	if err == nil && !hasSimilarNames(root) && !getTraits(reflect.TypeOf(target)).hasParsedKeys {
 		return nil
 	}
 	locator := errorLocator{refusesUnknownFields: strict && err != nil, checksValues: err != nil}
@@ -104,15 +104,22 @@ func (l errorLocator) checkFields(object item, target reflect.Type) error {
 }
 
 func (l errorLocator) checkEntries(object item, target reflect.Type) error {
-	keysType := reflect.MapOf(target.Key(), reflect.TypeFor[int]())
+	keys, isParsed := reflect.New(reflect.MapOf(target.Key(), reflect.TypeFor[int]())), isParsedKey(target.Key())
 	for name, value := range object.visitMembers {
 		text := append(appendJSONString([]byte("{"), name), ":0}"...)
-		if l.checksValues && json.Unmarshal(text, reflect.New(keysType).Interface()) != nil {
+		keyCount := keys.Elem().Len()
+		if isParsed && json.Unmarshal(text, keys.Interface()) != nil {
+			if !l.checksValues {
+				continue // A method UnmarshalJSON of the enclosing struct has accepted the name.
+			}
 			expected := "a key of type " + target.Key().String()
 			if isInteger(target.Key()) && !hasCustomDecoding(target.Key()) {
 				expected = "an integer"
 			}
 			return WithField(fmt.Errorf("expected %s, got %q", expected, Abbreviate(name)), name)
+		}
+		if isParsed && keys.Elem().Len() == keyCount {
+			return WithField(errDuplicate, name)
 		}
 		if err := l.checkItem(value, target.Elem()); err != nil {
 			return WithField(err, name)

@@ -3,6 +3,7 @@ package payload
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/gendry-freight/reprise/internal/format/limits"
 )
@@ -113,6 +114,26 @@ func (p Parts) checkJSONSize() error {
 
 // parseValue returns the item that has the payload's meaning: that of JSON, or else that of CBOR, or else null.
 func (p Parts) parseValue() (item, error) {
+	root, err := p.parseStoredValue()
+	if p.Encoding == EncodingCBOR {
+		widenFloats(&root)
+	}
+	return root, err
+}
+
+// widenFloats gives each 32-bit float the digits of its exact value. A client may write any number that fits in 32 bits
+// so, whereas Marshal does it only for a float32, which means its shortest digits.
+func widenFloats(value *item) {
+	if number, isFloat := value.getFloat(); isFloat {
+		value.info, value.argument = infoFloat64, math.Float64bits(number)
+	}
+	for index := range value.children {
+		widenFloats(&value.children[index])
+	}
+}
+
+// parseStoredValue is parseValue without widenFloats.
+func (p Parts) parseStoredValue() (item, error) {
 	if len(p.JSON) > 0 {
 		return parseJSON(p.JSON)
 	}

@@ -62,6 +62,8 @@ func marshalParts(value any) (Parts, error) {
 	switch {
 	case errors.Is(err, errInvalidText):
 		return Parts{}, err
+	case hasReplacedText(text, pointer):
+		return Parts{}, errInvalidText
 	case err != nil || bytes.Equal(compatible, converted.CBOR):
 		return converted, nil
 	case unmarshalCBOR(compatible, reflect.New(valueType).Interface(), false) != nil:

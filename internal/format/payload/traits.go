@@ -24,6 +24,8 @@ type typeTraits struct {
 	customizesCBOR bool
 	// hasPointerEncoder means a method MarshalJSON or MarshalText with a pointer receiver.
 	hasPointerEncoder bool
+	// hasParsedKeys means a map in which different names can decode to one key.
+	hasParsedKeys bool
 }
 
 var (
@@ -75,6 +77,7 @@ func (t *typeTraits) visitType(valueType reflect.Type, isEnclosing map[reflect.T
 		t.isPlain = t.isPlain && kind == reflect.Slice && valueType.Elem().Kind() != reflect.Uint8
 		t.visitType(valueType.Elem(), isEnclosing)
 	case reflect.Map:
+		t.hasParsedKeys = t.hasParsedKeys || isParsedKey(valueType.Key())
 		t.isPlain = t.isPlain && valueType.Key() == reflect.TypeFor[string]()
 		t.visitType(valueType.Elem(), isEnclosing)
 	default:
@@ -106,6 +109,10 @@ func hasMethods[Interface any](valueType reflect.Type) bool {
 
 func hasPointerMethods[Interface any](valueType reflect.Type) bool {
 	return hasMethods[Interface](valueType) && !valueType.Implements(reflect.TypeFor[Interface]())
+}
+
+func isParsedKey(keyType reflect.Type) bool {
+	return keyType.Kind() != reflect.String || hasCustomDecoding(keyType)
 }
 
 func hasCustomEncoding(valueType reflect.Type) bool {

@@ -1,0 +1,59 @@
+package payload
+
+import (
+	"bytes"
+	"reflect"
+	"unicode/utf8"
+)
+
+// hasReplacedText reports whether text, the JSON of value, has U+FFFD in place of invalid UTF-8, as when a method
+// MarshalJSON passes such a string to encoding/json. That library escapes U+FFFD only as a replacement. Other encoders
+// may also escape the valid character, so value must contain invalid UTF-8 too.
+func hasReplacedText(text []byte, value reflect.Value) bool {
+	escape := []byte(`\ufffd`)
+	return bytes.Contains(text, escape) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), escape) &&
+		referenceSet{}.findInvalidText(value)
+}
+
+// reference identifies a pointer, a map or a slice.
+type reference struct {
+	valueType reflect.Type
+	address   uintptr
+	length    int
+}
+
+// referenceSet holds what a search has visited, because unexported fields may form a cycle.
+type referenceSet map[reference]bool
+
+// findInvalidText reports whether any string or byte slice in value is not valid UTF-8.
+func (visited referenceSet) findInvalidText(value reflect.Value) (isFound bool) {
+	kind := value.Kind()
+	if kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice {
+		key := reference{valueType: value.Type(), address: value.Pointer()}
+		if kind == reflect.Slice {
+			key.length = value.Len()
+		}
+		if visited[key] {
+			return false
+		}
+		visited[key] = true
+	}
+	switch kind {
+	case reflect.String:
+		return !utf8.ValidString(value.String())
+	case reflect.Pointer, reflect.Interface:
+		return visited.findInvalidText(value.Elem())
+	case reflect.Struct:
+		for _, field := range value.Fields() {
+			isFound = isFound || visited.findInvalidText(field)
+		}
+	case reflect.Map, reflect.Slice, reflect.Array:
+		if kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8 {
+			return !utf8.Valid(value.Bytes())
+		}
+		for key, element := range value.Seq2() {
+			isFound = isFound || visited.findInvalidText(key) || visited.findInvalidText(element)
+		}
+	}
+	return isFound
+}
