@@ -58,7 +58,7 @@ func TestEffectsBeyondTheReusedBufferKeepTheirBytes(t *testing.T) {
 	const messageCount = 200
 	x := startProgram(t, func(tx *reprise.Tx) (any, error) {
 		for index := range messageCount {
-			orders.Key("region", fmt.Sprintf("%03d", index)).Send(tx, order{index})
+			orders.Key("region", fmt.Sprintf("%03d", index)).Send(tx, order{100 + index})
 		}
 		orders.Key().Send(tx, order{1})
 		orders.Key("").Send(tx, order{2})
@@ -68,6 +68,6 @@ func TestEffectsBeyondTheReusedBufferKeepTheirBytes(t *testing.T) {
 	requireEqual(t, string(x.Completion.Effects[1].Address), "qorders\xff")
 	effects := listEffects(x)[2:]
 	for index := range messageCount {
-		requireEqual(t, effects[index], fmt.Sprintf(`orders[region %03d]={"quantity":%d}`, index, index))
+		requireEqual(t, effects[index], fmt.Sprintf(`orders[region %03d]={"quantity":%d}`, index, 100+index))
 	}
 }

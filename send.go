@@ -11,11 +11,13 @@ import (
 )
 
 // Send sends value to the key when tx commits. Messages to one key keep their order.
+// A value that fails its Validate method aborts tx with invalid_argument.
 func (k ChannelKey[T]) Send(tx *Tx, value T, options ...MessageOption) {
 	emitMessage(tx, k.Receiver, value, options)
 }
 
 // Publish publishes value on the key when tx commits. Publications on one key keep their order.
+// A value that fails its Validate method aborts tx with invalid_argument.
 func (k TopicKey[T]) Publish(tx *Tx, value T, options ...MessageOption) {
 	emitMessage(tx, k.Receiver, value, options)
 }
@@ -26,7 +28,7 @@ func emitMessage[T any](tx *Tx, receiver Receiver[T], value T, options []Message
 	e.RequireNoError(key.Err)
 	effect := &programpb.Effect{
 		Kind: programpb.EffectKind_EFFECT_KIND_MESSAGE, Address: key.Address,
-		Value: receiver.getCodec().EncodeDecodablePayload(e, "message", &value),
+		Value: receiver.getCodec().EncodeMessage(e, &value),
 	}
 	for _, option := range options {
 		e.RequireNoError(option.apply(effect))

@@ -123,6 +123,15 @@ func (c Codec[T]) EncodePayload(e *Execution, field string, value *T) []byte {
 	return data
 }
 
+// EncodeMessage is like EncodePayload, but also aborts the execution if a receiver of T would reject the message.
+func (c Codec[T]) EncodeMessage(e *Execution, value *T) []byte {
+	data := c.EncodeDecodablePayload(e, "message", value)
+	if _, err := c.DecodeMessage(data, e.strings); err != nil {
+		e.RequireNoError(Errorf(abortcode.InvalidArgument, "the message is invalid: %v", err))
+	}
+	return data
+}
+
 // EncodeDecodablePayload is like EncodePayload, for a value that programs will decode as T. It also aborts the
 // execution if they could not.
 func (c Codec[T]) EncodeDecodablePayload(e *Execution, field string, value *T) []byte {
