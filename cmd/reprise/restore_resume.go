@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type restoreStatusOutput struct {
 	OverdueTimeoutCount     uint64          `json:"overdue_timeout_count"`
 	OverdueMessageCount     uint64          `json:"overdue_message_count"`
 	NonIdempotentEndpoints  []string        `json:"non_idempotent_endpoints"`
+	KeyRetentionEndpoints   []string        `json:"key_retention_endpoints"`
 	Groups                  []restoredGroup `json:"groups"`
 }
 
@@ -53,6 +55,8 @@ type restoredGroup struct {
 	OverdueTimeoutIDs       []string  `json:"overdue_timeout_ids"`
 	OverdueMessageCount     uint64    `json:"overdue_message_count"`
 	FormatVersion           uint32    `json:"format_version"`
+	// NonIdempotentRequests is the decision in effect. It is empty while the group is paused.
+	NonIdempotentRequests string `json:"non_idempotent_requests"`
 }
 
 // checkRestored returns an error unless every group was restored.
@@ -73,7 +77,7 @@ func checkRestored(statuses []*reprisev1.RestoreStatus) error {
 }
 
 func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatusOutput, error) {
-	output := restoreStatusOutput{NonIdempotentEndpoints: []string{}}
+	output := restoreStatusOutput{NonIdempotentEndpoints: []string{}, KeyRetentionEndpoints: []string{}}
 	statuses, err := cluster.GetRestoreStatus(ctx)
 	if err == nil {
 		err = checkRestored(statuses)
@@ -91,14 +95,22 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		} else if status.HoldsTimers {
 			group.State = stateTimersHeld
 		}
+		if status.RepeatsRequests {
+			group.NonIdempotentRequests = requestsSend
+		} else if !status.IsPaused {
+			group.NonIdempotentRequests = requestsUnknown
+		}
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
 		output.OverdueTransactionCount += status.OverdueTransactionCount
 		output.OverdueTimeoutCount += status.OverdueTimeoutCount
 		output.OverdueMessageCount += status.OverdueMessageCount
 		output.NonIdempotentEndpoints = append(output.NonIdempotentEndpoints, status.NonIdempotentEndpoints...)
+		output.KeyRetentionEndpoints = append(output.KeyRetentionEndpoints, status.KeyRetentionEndpoints...)
 	}
 	slices.Sort(output.NonIdempotentEndpoints)
 	output.NonIdempotentEndpoints = slices.Compact(output.NonIdempotentEndpoints)
+	slices.Sort(output.KeyRetentionEndpoints)
+	output.KeyRetentionEndpoints = slices.Compact(output.KeyRetentionEndpoints)
 	return output, err
 }
 
@@ -112,11 +124,12 @@ func printRestoreStatus(ctx context.Context, command *cobra.Command, cluster *cl
 	}
 	table := newTable(command.OutOrStdout())
 	fmt.Fprintf(table, "Restored from backup %s.\n\n", status.BackupID)
-	fmt.Fprintln(table, "GROUP\tSTATE\tBACKUP TIME\tOPEN\tPAST DEADLINE\tPAST TIMEOUT\tPAST TTL")
+	fmt.Fprintln(table, "GROUP\tSTATE\tBACKUP TIME\tOPEN\tPAST DEADLINE\tPAST TIMEOUT\tPAST TTL\tREQUESTS")
 	for _, group := range status.Groups {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\n", group.Group, group.State,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", group.Group, group.State,
 			group.BackupTime.Format(time.RFC3339), group.OpenTransactionCount,
-			group.OverdueTransactionCount, group.OverdueTimeoutCount, group.OverdueMessageCount)
+			group.OverdueTransactionCount, group.OverdueTimeoutCount, group.OverdueMessageCount,
+			cmp.Or(group.NonIdempotentRequests, "-"))
 	}
 	explainOverdueTimers(table, status)
 	return table.Flush()
@@ -189,6 +202,7 @@ overdue transactions can still commit.`,
 					return err
 				}
 				warnAboutDeployments(ctx, command, cluster, "")
+				options.nonIdempotentRequests = cmp.Or(options.nonIdempotentRequests, status.getRequestDecision())
 				if err := options.checkDecisions(status); err != nil {
 					return fmt.Errorf("nothing was changed:\n%w", err)
 				}
@@ -212,9 +226,25 @@ overdue transactions can still commit.`,
 	return command
 }
 
+// getRequestDecision returns the value of --non-idempotent-requests that the resumed groups have. It is empty if there
+// is no such group, or if they differ.
+func (s restoreStatusOutput) getRequestDecision() (decision string) {
+	for _, group := range s.Groups {
+		decision = cmp.Or(decision, group.NonIdempotentRequests)
+		if group.State != statePaused && group.NonIdempotentRequests != decision {
+			return ""
+		}
+	}
+	return decision
+}
+
 // checkDecisions lists every decision that the resumption needs and the flags do not make.
 func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if !slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.State != stateRunning }) {
+		if f.nonIdempotentRequests != status.getRequestDecision() {
+			return fmt.Errorf("- the timers run, so --non-idempotent-requests cannot become %s; "+
+				"'reprise restore status' shows the decision", f.nonIdempotentRequests)
+		}
 		return nil
 	}
 	if !f.isSourceStopped {
@@ -227,9 +257,10 @@ func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 		err = errors.Join(err, fmt.Errorf("- %d transactions are past a timeout; pass --hold-timers and let the "+
 			"clients repeat their writes, or --abort-overdue if they have", status.OverdueTimeoutCount))
 	}
-	if len(status.NonIdempotentEndpoints) > 0 && f.nonIdempotentRequests == "" {
-		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none of them again, or =%s",
-			status.NonIdempotentEndpoints, requestsUnknown, requestsSend))
+	endpoints := slices.Concat(status.NonIdempotentEndpoints, status.KeyRetentionEndpoints)
+	if len(endpoints) > 0 && f.nonIdempotentRequests == "" {
+		err = errors.Join(err, fmt.Errorf("- the source cluster may have sent requests to %q after the backup; pass --non-idempotent-requests=%s to send none that could be processed twice, or =%s",
+			endpoints, requestsUnknown, requestsSend))
 	}
 	return err
 }

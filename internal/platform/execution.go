@@ -34,7 +34,7 @@ type Endpoint struct {
 	MaxConcurrency int
 	// Timeout limits one attempt.
 	Timeout time.Duration
-	// KeyRetention is how long the service remembers an idempotency key. Zero means without limit.
+	// KeyRetention is how long the service remembers an idempotency key. Zero means that it is unknown.
 	KeyRetention time.Duration
 	// PublicKeys differs whenever the set of keys that verify replies does. It is never empty.
 	PublicKeys string

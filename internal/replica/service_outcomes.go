@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/historyhash"
 	"github.com/gendry-freight/reprise/internal/format/outcomecursor"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/replica/history"
@@ -61,7 +62,9 @@ const foreignCursorProblem = "is not a position in"
 // acceptsPlainCursor reports whether this history can have issued cursor, in a stream or in a backup's manifest.
 func (s *OutcomeService) acceptsPlainCursor(cursor uint64) bool {
 	return cursor <= s.machine.state.GetLastVersion2HistorySequence() ||
-		cursor == s.machine.state.GetRestoration().GetHistorySequence()
+		slices.ContainsFunc(s.machine.state.ListRestorations(), func(restoration *enginepb.Restoration) bool {
+			return cursor == restoration.HistorySequence
+		})
 }
 
 // verifyCursor compares a checked cursor with its block, and replaces a plain one by a checked one.
@@ -86,13 +89,20 @@ func (s *OutcomeService) verifyCursor(cursor uint64, done func(uint64, *request.
 
 func (s *OutcomeService) newCursorError(cursor uint64, problem string) *request.Error {
 	advice := "check that it is from this group and cluster, or continue with cursor 0 and skip the known IDs"
-	if restoration := s.machine.state.GetRestoration(); restoration != nil {
+	// A cursor does not tell which restore has undone it. The advice for the first one skips no outcome.
+	restorations := s.machine.state.ListRestorations()
+	for index, restoration := range restorations {
 		backupEnd := "this group's history_sequence in the backup's manifest"
 		if restoration.HistorySequence != 0 {
 			backupEnd = fmt.Sprint("cursor ", restoration.HistorySequence)
 		}
-		advice = fmt.Sprintf("if it is from this group of the source cluster, discard the outcomes after backup %s, "+
-			"which the restore has undone, and continue with %s", restoration.BackupId, backupEnd)
+		if index == 0 {
+			advice = fmt.Sprintf("if it is from this group of the source cluster, discard the outcomes after backup "+
+				"%s, which the restore has undone, and continue with %s", restoration.BackupId, backupEnd)
+		} else if restoration.HistorySequence < outcomecursor.GetSequence(cursor) {
+			advice += fmt.Sprintf("; if it was issued after the restore of backup %s, backup %s and %s suffice",
+				restorations[index-1].BackupId, restoration.BackupId, backupEnd)
+		}
 	}
 	return request.NewError(request.FailedPrecondition,
 		"cursor: %d %s the history of group %d; %s", cursor, problem, s.self.Group, advice)

@@ -35,6 +35,8 @@ type RestoreStatus struct {
 	OpenTransactionCount   int
 	FormatVersion          uint32
 	NonIdempotentEndpoints []string
+	KeyRetentionEndpoints  []string
+	RepeatsRequests        bool
 	// Overdue is zero unless HoldsTimers is set.
 	Overdue engine.OverdueScan
 }
@@ -48,6 +50,7 @@ func (s *RestoreService) GetRestoreStatus(done func(*RestoreStatus, *request.Err
 			Group: s.self.Group, BackupID: restoration.GetBackupId(), BackupTime: restoration.GetBackupTime(),
 			IsPaused: restoration.GetIsPaused(), HoldsTimers: restoration.GetHoldsTimers(),
 			OpenTransactionCount: state.GetUsage().OpenTransactionCount, FormatVersion: state.GetFormatVersion(),
+			RepeatsRequests: restoration.GetRepeatsRequests(),
 		}
 		if status.HoldsTimers {
 			status.Overdue = *state.BeginOverdueScan(s.clock.GetTime())
@@ -66,6 +69,8 @@ func (s *RestoreService) completeStatus(status *RestoreStatus, done func(*Restor
 	for _, declaration := range s.configuration.getConfiguration().Endpoints {
 		if !declaration.Idempotent {
 			status.NonIdempotentEndpoints = append(status.NonIdempotentEndpoints, declaration.Name)
+		} else if declaration.KeyRetention != 0 {
+			status.KeyRetentionEndpoints = append(status.KeyRetentionEndpoints, declaration.Name)
 		}
 	}
 	done(status, nil)

@@ -158,7 +158,8 @@ func verifyBackup(w *workspace, stored *manifest) {
 	w.runReprise("backup", "verify", backupName)
 	w.runReprise("restore", "dev", backupName, "--data-dir", restoredName)
 	cluster := w.startCluster(restoredName, priceAtOpening)
-	w.runReprise("restore", "resume", "--source-stopped", "--address", cluster.nodes.GetClientAddresses()[0])
+	w.runReprise("restore", "resume", "--source-stopped", "--non-idempotent-requests=send",
+		"--address", cluster.nodes.GetClientAddresses()[0])
 	cluster.runSteps(stored.BackupChecks)
 	cluster.verifyNodesKeptTheirData()
 }

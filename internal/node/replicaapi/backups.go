@@ -70,6 +70,7 @@ func GetRestoreStatus(r *replica.Replica, done Callback[*reprisev1.RestoreStatus
 			OverdueTransactionCount: overdue.PastDeadline.Count, OverdueTransactionIds: overdue.PastDeadline.IDs,
 			OverdueTimeoutCount: overdue.PastTimeout.Count, OverdueTimeoutIds: overdue.PastTimeout.IDs,
 			NonIdempotentEndpoints: status.NonIdempotentEndpoints,
+			KeyRetentionEndpoints:  status.KeyRetentionEndpoints, RepeatsRequests: status.RepeatsRequests,
 		}
 	}))
 }

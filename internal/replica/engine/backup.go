@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 )
 
@@ -39,11 +41,26 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 // Every replica of that group calls it once, before its first entry.
 func (s *State) MarkRestored(backupID string) {
 	s.root.BackupCut, s.root.Exclusion = nil, nil
+	predecessors := s.ListRestorations()
 	s.root.Restoration =
 		&enginepb.Restoration{BackupId: backupID, BackupTime: s.getExpiryTime(), IsPaused: true, HoldsTimers: true}
 	s.root.Restoration.HistorySequence = s.root.HistorySequence
+	if s.HasVersion4() {
+		s.root.Restoration.Predecessors = predecessors
+	}
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.root.Configuration = nil
+}
+
+// ListRestorations returns copies of the restores from which the group descends, oldest first.
+func (s *State) ListRestorations() []*enginepb.Restoration {
+	latest := proto.CloneOf(s.root.Restoration)
+	if latest == nil {
+		return nil
+	}
+	restorations := append(latest.Predecessors, latest)
+	latest.Predecessors = nil
+	return restorations
 }
 
 // GetRestoration returns nil unless the group was restored from a backup. The caller must not modify it.

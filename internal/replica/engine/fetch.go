@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
+
+// maxStartDelay allows for the time between the commit of a parent and the start of its child.
+const maxStartDelay = time.Hour
 
 func (s *State) issueFetch(t *Transaction, pending *enginepb.PendingOperation, issued *operation) {
 	pending.Endpoint, pending.Body = s.internEndpoint(issued.endpoint), issued.body
@@ -130,16 +134,42 @@ func (s *State) mayHaveCommittedInSource(t *Transaction) bool {
 }
 
 func (s *State) mustNotRepeatFetches(number uint64) bool {
-	return s.mayHaveRunInSourceCluster(number) && !s.root.Restoration.RepeatsRequests
+	return s.findForbiddingRestoration(number) != nil
+}
+
+// findForbiddingRestoration returns the first restore whose source cluster may have sent the requests of the
+// transaction with the given number, and whose operator has not permitted repetitions. It returns nil if there is none.
+func (s *State) findForbiddingRestoration(number uint64) *enginepb.Restoration {
+	if !s.mayHaveRunInSourceCluster(number) {
+		return nil
+	}
+	latest := s.root.Restoration
+	for _, earlier := range latest.Predecessors {
+		// A restore that never ran its timers has passed its backup time, and the decision, to the next one.
+		if earlier.HoldsTimers || earlier.RepeatsRequests {
+			continue
+		}
+		if number <= earlier.LastSequence {
+			return earlier
+		}
+		t := s.FindTransaction(number)
+		if t != nil && t.MayHaveRunInSource && t.StartTime < earlier.InheritanceEndTime+maxStartDelay.Microseconds() {
+			return earlier
+		}
+	}
+	if latest.RepeatsRequests {
+		return nil
+	}
+	return latest
 }
 
 // GetSourceSendTime is FetchState.FirstSendTime for the attempts that the source cluster of a restore may have made
 // for the transaction with the given number. If the operator permits repetitions, it is the present time, so that no
 // key retention has passed since.
 func (s *State) GetSourceSendTime(number uint64) int64 {
-	switch {
-	case s.mustNotRepeatFetches(number):
-		return s.root.Restoration.BackupTime
+	switch restoration := s.findForbiddingRestoration(number); {
+	case restoration != nil:
+		return restoration.BackupTime
 	case s.mayHaveRunInSourceCluster(number):
 		return s.getSendTime()
 	}

@@ -68,11 +68,12 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 	return target.commitManifest(cursors{})
 }
 
-// commitAndMerge keeps the number of the index's runs low while no maintenance is running.
+// commitAndMerge keeps the number of the index's runs low while no maintenance is running. It drops no receipt,
+// because the source of the backup may have held its timers, and with them the expiry of receipts.
 func (s *storage) commitAndMerge() error {
 	err := s.commitManifest(cursors{})
 	for hasWorked := true; hasWorked && err == nil; {
-		hasWorked, err = s.mergeIndex(s.latestTime)
+		hasWorked, err = s.mergeIndex(0)
 	}
 	return err
 }

@@ -24,8 +24,40 @@ func TestImportedStoreEqualsTheExportedPrefix(t *testing.T) {
 	g.addBlocks(5)
 	source.applyBlocks()
 
+	partCount := importHistory(g, source, lastSequence)
+	target := g.startReplica(1, lastSequence)
+	target.restartAt(lastSequence)
+	if partCount < 2 || target.store.known.getPrefixLength() != lastSequence {
+		t.Fatalf("after %d parts and a power loss the store has the blocks %v, expected several parts and 1 to %d", partCount, target.store.known, lastSequence)
+	}
+	target.checkContents(g.getExpiredBlocks()[:lastSequence])
+}
+
+// A source that holds its timers after a restore keeps receipts beyond their expiry time.
+func TestImportKeepsExpiredReceipts(t *testing.T) {
+	g := newGroup(t, 1)
+	receipt := g.addBlock(1).Messages[0]
+	backupTime := g.time
+	receipt.ExpiryTime = backupTime + 1
+	source := g.startSyncedReplica(0)
+	source.store.LimitExpiryTime(backupTime)
+	source.advanceBlockTime(72)
+	for range 100 {
+		g.addBlock(200)
+	}
+	source.applyBlocks()
+	importHistory(g, source, g.getLastSequence())
+	target := g.startReplica(1, g.getLastSequence())
+	target.store.LimitExpiryTime(backupTime)
+	exists, err := target.lookUpKeys(nil, [][16]byte{[16]byte(receipt.Digest)}, backupTime)
+	if err != nil || !exists[0] {
+		t.Fatalf("Lookup at the time of the backup returns %v, %v; expected the receipt", exists, err)
+	}
+}
+
+// importHistory copies the blocks of source up to lastSequence to the machine of slot 1.
+func importHistory(g *group, source *replica, lastSequence uint64) (partCount int) {
 	var exported []byte
-	partCount := 0
 	for sequence := uint64(1); sequence <= lastSequence; partCount++ {
 		data, err := waitForResult(source, func(done func([]byte, error)) {
 			source.store.ExportBlocks(sequence, lastSequence, func(data []byte, nextSequence uint64, err error) {
@@ -45,11 +77,5 @@ func TestImportedStoreEqualsTheExportedPrefix(t *testing.T) {
 		}
 		return err
 	}))
-
-	target := g.startReplica(1, lastSequence)
-	target.restartAt(lastSequence)
-	if partCount < 2 || target.store.known.getPrefixLength() != lastSequence {
-		t.Fatalf("after %d parts and a power loss the store has the blocks %v, expected several parts and 1 to %d", partCount, target.store.known, lastSequence)
-	}
-	target.checkContents(g.getExpiredBlocks()[:lastSequence])
+	return partCount
 }

@@ -24,7 +24,8 @@ type EndpointFault int
 
 // The values of EndpointFault.
 const (
-	// EndpointMissing means that fetches wait because the topology lacks the endpoint, or this node its secrets.
+	// EndpointMissing means that fetches wait because the topology lacks the endpoint or its key_retention, or this
+	// node its secrets.
 	EndpointMissing EndpointFault = iota
 	// EndpointFailing means that one fetch, or the whole endpoint, has had no usable reply for minOutageDuration.
 	EndpointFailing
@@ -78,9 +79,10 @@ func (f *fetchScheduler) logFault(queue *endpointQueue, fault EndpointFault) {
 func (f *fetchScheduler) describeFault(queue *endpointQueue, fault EndpointFault) string {
 	series := &queue.faults[fault]
 	isRecent := series.count > 0 && f.loop.Now()-series.lastTime < faultTimeout
-	isUsable := f.getEndpoint(queue.name).Problem == ""
+	endpoint := f.getEndpoint(queue.name)
+	isUsable := endpoint.Problem == ""
 	switch duration := series.lastTime - series.firstTime; {
-	case fault == EndpointMissing && isRecent && !isUsable:
+	case fault == EndpointMissing && isRecent && (!isUsable || queue.lacksKeyRetention && endpoint.KeyRetention == 0):
 		return series.lastCause + "; fetches wait until it is added or their transaction's deadline passes"
 	case fault == EndpointFailing && isRecent && isUsable && duration >= minOutageDuration:
 		return fmt.Sprintf("all %d attempts to fetch from endpoint %q within %v have failed, the last with: %s",

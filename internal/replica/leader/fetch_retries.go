@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/httpstatus"
@@ -13,6 +14,8 @@ import (
 const (
 	firstRetryDelay = 20 * time.Millisecond
 	maxRetryDelay   = 5 * time.Second
+	// assumedKeyRetention applies to an endpoint without a key_retention.
+	assumedKeyRetention = 24 * time.Hour
 )
 
 // fetchRetry is the state of a job that has had to wait. Its times are those of the loop.
@@ -153,9 +156,23 @@ func (f *fetchScheduler) shouldReleaseClaim(job *fetchJob, retryAfter time.Durat
 	case claimTime == 0 || job.hasUnknownHistory:
 		return false
 	}
-	keyRetention := f.getEndpoint(job.queue.name).KeyRetention
+	endpoint := f.getEndpoint(job.queue.name)
 	claimAge := time.Duration(f.state.Time-claimTime)*time.Microsecond + retryAfter
-	return job.HasTimeout || (keyRetention != 0 && claimAge > keyRetention/4)
+	return job.HasTimeout || claimAge > getKeyRetention(&endpoint)/4
+}
+
+func getKeyRetention(endpoint *platform.Endpoint) time.Duration {
+	return cmp.Or(endpoint.KeyRetention, max(assumedKeyRetention, 2*endpoint.Timeout))
+}
+
+// waitForKeyRetention postpones a job that is older than assumedKeyRetention. Another attempt could be processed a
+// second time, and an unknown outcome is final, so the operator decides by setting key_retention.
+func (f *fetchScheduler) waitForKeyRetention(job *fetchJob) {
+	cause := fmt.Sprintf("endpoint %q may have processed a request more than %v ago, and has no key_retention",
+		job.queue.name, assumedKeyRetention)
+	job.queue.lacksKeyRetention = true
+	f.recordFault(job.queue, EndpointMissing, cause)
+	f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: cause})
 }
 
 // postponeJob returns job to the backlog after a growing delay. It does so within maxRetryDelay even if no attempt is

@@ -90,6 +90,8 @@ type endpointQueue struct {
 	faults             [EndpointFaultCount]faultSeries
 	// stalledCount counts the jobs whose fetchRetry has isStalled, and unverifiedCount those with an unverifiedReply.
 	stalledCount, unverifiedCount int
+	// lacksKeyRetention is set if waitForKeyRetention has recorded the last EndpointMissing.
+	lacksKeyRetention bool
 }
 
 // getStartedCount counts the jobs that have left fresh and backlog for a claim or a slot.
@@ -316,6 +318,7 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 	case job.IsClaimed && !job.ownsClaim && !hasReply:
 		f.proposeUnknownOutcome(job, "the leader changed while the request may have been in flight")
 	case endpoint.Problem != "":
+		job.queue.lacksKeyRetention = false
 		f.recordFault(job.queue, EndpointMissing, endpoint.Problem)
 		f.retryFetch(job, platform.FetchResult{Status: platform.FetchNotSent, Detail: endpoint.Problem})
 	case hasReply && job.retry.checkedKeys != endpoint.PublicKeys:
@@ -325,6 +328,8 @@ func (f *fetchScheduler) startFetch(job *fetchJob, endpoint *platform.Endpoint) 
 		f.postponeJob(job)
 	case job.firstSendTime != 0 && !endpoint.Idempotent:
 		f.proposeUnknownOutcome(job, "the endpoint is no longer idempotent, and an earlier attempt may have reached it")
+	case endpoint.KeyRetention == 0 && f.mayForgetKey(job, endpoint):
+		f.waitForKeyRetention(job)
 	case f.mayForgetKey(job, endpoint):
 		f.proposeUnknownOutcome(job, fmt.Sprintf(
 			"an earlier attempt may have been processed, and the service remembers its key only for %v",
@@ -348,12 +353,12 @@ func (f *fetchScheduler) addUnloggedAttempts(job *fetchJob) {
 
 // mayForgetKey reports whether an attempt that starts now may arrive after the service has forgotten an earlier one.
 func (f *fetchScheduler) mayForgetKey(job *fetchJob, endpoint *platform.Endpoint) bool {
-	if endpoint.KeyRetention == 0 || job.firstSendTime == 0 {
+	if job.firstSendTime == 0 {
 		return false
 	}
 	now := f.clock.GetTime()
 	age := max(now, f.clock.GetLatestTime(now)) - job.firstSendTime
-	return age > (endpoint.KeyRetention - endpoint.Timeout).Microseconds()
+	return age > (getKeyRetention(endpoint) - endpoint.Timeout).Microseconds()
 }
 
 func (f *fetchScheduler) endJob(job *fetchJob) {
