@@ -1,5 +1,8 @@
-// Package fetch implements platform.Fetcher over HTTP. Each request is attempted exactly once: it is
-// never resent, and redirects are not followed.
+// Package fetch implements platform.Fetcher over HTTP. Redirects are not followed, and a request is not resent after a
+// failure.
+//
+// HTTP/1.1 matches replies to requests by their position, so one surplus reply shifts all later ones. A connection
+// therefore serves several requests only if signatures reveal such a shift, and the requests can be repeated.
 package fetch
 
 import (
@@ -60,6 +63,9 @@ type inFlightRequest struct {
 	deadline time.Time
 	// pendingVerifier is nil if the endpoint has no keys, and once the reply has been verified.
 	pendingVerifier *signing.Verifier
+	// mayBeTruncated and hasInvalidSignature are those of the connection. They are zero in a call of VerifyReply.
+	mayBeTruncated      bool
+	hasInvalidSignature *atomic.Bool
 }
 
 // needsVerification holds only for a 2xx reply, the only kind that is signed.

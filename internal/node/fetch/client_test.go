@@ -34,8 +34,8 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 	if expected := `POST /a%20b?c=d é 1 Bearer x application/json {"lane":"a"}` + "\n"; first.HTTPStatus != 200 || !strings.HasPrefix(string(first.Body), expected) {
 		t.Fatalf("reply = %d %q, expected %q", first.HTTPStatus, first.Body, expected)
 	}
-	if second := expectStatus(t, startFetch(client, "é 1"), platform.FetchReplied); string(second.Body) != string(first.Body) {
-		t.Fatalf("the connection was not reused: %q, then %q", first.Body, second.Body)
+	if second := expectStatus(t, startFetch(client, "é 1"), platform.FetchReplied); string(second.Body) == string(first.Body) {
+		t.Fatalf("the connection of an unsigned endpoint was reused: %q, then %q", first.Body, second.Body)
 	}
 
 	settings.CAFile = ""
@@ -47,7 +47,7 @@ func TestHTTPSRequestCarriesKeyHeadersAndBody(t *testing.T) {
 
 func TestRequestOnDroppedReusedConnectionIsNotResent(t *testing.T) {
 	url, requests := startScriptedServer(t)
-	client := newClient(t, Config{}, topology.Endpoint{URL: url, Idempotent: true})
+	client := newClient(t, Config{}, newReusingEndpoint(url))
 	for index := range 20 {
 		key := fmt.Sprint("answered-", index)
 		results := startFetch(client, key)
@@ -55,7 +55,7 @@ func TestRequestOnDroppedReusedConnectionIsNotResent(t *testing.T) {
 		if answered.key != key {
 			t.Fatalf("the server received key %q, expected %q", answered.key, key)
 		}
-		answered.sendReply(emptyReply)
+		answered.sendSignedReply("{}")
 		expectStatus(t, results, platform.FetchReplied)
 
 		results = startFetch(client, fmt.Sprint("dropped-", index))
@@ -116,7 +116,7 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 }
 
 func TestRepliesAreClassified(t *testing.T) {
-	largestBody := strings.Repeat("x", limits.MaxPayloadBytes)
+	largestBody := `"` + strings.Repeat("x", limits.MaxPayloadBytes-2) + `"`
 	const chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 	for _, test := range []struct {
 		name, reply  string
@@ -133,7 +133,7 @@ func TestRepliesAreClassified(t *testing.T) {
 		{name: "large length", reply: "HTTP/1.1 200 OK\r\nContent-Length: 65537\r\n\r\n", status: platform.FetchReplyTooLarge, httpStatus: 200, detail: "65536"},
 		{name: "large stream", reply: "HTTP/1.0 200 OK\r\n\r\nx" + largestBody, status: platform.FetchReplyTooLarge, httpStatus: 200},
 		{name: "large chunks", reply: chunked + "10000\r\n" + largestBody + "\r\n1\r\nx\r\n0\r\n\r\n", status: platform.FetchReplyTooLarge, httpStatus: 200},
-		{name: "large headers", reply: "HTTP/1.1 200 OK\r\nX: " + largestBody, status: platform.FetchLost, detail: "16384"},
+		{name: "large headers", reply: "HTTP/1.1 200 OK\r\nX: " + largestBody, status: platform.FetchReplyTooLarge, httpStatus: 200, detail: "16384"},
 		{name: "truncated", reply: emptyReply[:len(emptyReply)-1], status: platform.FetchLost, detail: "closed"},
 		{name: "truncated chunks", reply: chunked + "1\r\na\r\n", status: platform.FetchLost},
 		{name: "malformed", reply: "secret\r\n\r\n", status: platform.FetchLost, detail: "protocol error"},
@@ -155,7 +155,9 @@ func TestRepliesAreClassified(t *testing.T) {
 
 func TestLateReplyIsNotGivenToTheNextRequest(t *testing.T) {
 	url, requests := startScriptedServer(t)
-	client := newClient(t, Config{}, topology.Endpoint{URL: url, Timeout: topology.Duration(time.Second)})
+	settings := newReusingEndpoint(url)
+	settings.Timeout = topology.Duration(time.Second)
+	client := newClient(t, Config{}, settings)
 	if result := expectStatus(t, startFetch(client, "slow"), platform.FetchLost); !strings.Contains(result.Detail, "timeout") {
 		t.Fatalf("detail = %q", result.Detail)
 	}
@@ -209,18 +211,18 @@ func TestConcurrencyLimitAndClose(t *testing.T) {
 
 func TestOnlyUnusedConnectionsExpire(t *testing.T) {
 	url, requests := startScriptedServer(t)
-	client := newClient(t, Config{}, topology.Endpoint{URL: url})
+	client := newClient(t, Config{}, newReusingEndpoint(url))
 	endpoint := client.getEndpoints()[endpointName]
 	results := startFetch(client, "idle")
 	idle := testkit.Receive(t, requests)
 	busyResults := startFetch(client, "busy")
 	busy := testkit.Receive(t, requests)
-	idle.sendReply(emptyReply)
+	idle.sendSignedReply("{}")
 	expectStatus(t, results, platform.FetchReplied)
 	endpoint.stopUnusedWorkers()
 	endpoint.stopUnusedWorkers()
 	testkit.WaitUntil(t, "the idle connection is closed", func() bool { return idle.socket.SetNoDelay(true) != nil })
-	busy.sendReply(emptyReply)
+	busy.sendSignedReply("{}")
 	expectStatus(t, busyResults, platform.FetchReplied)
 }
 

@@ -2,26 +2,19 @@ package fetch
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
-	"reflect"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/gendry-freight/reprise/internal/format/httpstatus"
-	"github.com/gendry-freight/reprise/internal/format/limits"
-	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/socketloop"
 )
@@ -40,6 +33,12 @@ type connection struct {
 	socket *socketloop.Socket
 	stream net.Conn
 	reader *bufio.Reader
+	// requestCount is the number of requests written to socket.
+	requestCount int
+	// hasInvalidSignature is set by the verification of any reply on socket. Later replies may then be out of step.
+	hasInvalidSignature *atomic.Bool
+	// mayBeTruncated is set if nothing in the last reply shows that its body is complete.
+	mayBeTruncated bool
 
 	requestBuffer []byte
 	response      fasthttp.Response
@@ -50,7 +49,7 @@ func (c *connection) ensureOpen(ctx context.Context, deadline time.Time) error {
 	if time.Until(deadline) <= 0 {
 		return os.ErrDeadlineExceeded
 	}
-	if c.socket == nil || !c.isReusable() {
+	if c.socket == nil || c.hasInvalidSignature.Load() || !c.isReusable() {
 		c.closeSocket()
 		var err error
 		c.task.RunBlocking(func() { err = c.openSocket(ctx, deadline) })
@@ -74,7 +73,7 @@ func (c *connection) openSocket(ctx context.Context, deadline time.Time) error {
 		return err
 	}
 	c.socket = socketloop.NewSocket(dialed.(*net.TCPConn))
-	c.stream = c.socket
+	c.stream, c.requestCount, c.hasInvalidSignature = c.socket, 0, new(atomic.Bool)
 	if c.target.tlsConfig != nil {
 		session := tls.Client(c.socket, c.target.tlsConfig)
 		if err := session.HandshakeContext(ctx); err != nil {
@@ -93,7 +92,7 @@ func (c *connection) isReusable() bool {
 }
 
 // hasBufferedRecord reports whether the TLS session holds data or an alert that it has read ahead. It leaves the read
-// deadline in the past, which keeps the session from reading the socket.
+// deadline in the past, which keeps the session from waiting.
 func (c *connection) hasBufferedRecord() bool {
 	err := c.socket.SetReadDeadline(time.Unix(1, 0))
 	if err == nil {
@@ -109,6 +108,14 @@ func (c *connection) closeSocket() {
 	}
 }
 
+// releaseSocket is closeSocket after each request, which would otherwise use up the local ports.
+func (c *connection) releaseSocket() {
+	if c.socket != nil {
+		c.socket.SkipTimeWait()
+		c.closeSocket()
+	}
+}
+
 // writeRequests writes the requests of calls once. If that fails, it returns the result of them all.
 // It omits a call that may no longer be sent, and gives it its result. Nothing blocks between that check and the write.
 func (c *connection) writeRequests(calls []*inFlightRequest) (failure platform.FetchResult, ok bool) {
@@ -116,6 +123,8 @@ func (c *connection) writeRequests(calls []*inFlightRequest) (failure platform.F
 	for _, call := range calls {
 		if call.request.MaySend == nil || call.request.MaySend() {
 			c.requestBuffer = c.target.appendRequest(c.requestBuffer, call.request)
+			c.requestCount++
+			call.hasInvalidSignature = c.hasInvalidSignature
 		} else {
 			call.result = platform.FetchResult{Status: platform.FetchRevoked}
 		}
@@ -133,66 +142,6 @@ func (c *connection) writeRequests(calls []*inFlightRequest) (failure platform.F
 	return failure, false
 }
 
-// readReply reads the reply to the oldest unanswered request. It does not verify the signature.
-func (c *connection) readReply() platform.FetchResult {
-	if c.socket == nil {
-		return platform.FetchResult{Status: platform.FetchLost, Detail: "the connection ended at an earlier pipelined request"}
-	}
-	response := &c.response
-	err := response.ReadLimitBody(c.reader, limits.MaxPayloadBytes)
-	if err == nil {
-		err = checkStatusLine(&response.Header)
-	}
-	if err != nil || response.ConnectionClose() || response.StatusCode() == http.StatusSwitchingProtocols {
-		c.closeSocket()
-	}
-	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		result := platform.FetchResult{
-			Status: platform.FetchReplyTooLarge, HTTPStatus: response.StatusCode(),
-			Detail: fmt.Sprintf("reply body exceeds the limit of %d bytes", limits.MaxPayloadBytes),
-		}
-		// The status of an error decides whether the request is repeated, whatever the size of its page.
-		if !httpstatus.IsSuccess(result.HTTPStatus) {
-			result.Status, result.RetryAfter = platform.FetchReplied, parseRetryAfter(&response.Header)
-		}
-		return result
-	}
-	if err != nil {
-		return platform.FetchResult{Status: platform.FetchLost, Detail: "no complete reply: " + describeError(err)}
-	}
-	result := platform.FetchResult{
-		Status: platform.FetchReplied, HTTPStatus: response.StatusCode(),
-		Body: bytes.Clone(response.Body()), Signature: decodeSignature(response.Header.Peek(signing.SignatureHeader)),
-	}
-	if !httpstatus.IsSuccess(result.HTTPStatus) {
-		result.RetryAfter = parseRetryAfter(&response.Header)
-	}
-	return c.target.secrets.filterReply(result)
-}
-
-var statusCodeField, _ = reflect.TypeFor[fasthttp.ResponseHeader]().FieldByName("statusCode")
-
-// checkStatusLine refuses what fasthttp misreads. It reads every version but 1.1 as 1.0, so chunk headers would become
-// part of the body. All its methods report the status 000 as 200, so only the parsed field shows it.
-func checkStatusLine(header *fasthttp.ResponseHeader) error {
-	if !header.IsHTTP11() && string(header.Protocol()) != "HTTP/1.0" {
-		return errors.New("the version is neither HTTP/1.1 nor HTTP/1.0")
-	}
-	if reflect.ValueOf(header).Elem().FieldByIndex(statusCodeField.Index).Int() == 0 {
-		return errors.New("the status is 000")
-	}
-	return nil
-}
-
-// decodeSignature returns nil unless header is a signature in standard base64.
-func decodeSignature(header []byte) []byte {
-	signature, err := base64.StdEncoding.AppendDecode(nil, header)
-	if err != nil || len(signature) != ed25519.SignatureSize {
-		return nil
-	}
-	return signature
-}
-
 var errTLSHandshake = errors.New("TLS handshake failed")
 
 // describeError classifies err without quoting it, because its text may contain the host or parts of
@@ -208,7 +157,7 @@ func describeError(err error) string {
 		return "the server's certificate is not valid"
 	}
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		return fmt.Sprintf("reply headers exceed the limit of %d bytes", maxReplyHeaderBytes)
+		return errHeadersTooLarge.Error()
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, context.DeadlineExceeded), errors.Is(err, fasthttp.ErrTimeout):

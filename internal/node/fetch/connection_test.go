@@ -50,7 +50,7 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 				return
 			}
 			_, _ = io.Copy(io.Discard, request.Body)
-			_, _ = io.WriteString(session, emptyReply)
+			_, _ = io.WriteString(session, formatSignedReply("key", "{}"))
 			_, _ = io.WriteString(session, "HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nstale")
 		}
 	}
@@ -59,8 +59,9 @@ func TestUnsolicitedReplyInTheTLSBufferIsNotGivenToTheNextRequest(t *testing.T) 
 			go serve(socket)
 		}
 	}()
-	caFile := writeCAFile(t, encodeCertificate(certificateSource))
-	client := newClient(t, Config{}, topology.Endpoint{URL: "https://" + listener.Addr().String(), CAFile: caFile})
+	settings := newReusingEndpoint("https://" + listener.Addr().String())
+	settings.CAFile = writeCAFile(t, encodeCertificate(certificateSource))
+	client := newClient(t, Config{}, settings)
 	for index := range 3 {
 		if result := expectStatus(t, startFetch(client, "key"), platform.FetchReplied); string(result.Body) != "{}" {
 			t.Fatalf("reply %d has the body %q, expected {}", index, result.Body)

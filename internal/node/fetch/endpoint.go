@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/platform/socketloop"
@@ -45,6 +46,8 @@ type endpoint struct {
 	settings      resolvedSettings
 	target        *requestTemplate
 	pipelineDepth int
+	// reusesConnections is explained in the package comment.
+	reusesConnections bool
 	// verifier is nil if the endpoint has no keys.
 	verifier *signing.Verifier
 
@@ -77,10 +80,12 @@ func newEndpoint(client *Client, name string, settings resolvedSettings) *endpoi
 			PublicKeys:     fmt.Sprint(settings.PublicKeys),
 			Problem:        settings.problem,
 		},
-		client:        client,
-		name:          name,
-		settings:      settings,
-		pipelineDepth: settings.PipelineDepth,
+		client:   client,
+		name:     name,
+		settings: settings,
+	}
+	if settings.Idempotent && len(settings.PublicKeys) > 0 {
+		e.reusesConnections, e.pipelineDepth = true, settings.PipelineDepth
 	}
 	var err error
 	e.target, err = newRequestTemplate(settings)
@@ -190,20 +195,67 @@ func (e *endpoint) runWorker(w *worker) {
 	connection := &connection{target: e.target, task: w.task}
 	defer connection.closeSocket()
 	for ; len(w.pipeline) > 0; w.task.Suspend() {
-		calls := w.pipeline
-		failure, isSent := e.sendRequests(connection, calls)
-		for index, call := range calls {
-			switch {
-			case call.result.Status == platform.FetchRevoked:
-			case isSent:
-				call.result = connection.readReply()
-			default:
-				call.result = failure
-			}
-			// The request is released before its result is known, so the caller's next one finds room.
-			e.releaseRequest(w, index == len(calls)-1)
-			e.client.results.addCall(call)
+		e.runPipeline(w, connection)
+	}
+}
+
+func (e *endpoint) runPipeline(w *worker, connection *connection) {
+	remainingCount, keepsConnection := len(w.pipeline), e.reusesConnections
+	finishCall := func(call *inFlightRequest) {
+		// A surplus copy of a refusal would tell the next request that it was not processed.
+		status := call.result.HTTPStatus
+		keepsConnection = keepsConnection && !httpstatus.IsFinalRefusal(status) && !httpstatus.IsTemporaryRefusal(status)
+		// The request is released before its result is known, so the caller's next one finds room.
+		remainingCount--
+		e.releaseRequest(w, remainingCount == 0)
+		e.client.results.addCall(call)
+	}
+	var refusedCalls []*inFlightRequest
+	failure, isSent := e.sendRequests(connection, w.pipeline)
+	for _, call := range w.pipeline {
+		switch {
+		case call.result.Status == platform.FetchRevoked:
+		case isSent:
+			e.receiveReply(connection, call)
+		default:
+			call.result = failure
 		}
+		if httpstatus.IsFinalRefusal(call.result.HTTPStatus) && connection.requestCount > 1 {
+			refusedCalls = append(refusedCalls, call)
+		} else {
+			finishCall(call)
+		}
+	}
+	for _, call := range refusedCalls {
+		e.confirmRefusal(connection, call)
+		finishCall(call)
+	}
+	if !keepsConnection {
+		connection.releaseSocket()
+	}
+}
+
+func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
+	call.result = connection.readReply()
+	call.mayBeTruncated = connection.mayBeTruncated
+	if call.mayBeTruncated && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
+		call.result = truncatedResult
+	}
+}
+
+// confirmRefusal repeats call alone on a new connection. A refusal has no signature, so on a shared connection it may
+// belong to another request, and call may have been processed.
+func (e *endpoint) confirmRefusal(connection *connection, call *inFlightRequest) {
+	refusalStatus := call.result.HTTPStatus
+	connection.releaseSocket()
+	if _, isSent := e.sendRequests(connection, []*inFlightRequest{call}); isSent && call.result.Status != platform.FetchRevoked {
+		e.receiveReply(connection, call)
+		if status := call.result.HTTPStatus; status == refusalStatus || httpstatus.IsSuccess(status) {
+			return
+		}
+	}
+	call.result = platform.FetchResult{
+		Status: platform.FetchLost, Detail: fmt.Sprint("a new connection did not confirm the status ", refusalStatus),
 	}
 }
 

@@ -6,20 +6,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
-	"github.com/gendry-freight/reprise/internal/topology"
 )
 
 func TestRequestWaitsForAConnectionWhileNoHandshakeIsDue(t *testing.T) {
 	addresses, release := make(chan string, 3), make(chan struct{}, 3)
-	server := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(signing.SignatureHeader, signReply(request.Header.Get(signing.IdempotencyKeyHeader), []byte(requestBody), nil))
 		addresses <- request.RemoteAddr
 		<-release
 	}))
 	defer server.Close()
 	defer close(release)
-	settings := topology.Endpoint{URL: server.URL, CAFile: writeCAFile(t, encodeCertificate(server))}
+	settings := newReusingEndpoint(server.URL)
+	settings.CAFile = writeCAFile(t, encodeCertificate(server))
 	client := newClient(t, Config{}, settings)
 	endpoint := client.getEndpoints()[endpointName]
 	first := startFetch(client, "first")

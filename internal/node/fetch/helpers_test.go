@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 
 const (
 	endpointName = "feed"
+	requestBody  = `{"lane":"a"}`
 	emptyReply   = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"
 )
 
@@ -47,7 +49,7 @@ func newClient(t testing.TB, config Config, settings topology.Endpoint) *Client 
 
 func startFetch(client *Client, key string) <-chan platform.FetchResult {
 	results := make(chan platform.FetchResult, 1)
-	client.Fetch(platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: key, Body: []byte(`{"lane":"a"}`)}, func(result platform.FetchResult) {
+	client.Fetch(platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: key, Body: []byte(requestBody)}, func(result platform.FetchResult) {
 		results <- result
 		close(results) // A second completion panics.
 	})
@@ -110,3 +112,16 @@ func writeCAFile(t testing.TB, certificate []byte) string {
 func encodeCertificate(server *httptest.Server) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 }
+
+// newReusingEndpoint returns settings with which a connection serves several requests.
+func newReusingEndpoint(url string) topology.Endpoint {
+	return topology.Endpoint{URL: url, Idempotent: true, PublicKeys: publicKeys}
+}
+
+// formatSignedReply returns the reply to the request of startFetch with key.
+func formatSignedReply(key, body string) string {
+	return fmt.Sprintf("HTTP/1.1 200 OK\r\n%s: %s\r\nContent-Length: %d\r\n\r\n%s",
+		signing.SignatureHeader, signReply(key, []byte(requestBody), []byte(body)), len(body), body)
+}
+
+func (r receivedRequest) sendSignedReply(body string) { r.sendReply(formatSignedReply(r.key, body)) }

@@ -14,7 +14,7 @@ import (
 // startPipeline starts count fetches within one callback of a loop, with the keys 0 to count-1.
 func startPipeline(t *testing.T, settings topology.Endpoint, count int) (results []<-chan platform.FetchResult) {
 	callbacks := make(chan func(), 100)
-	settings.Idempotent = true
+	settings.Idempotent, settings.PublicKeys = true, publicKeys
 	client := newClient(t, Config{Post: func(callback func()) { callbacks <- callback }}, settings)
 	for index := range count {
 		results = append(results, startFetch(client, fmt.Sprint(index)))
@@ -46,9 +46,9 @@ func TestPipelineDeliversEarlyRepliesAndLosesTheRest(t *testing.T) {
 			if received["3"].socket != first.socket || received["4"].socket == first.socket {
 				t.Fatal("expected one connection for requests 0 to 3, and another for request 4")
 			}
-			first.sendReply(emptyReply)
+			first.sendSignedReply("{}")
 			expectStatus(t, results[0], platform.FetchReplied)
-			first.sendReply("HTTP/1.1 200 OK\r\n" + ending + "Content-Length: 1\r\n\r\n1")
+			first.sendReply(strings.Replace(formatSignedReply("1", "1"), "\r\n", "\r\n"+ending, 1))
 			if ending == "" {
 				first.socket.Close()
 			}
@@ -57,7 +57,7 @@ func TestPipelineDeliversEarlyRepliesAndLosesTheRest(t *testing.T) {
 			}
 			expectStatus(t, results[2], platform.FetchLost)
 			expectStatus(t, results[3], platform.FetchLost)
-			received["4"].sendReply(emptyReply)
+			received["4"].sendSignedReply("{}")
 			expectStatus(t, results[4], platform.FetchReplied)
 			if len(requests) > 0 {
 				t.Fatalf("key %q was resent", (<-requests).key)

@@ -13,7 +13,7 @@ func TestRevokedRequestIsOmittedFromItsPipeline(t *testing.T) {
 	url, requests := startScriptedServer(t)
 	callbacks := make(chan func(), 2*len(keys))
 	client := newClient(t, Config{Post: func(callback func()) { callbacks <- callback }},
-		topology.Endpoint{URL: url, Idempotent: true, PipelineDepth: len(keys)})
+		topology.Endpoint{URL: url, Idempotent: true, PublicKeys: publicKeys, PipelineDepth: len(keys)})
 	results := map[string]platform.FetchResult{}
 	for _, key := range keys {
 		request := platform.FetchRequest{Endpoint: endpointName, IdempotencyKey: key}

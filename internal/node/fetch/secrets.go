@@ -75,11 +75,11 @@ func (s *secrets) addValues(isCredential bool, values ...string) {
 	}
 }
 
-// filterReply returns reply without secrets. Masking keeps the body's length.
+// filterReply returns reply without secrets. It masks the body in place.
 func (s secrets) filterReply(reply platform.FetchResult) platform.FetchResult {
 	if reply.HTTPStatus/100 != 2 {
 		for _, value := range s.values {
-			reply.Body = value.maskOccurrences(reply.Body)
+			value.maskOccurrences(reply.Body)
 		}
 	} else if slices.ContainsFunc(s.credentials, func(value secretValue) bool { return value.occursIn(reply.Body) }) {
 		return platform.FetchResult{

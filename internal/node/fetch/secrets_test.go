@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"encoding/base64"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -37,6 +39,17 @@ func TestEncodedSecretsAndPathSegmentsAreFiltered(t *testing.T) {
 		result = endpoint.secrets.filterReply(platform.FetchResult{HTTPStatus: 200, Body: []byte(body)})
 		if (result.Status == platform.FetchReplyHasSecret) != expected.isDiscarded {
 			t.Errorf("a 200 with %s gives %+v, expected isDiscarded=%t", body, result, expected.isDiscarded)
+		}
+	}
+}
+
+func BenchmarkSecretSearch(b *testing.B) {
+	content := make([]byte, 45_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	body, secret := base64.StdEncoding.AppendEncode(nil, content), newSecretValue("Bearer 0123456789abcdef0123456789abcdef")
+	for b.Loop() {
+		if secret.occursIn(body) {
+			b.Fatal("the body contains the secret")
 		}
 	}
 }

@@ -18,7 +18,7 @@ func verifyReplies(calls []*inFlightRequest) {
 
 // verifyBatch handles those of calls that need verifier.
 func verifyBatch(verifier *signing.Verifier, calls []*inFlightRequest) {
-	results := make([]*platform.FetchResult, 0, len(calls))
+	verified := make([]*inFlightRequest, 0, len(calls))
 	items := make([]signing.SignedMessage, 0, len(calls))
 	buffer := make([]byte, 0, typicalMessageBytes*len(calls))
 	for _, call := range calls {
@@ -26,16 +26,30 @@ func verifyBatch(verifier *signing.Verifier, calls []*inFlightRequest) {
 			start, request := len(buffer), &call.request
 			buffer = signing.AppendSignedMessage(buffer, request.IdempotencyKey, request.Body, call.result.Body)
 			items = append(items, signing.SignedMessage{Message: buffer[start:], Signature: call.result.Signature})
-			results, call.pendingVerifier = append(results, &call.result), nil
+			verified, call.pendingVerifier = append(verified, call), nil
 		}
 	}
 	for index, isValid := range verifier.VerifyBatch(items) {
-		if result := results[index]; !isValid {
-			result.Status = platform.FetchInvalidSignature
-			result.Detail = "the reply's signature matches no configured key"
-			if result.Signature == nil {
-				result.Detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
-			}
+		if !isValid {
+			verified[index].rejectSignature()
 		}
+	}
+}
+
+// truncatedResult is that of a 2xx reply which neither its framing, its content nor a signature shows to be complete.
+var truncatedResult = platform.FetchResult{
+	Status: platform.FetchLost,
+	Detail: "no complete reply: the body may be truncated, because it has neither Content-Length nor chunks",
+}
+
+func (c *inFlightRequest) rejectSignature() {
+	if c.hasInvalidSignature != nil {
+		c.hasInvalidSignature.Store(true)
+	}
+	c.result.Status, c.result.Detail = platform.FetchInvalidSignature, "the reply's signature matches no configured key"
+	if c.mayBeTruncated {
+		c.result = truncatedResult
+	} else if c.result.Signature == nil {
+		c.result.Detail = "the reply has no well-formed " + signing.SignatureHeader + " header"
 	}
 }

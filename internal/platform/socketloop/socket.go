@@ -66,6 +66,18 @@ func (s *Socket) Close() error { return s.Conn.Close() }
 // HasInput asks the kernel whether data, the end of the stream or an error has arrived. The socket must be attached.
 func (s *Socket) HasInput() bool { return hasInput(s.Conn.(*attachedSocket).descriptor) }
 
+// SkipTimeWait ends the outgoing stream, and makes Close free the local port at once. The socket must be attached. The
+// peer reads the end of the stream, although a reset follows it.
+func (s *Socket) SkipTimeWait() {
+	descriptor := s.Conn.(*attachedSocket).descriptor
+	// An error means that the connection has ended already.
+	_ = unix.Shutdown(descriptor, unix.SHUT_WR)
+	_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+}
+
+// maxLateBytes keeps a peer that never pauses from extending a read deadline without limit.
+const maxLateBytes = 16 << 20
+
 // attachedSocket implements net.Conn for one task.
 type attachedSocket struct {
 	task *Task
@@ -77,6 +89,8 @@ type attachedSocket struct {
 	awaited                     readiness
 	readDeadline, writeDeadline time.Duration
 	localAddress, remoteAddress net.Addr
+	// lateBytes counts the bytes that were read after readDeadline.
+	lateBytes int
 }
 
 func (s *attachedSocket) handleEvent(added readiness) {
@@ -104,13 +118,18 @@ func (s *attachedSocket) waitForReadiness(awaited readiness, deadline time.Durat
 	}
 }
 
+// Read returns input that has arrived even after the deadline, since other tasks may have delayed this one.
 func (s *attachedSocket) Read(buffer []byte) (int, error) {
 	for len(buffer) > 0 {
-		if err := s.waitForReadiness(readable|ended, s.readDeadline); err != nil {
-			return 0, err
+		waitErr := s.waitForReadiness(readable|ended, s.readDeadline)
+		isLate := waitErr == os.ErrDeadlineExceeded && s.lateBytes < maxLateBytes
+		if waitErr != nil && !isLate {
+			return 0, waitErr
 		}
 		byteCount, err := receiveBytes(s.descriptor, buffer)
 		switch {
+		case err == unix.EAGAIN && isLate:
+			return 0, waitErr
 		case err == unix.EAGAIN:
 			s.readiness &^= readable | ended
 			continue
@@ -118,6 +137,8 @@ func (s *attachedSocket) Read(buffer []byte) (int, error) {
 			return 0, os.NewSyscallError("read", err)
 		case byteCount == 0:
 			return 0, io.EOF
+		case isLate:
+			s.lateBytes += byteCount
 		case byteCount < len(buffer): // The receive queue is empty, so the next read can wait without trying.
 			s.readiness &^= readable
 		}
@@ -160,13 +181,13 @@ func (s *attachedSocket) LocalAddr() net.Addr  { return s.localAddress }
 func (s *attachedSocket) RemoteAddr() net.Addr { return s.remoteAddress }
 
 func (s *attachedSocket) SetDeadline(deadline time.Time) error {
-	s.readDeadline = convertDeadline(deadline)
+	s.readDeadline, s.lateBytes = convertDeadline(deadline), 0
 	s.writeDeadline = s.readDeadline
 	return nil
 }
 
 func (s *attachedSocket) SetReadDeadline(deadline time.Time) error {
-	s.readDeadline = convertDeadline(deadline)
+	s.readDeadline, s.lateBytes = convertDeadline(deadline), 0
 	return nil
 }
 

@@ -1,0 +1,164 @@
+package fetch
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/signing"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/socketloop"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+const refusalReply = "HTTP/1.1 400 Bad Request\r\nContent-Length: 0\r\n\r\n"
+
+// startSurplusServer answers each request with its key. After the reply to key 1 it writes surplusReply, just when
+// the next request on that connection has been sent.
+func startSurplusServer(t *testing.T, surplusReply string) (url string) {
+	var hasSent atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		socket, buffers, err := http.NewResponseController(writer).Hijack()
+		for reader := bufio.NewReader(buffers); err == nil; {
+			key := request.Header.Get(signing.IdempotencyKeyHeader)
+			_, _ = io.WriteString(socket, formatSignedReply(key, key))
+			request, err = http.ReadRequest(reader)
+			if err == nil {
+				_, _ = io.Copy(io.Discard, request.Body)
+			}
+			if key == "1" && !hasSent.Swap(true) {
+				_, _ = io.WriteString(socket, surplusReply)
+			}
+		}
+		socket.Close()
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestSurplusReplyIsNoResultOfAnotherRequest(t *testing.T) {
+	for name, settings := range map[string]topology.Endpoint{
+		"unsigned":               {Idempotent: true},
+		"unsigned and pipelined": {Idempotent: true, PipelineDepth: 4},
+		"signed":                 {PublicKeys: publicKeys},
+		"signed and idempotent":  {Idempotent: true, PublicKeys: publicKeys},
+	} {
+		for _, surplusReply := range []string{formatSignedReply("1", "1"), refusalReply} {
+			settings.URL, settings.MaxConcurrency = startSurplusServer(t, surplusReply), 1
+			client := newClient(t, Config{}, settings)
+			for _, key := range []string{"0", "1", "2", "3"} {
+				result := testkit.Receive(t, startFetch(client, key))
+				if result.Status == platform.FetchInvalidSignature && settings.Idempotent {
+					result = testkit.Receive(t, startFetch(client, key))
+				}
+				if result.Status != platform.FetchReplied || string(result.Body) != key {
+					t.Errorf("%s, surplus %.12s: key %s has the result %d %d %q", name, surplusReply, key, result.Status, result.HTTPStatus, result.Body)
+				}
+			}
+		}
+	}
+}
+
+func TestConnectionWithAnInvalidSignatureOrARefusalIsNotReused(t *testing.T) {
+	for _, reply := range []string{formatSignedReply("other", "{}"), refusalReply} {
+		url, requests := startScriptedServer(t)
+		client := newClient(t, Config{}, newReusingEndpoint(url))
+		results := startFetch(client, "first")
+		first := testkit.Receive(t, requests)
+		first.sendReply(reply)
+		testkit.Receive(t, results)
+		startFetch(client, "second")
+		if testkit.Receive(t, requests).socket == first.socket {
+			t.Errorf("the connection was reused after %.12s", reply)
+		}
+	}
+}
+
+func TestRefusalOnAReusedConnectionCountsOnlyIfANewOneConfirmsIt(t *testing.T) {
+	for secondReply, expectedHTTPStatus := range map[string]int{
+		refusalReply: 400, "HTTP/1.1 409 Conflict\r\nContent-Length: 0\r\n\r\n": 0, "HTTP/1.1 429 Busy\r\nContent-Length: 0\r\n\r\n": 0,
+	} {
+		url, requests := startScriptedServer(t)
+		client := newClient(t, Config{}, newReusingEndpoint(url))
+		results := startFetch(client, "first")
+		testkit.Receive(t, requests).sendSignedReply("{}")
+		expectStatus(t, results, platform.FetchReplied)
+		results = startFetch(client, "refused")
+		refused := testkit.Receive(t, requests)
+		refused.sendReply(refusalReply)
+		repeated := testkit.Receive(t, requests)
+		repeated.sendReply(secondReply)
+		result := testkit.Receive(t, results)
+		if repeated.socket == refused.socket || repeated.key != refused.key || result.HTTPStatus != expectedHTTPStatus ||
+			(result.Status == platform.FetchLost) != (expectedHTTPStatus == 0) {
+			t.Errorf("after %.12s the result is %+v, expected the HTTP status %d from a new connection", secondReply, result, expectedHTTPStatus)
+		}
+	}
+}
+
+func TestBodyWithoutALengthIsAcceptedOnlyIfItIsCertainlyComplete(t *testing.T) {
+	signature := signing.SignatureHeader + ": " + signReply("key", []byte(requestBody), []byte("135000")) + "\r\n"
+	for _, test := range []struct {
+		header, body string
+		isComplete   bool
+	}{
+		{"", "135", false}, {"", `"abc`, false}, {"", `{"a":1`, false}, {"", "", false}, {"", " ", false},
+		{"", "135000\n", true}, {"", `"abc"`, true}, {"", `{"a":1}`, true}, {"", "true", true},
+		{"Content-Length: 3\r\n", "135", true}, {"Content-Length: 0\r\n", "", true},
+		{signature, "135", false}, {signature, "135000", true},
+	} {
+		url, requests := startScriptedServer(t)
+		settings := topology.Endpoint{URL: url}
+		if test.header == signature {
+			settings.PublicKeys = publicKeys
+		}
+		results := startFetch(newClient(t, Config{}, settings), "key")
+		request := testkit.Receive(t, requests)
+		request.sendReply("HTTP/1.1 200 OK\r\n" + test.header + "\r\n" + test.body)
+		request.socket.Close()
+		result := testkit.Receive(t, results)
+		if test.isComplete && (result.Status != platform.FetchReplied || string(result.Body) != test.body) ||
+			!test.isComplete && (result.Status != platform.FetchLost || result.HTTPStatus != 0) {
+			t.Errorf("the body %q after %.20q gives %d %d %q", test.body, test.header, result.Status, result.HTTPStatus, result.Body)
+		}
+	}
+}
+
+func TestReplyThatHasArrivedIsReadAfterItsDeadline(t *testing.T) {
+	url, requests := startScriptedServer(t)
+	client := newClient(t, Config{}, topology.Endpoint{URL: url})
+	endpoint, results := client.getEndpoints()[endpointName], make(chan platform.FetchResult, 1)
+	client.loops.StartTask(func(task *socketloop.Task) {
+		connection := &connection{target: endpoint.target, task: task}
+		defer connection.closeSocket()
+		call := &inFlightRequest{request: platform.FetchRequest{IdempotencyKey: "key"}, deadline: time.Now().Add(time.Hour)}
+		result, isSent := endpoint.sendRequests(connection, []*inFlightRequest{call})
+		if isSent {
+			for !connection.socket.HasInput() && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			_ = connection.socket.SetDeadline(time.Now())
+			result = connection.readReply()
+		}
+		results <- result
+	})
+	testkit.Receive(t, requests).sendReply(emptyReply)
+	expectStatus(t, results, platform.FetchReplied)
+}
+
+func TestReplyWithOversizedHeadersCountsByItsStatus(t *testing.T) {
+	for status, expected := range map[int]platform.FetchStatus{200: platform.FetchReplyTooLarge, 404: platform.FetchReplied} {
+		reply := fmt.Sprintf("HTTP/1.1 %d Text\r\nX: %s\r\nContent-Length: 2\r\n\r\n{}", status, strings.Repeat("x", maxReplyHeaderBytes))
+		if result := readReplies(strings.NewReader(reply), secrets{}, 1)[0]; result.Status != expected || result.HTTPStatus != status {
+			t.Errorf("the status %d gives %d %d (%s)", status, result.Status, result.HTTPStatus, result.Detail)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# Programs got truncated replies, other requests' replies, and false timeouts
+
+**Found by** independent checks of fetches and of the journal's leads, by models.
+
+| Symptom | Cause |
+|---|---|
+| One reply that a service wrote twice gave 45 of 50 transactions their predecessor's reply. | HTTP/1.1 matches by position. The check for unsolicited input sees only what has arrived, and a busy connection is reused before that. |
+| A connection that ended early committed the price 135 instead of 135000. | The end of the connection counted as the end of the body. |
+| 986 of 2,000 answered requests timed out. | A regular expression per secret took milliseconds per reply on the shared socket loop, and a read tested its deadline before its input. |
+| A reply with 17 KiB of headers was requested until the deadline. | It counted as lost instead of by its status. |
+
+## Fix
+
+- A connection is shared only by an endpoint that is signed and idempotent. It is closed after an invalid signature or a refusal.
+- Errors have no signature, so a surplus 400 made the next request fail with certainty although it was processed. The reports had missed this;
+  the new test showed it. A final refusal on a shared connection is now repeated on a new one. It counts only if that gives the same status.
+- A 2xx body without a length counts only with a valid signature, or if it is JSON that does not end in a digit.
+- The search for secrets compares directly at the bytes that can begin an occurrence. A socket returns input that has arrived, also after the deadline.
+- The status line of oversized headers is parsed alone.
+
+## Rejected
+
+- Reporting a doubtful refusal as lost needs no repetition in the client. But the leader's retry would turn every ordinary 404 into `ErrOutcomeUnknown`.
+- `Connection: close` would move the `TIME_WAIT` state to the service, but permits it to omit the length. The client sends FIN and then a reset instead.
+- An echoed `Idempotency-Key` would make sharing safe without signatures, but is a new protocol.
+
+## What remains
+
+On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken for the next request's, which is then sent again with its key. The
+body of an error without a length is passed on although it may be truncated; its status is certain.
+
+## Cost
+
+Endpoints that are unsigned or not idempotent pay a TCP handshake, and any TLS handshake, per request, and unsigned ones lose pipelining. Not
+measured. A signed idempotent service sees most refused requests twice. The freight feed is signed and idempotent. `BenchmarkSecretSearch`
+fell from 4.6 ms to 0.13 ms per 60 kB, in one run each on a busy machine.
+
+## Tests
+
+`internal/node/fetch/attribution_test.go`. The tests of reuse and pipelining now use a signed endpoint, so that they still reach shared
+connections. `TestRepliesAreClassified` expected oversized headers to be lost, contrary to the manual.
