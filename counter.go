@@ -44,7 +44,7 @@ func (c Counter) reserveInto(reservation *Reservation, tx *Tx, key string, amoun
 			return nil, fmt.Errorf("%s: cannot reserve %d at key %q: %w", c.name, amount, key, ErrInsufficientFunds)
 		}
 	}
-	*reservation = Reservation{tx: tx, counter: c, address: address, remaining: amount}
+	*reservation = Reservation{tx: tx, counter: c, address: address, reserved: amount, remaining: amount}
 	return reservation, nil
 }
 
@@ -59,7 +59,7 @@ func (c Counter) Add(tx *Tx, key string, amount int64) error {
 		return err
 	}
 	if key == "" && amount > 0 {
-		tx.execution.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot add %d to the empty key", c.name, amount))
+		tx.execution.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot add to the empty key", c.name))
 	}
 	return tx.execution.CreditCounter(address, amount)
 }
@@ -77,9 +77,11 @@ func (c Counter) buildAddress(tx *Tx, key string) []byte {
 	return tx.execution.BuildAddress(keyspace.Counter, c.name, key)
 }
 
+// checkAmount leaves amount out of its error, like Reservation.checkAmount. In a loop over a Go map it would differ
+// between replicas, which attest the message.
 func (c Counter) checkAmount(amount int64) error {
 	if amount < 0 {
-		return fmt.Errorf("%s: %w: %d", c.name, ErrNegativeAmount, amount)
+		return fmt.Errorf("%s: %w", c.name, ErrNegativeAmount)
 	}
 	return nil
 }
@@ -87,10 +89,10 @@ func (c Counter) checkAmount(amount int64) error {
 // Reservation is an amount of a counter that a transaction may spend. What remains of it is released
 // when the transaction ends. A method that returns an error changes nothing.
 type Reservation struct {
-	tx        *Tx
-	counter   Counter
-	address   []byte
-	remaining int64
+	tx                  *Tx
+	counter             Counter
+	address             []byte
+	reserved, remaining int64
 }
 
 // GetRemaining returns the amount that has not been transferred or withdrawn.
@@ -122,7 +124,7 @@ func (r *Reservation) Withdraw(amount int64) error {
 
 func (r *Reservation) checkAmount(amount int64) error {
 	if amount > r.remaining {
-		return fmt.Errorf("%s: %w: %d requested, %d remaining", r.counter.name, ErrReservationExceeded, amount, r.remaining)
+		return fmt.Errorf("%s: %w: the total would be above %d", r.counter.name, ErrReservationExceeded, r.reserved)
 	}
 	return r.counter.checkAmount(amount)
 }

@@ -71,6 +71,9 @@ func (p Endpoint[Request, Reply]) Fetch(tx *Tx, request Request) (Reply, error) 
 	e := tx.execution
 	var storage [128]byte
 	body, err := p.requestCodec.EncodeJSON(storage[:], &request)
+	if err == nil && !e.IsNextOperationLogged() { // The SDKs of earlier releases have sent such requests.
+		err = p.requestCodec.CheckText(body, &request)
+	}
 	if err != nil {
 		e.RequireNoError(Errorf(abortcode.InvalidArgument, "%s: cannot encode the request: %w", p.name, err))
 	}

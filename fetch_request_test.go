@@ -1,6 +1,7 @@
 package reprise_test
 
 import (
+	"encoding/json"
 	"math/big"
 	"testing"
 
@@ -38,4 +39,28 @@ func TestFetchThatWasRecordedWithLegacyBodyReplays(t *testing.T) {
 func fetchZeroRequest[Request any](tx *reprise.Tx, endpoint reprise.Endpoint[Request, struct{}]) (any, error) {
 	var request Request
 	return endpoint.Fetch(tx, request)
+}
+
+var (
+	labels         = reprise.NewEndpoint[string, struct{}]("labels")
+	optionalOrders = reprise.NewEndpoint[int, *order]("optional-orders")
+)
+
+func TestNewRequestWithInvalidTextAborts(t *testing.T) {
+	sendLabel := func(tx *reprise.Tx) (any, error) { return labels.Fetch(tx, "Zürich"[:2]) }
+	startProgram(t, sendLabel).RequireAbort("invalid_argument", "not valid UTF-8")
+
+	// An earlier SDK has sent the request with a replacement character.
+	x := startProgram(t, func(tx *reprise.Tx) (any, error) { return rawLabels.Fetch(tx, []byte(`"Z\ufffd"`)) })
+	x.SetRuntime(newRuntime(sendLabel))
+	x.Answer(0, &programpb.Choice{Number: 200})
+	x.RequireCommit(struct{}{})
+}
+
+var rawLabels = reprise.NewEndpoint[json.RawMessage, struct{}]("labels")
+
+func TestNullReplyThatValidateCannotCheckIsUndecodable(t *testing.T) {
+	x := startProgram(t, func(tx *reprise.Tx) (any, error) { return optionalOrders.Fetch(tx, 1) })
+	x.Answer(0, &programpb.Choice{Number: 200, Value: []byte("null"), StrictBody: true})
+	x.RequireAbort("undecodable_reply", "null")
 }

@@ -62,7 +62,7 @@ func MockEndpoint[Request, Reply any](c *Cluster, endpoint reprise.Endpoint[Requ
 			}
 			return choice, mock.Latency
 		}
-		encoded, err := json.Marshal(reply)
+		encoded, err := json.Marshal(&reply)
 		if err != nil {
 			c.t.Fatalf("reprisetest: the reply of endpoint %q does not encode: %v", endpoint.GetName(), err)
 		}

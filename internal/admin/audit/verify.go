@@ -195,7 +195,7 @@ func (v *verification) checkReplay(execute Executor) error {
 // listLoggedFetches returns Task.LoggedFetches, with which the replay reports the bodies that were signed.
 func listLoggedFetches(record *programpb.Record) (fetches []*programpb.LoggedFetch) {
 	for _, choice := range record.Choices {
-		if len(choice.Signature) > 0 && choice.FetchId == 0 {
+		if choice.Kind == programpb.OperationKind_OPERATION_KIND_FETCH && choice.FetchId == 0 {
 			fetches = append(fetches, &programpb.LoggedFetch{Operation: choice.Operation, Digest: choice.Digest})
 		}
 	}

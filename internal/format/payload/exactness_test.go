@@ -118,3 +118,10 @@ func TestCodecsAgreeWithEncodingJSONAtSizeBoundaries(t *testing.T) {
 		}
 	}
 }
+
+func TestEmbeddedPointerWithMarshalJSONEncodes(t *testing.T) {
+	require := requireBytes(t)
+	if text := require(ToJSON(require(Marshal(struct{ *big.Int }{big.NewInt(5)})))); string(text) != "5" {
+		t.Errorf("got %s, expected 5", text)
+	}
+}

@@ -123,7 +123,7 @@ func (m *merger) locateMember(object location, name string) location {
 	member := location{path: object.path + "." + name}
 	switch target := object.getTargetType(); {
 	case hasKind(target, reflect.Map):
-		member.valueType = target.Elem()
+		member = location{path: object.path + "[]", valueType: target.Elem()} // The type bounds the number of paths.
 	case hasKind(target, reflect.Struct): // Most methods MarshalJSON of a struct encode its fields.
 		key := fieldKey{target, name}
 		if _, exists := m.fieldTypes[key]; !exists {
@@ -278,14 +278,48 @@ func (m *merger) mergeOmitted(at location, stored, updated item) (item, error) {
 	if !hasFields(stored) {
 		return m.mergeAdded(at, updated)
 	}
-	data, err := stored.encoded, error(nil)
-	if !m.mergesCBORPart {
-		data, err = FromJSON(appendJSON(nil, stored))
+	return m.mergeItems(at, stored, m.getKnownPart(at, stored), updated)
+}
+
+// getKnownPart is reencodeMember for a parsed member.
+func (m *merger) getKnownPart(at location, stored item) item {
+	if m.mergesCBORPart {
+		return m.reencodeMember(at, stored.encoded)
 	}
-	if err != nil {
-		return item{}, err
+	return m.reencodeMember(at, Parts{Encoding: EncodingJSON, CBOR: stored.encoded, JSON: appendJSON(nil, stored)}.Join())
+}
+
+// findUnknownField reports whether stored has a field that the type does not declare. A null is not counted.
+func (m *merger) findUnknownField(at location, stored, known item) bool {
+	if stored.major != known.major || bytes.Equal(stored.encoded, known.encoded) {
+		return false
 	}
-	return m.mergeItems(at, stored, m.reencodeMember(at, data), updated)
+	if stored.major == majorArray {
+		for index := range min(len(stored.children), len(known.children)) {
+			if m.findUnknownField(at.locateElement(), stored.children[index], known.children[index]) {
+				return true
+			}
+		}
+	}
+	if stored.major != majorMap {
+		return false
+	}
+	knownValues := matchMembers(stored, known)
+	for name, value := range stored.visitMembers {
+		member := m.locateMember(at, name)
+		knownValue, isKnown := knownValues[name]
+		switch {
+		case isKnown || value.isNull():
+		case member.valueType == nil || hasCustomEncoding(at.getTargetType()):
+			return true
+		default:
+			knownValue = m.getKnownPart(member, value)
+		}
+		if m.findUnknownField(member, value, knownValue) {
+			return true
+		}
+	}
+	return false
 }
 
 // mergeCleared merges a member that the update omits. That removes a map entry and the content of a pointer or a slice.
@@ -343,7 +377,9 @@ func (m *merger) mergeArrays(array location, stored, known, updated item) (item,
 		isDifferent := func(other int) bool {
 			return !bytes.Equal(stored.children[other].encoded, stored.children[index].encoded)
 		}
-		if index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, isDifferent) {
+		hasUnknownField := func(other int) bool { return m.findUnknownField(at, stored.children[other], element) }
+		if index == unused[0] && len(unused) < len(all) && slices.ContainsFunc(all, isDifferent) &&
+			slices.ContainsFunc(all, hasUnknownField) {
 			return item{}, WithIndex(errAmbiguousElement, index)
 		}
 		m.addRemoved(at, stored.children[index], element, nil)

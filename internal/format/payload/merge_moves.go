@@ -77,7 +77,7 @@ func (m *merger) addRemoved(at location, stored, known item, parent *removedObje
 	}
 	if parent == nil || at.isElement || hasKind(parent.getTargetType(), reflect.Map) {
 		parent = &removedObject{location: at, stored: stored, known: known, parent: parent}
-		parent.hasUnknownFields = appendUnknownPaths(nil, "", stored, known) != nil
+		parent.hasUnknownFields = m.findUnknownField(at, stored, known)
 		m.moves.removed = append(m.moves.removed, parent)
 	}
 	storedValues := matchMembers(known, stored)

@@ -67,8 +67,16 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 			`{"offers":[{"discount":1,"x":9}]}`, `{"offers":[{"discount":1}],"price":1.50}`,
 			`{"offers":[{"discount":1,"x":9}],"price":1.50}`,
 		},
-		"undecodable object": {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
-		"undecodable scalar": {`4.5`, `{}`, `{}`},
+		"declared, but omitted": {
+			`{"offers":[{"discount":1,"limit":{"days":0}}]}`, `{"offers":[{"discount":2}]}`, `{"offers":[{"discount":2}]}`,
+		},
+		"one of several without fields": {
+			`{"offers":[{"discount":1,"limit":{}},{"discount":1}]}`, `{"offers":[{"discount":1}]}`,
+			`{"offers":[{"discount":1,"limit":{}}]}`,
+		},
+		"below an omitted member": {`{"offers":[{"discount":1,"limit":{"x":9}}]}`, `{"offers":[{"discount":2}]}`, ""},
+		"undecodable object":      {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
+		"undecodable scalar":      {`4.5`, `{}`, `{}`},
 	} {
 		stored, updated := require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated)))
 		merged, err := KeepUnknownFields[olderShipment](stored, updated)
@@ -129,5 +137,28 @@ func TestRandomMovesAgreeWithTheCompleteType(t *testing.T) {
 		if !reflect.DeepEqual(decodeWithExactNumbers(actual), decodeWithExactNumbers(expected)) {
 			t.Fatalf("seed %d: got %s, expected %s", seed, actual, expected)
 		}
+	}
+}
+
+// countedValue counts the calls of its method UnmarshalJSON in decodingCount.
+type countedValue struct{ olderValue }
+
+var decodingCount int
+
+func (v *countedValue) UnmarshalJSON(text []byte) error {
+	decodingCount++
+	return v.olderValue.UnmarshalJSON(text)
+}
+
+func TestFormerNamesInMapEntriesTakeLinearTime(t *testing.T) {
+	const entryCount = 200
+	require, stored, updated := requireBytes(t), map[int]any{}, map[int]olderValue{}
+	for key := range entryCount {
+		stored[key], updated[key] = map[string]int{"former_count": 1}, olderValue{Count: 2}
+	}
+	decodingCount = 0
+	merged := require(KeepUnknownFields[map[int]countedValue](require(Marshal(stored)), require(Marshal(updated))))
+	if !Equal(merged, require(Marshal(updated))) || decodingCount > 10*entryCount {
+		t.Errorf("%d decodings of %d entries give %.100s", decodingCount, entryCount, require(ToJSON(merged)))
 	}
 }

@@ -66,11 +66,17 @@ func marshalParts(value any) (Parts, error) {
 		return Parts{}, errInvalidText
 	case err != nil || bytes.Equal(compatible, converted.CBOR):
 		return converted, nil
-	case unmarshalCBOR(compatible, reflect.New(valueType).Interface(), false) != nil:
+	case !canDecodeCBOR(compatible, valueType):
 		return converted, nil
 	}
 	text, err = converted.formatJSON()
 	return newParts(text, compatible), err
+}
+
+// canDecodeCBOR is false after a panic, as of a method that is promoted from an embedded nil pointer.
+func canDecodeCBOR(data []byte, valueType reflect.Type) bool {
+	defer func() { _ = recover() }()
+	return unmarshalCBOR(data, reflect.New(valueType).Interface(), false) == nil
 }
 
 // newParts omits text if data converts to it.

@@ -10,9 +10,20 @@ import (
 // MarshalJSON passes such a string to encoding/json. That library escapes U+FFFD only as a replacement. Other encoders
 // may also escape the valid character, so value must contain invalid UTF-8 too.
 func hasReplacedText(text []byte, value reflect.Value) bool {
+	return hasReplacementEscape(text) && referenceSet{}.findInvalidText(value)
+}
+
+func hasReplacementEscape(text []byte) bool {
 	escape := []byte(`\ufffd`)
-	return bytes.Contains(text, escape) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), escape) &&
-		referenceSet{}.findInvalidText(value)
+	return bytes.Contains(text, escape) && bytes.Contains(bytes.ReplaceAll(text, []byte(`\\`), nil), escape)
+}
+
+// CheckText returns an error if text, the result of EncodeJSON for value, has kept or replaced invalid UTF-8.
+func (Codec[T]) CheckText(text []byte, value *T) error {
+	if !utf8.Valid(text) || hasReplacementEscape(text) && (referenceSet{}).findInvalidText(reflect.ValueOf(*value)) {
+		return errInvalidText
+	}
+	return nil
 }
 
 // reference identifies a pointer, a map or a slice.

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"sync"
@@ -84,10 +85,23 @@ func decodeAndValidate[T any](data []byte, syntax payload.Syntax, value *T) erro
 	target, hasValidator := any(value).(validator)
 	if !hasValidator && reflect.TypeFor[T]().Kind() == reflect.Pointer {
 		target, hasValidator = any(*value).(validator)
+		if hasValidator && reflect.ValueOf(*value).IsNil() {
+			return validateNil(target)
+		}
 	}
 	if !hasValidator {
 		return nil
 	}
+	return target.Validate()
+}
+
+// validateNil calls Validate on a nil pointer, for which most methods panic.
+func validateNil(target validator) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = errors.New("the value is null or absent, which its Validate method does not accept")
+		}
+	}()
 	return target.Validate()
 }
 

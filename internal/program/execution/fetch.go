@@ -135,10 +135,23 @@ func (e *Execution) addLegacyDigest(request *programpb.Operation, legacyBody []b
 		e.fetches.legacyDigests = map[uint32]uint64{}
 	}
 	e.fetches.legacyDigests[id] = digest
+	logged := e.findLoggedFetch(id)
+	return logged != nil && logged.Digest == digest
+}
+
+// IsNextOperationLogged reports whether the task states that the engine already has the next operation.
+func (e *Execution) IsNextOperationLogged() bool {
+	return len(e.operations) < e.knownOperationCount || e.findLoggedFetch(uint32(len(e.operations))) != nil
+}
+
+func (e *Execution) findLoggedFetch(id uint32) *programpb.LoggedFetch {
 	index, exists := slices.BinarySearchFunc(e.fetches.logged, id, func(logged *programpb.LoggedFetch, id uint32) int {
 		return cmp.Compare(logged.Operation, id)
 	})
-	return exists && e.fetches.logged[index].Digest == digest
+	if !exists {
+		return nil
+	}
+	return e.fetches.logged[index]
 }
 
 func (e *Execution) answersLegacyBody(choice *programpb.Choice) bool {
