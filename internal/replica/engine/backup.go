@@ -47,6 +47,7 @@ func (s *State) MarkRestored(backupID string) {
 	s.root.Restoration.HistorySequence = s.root.HistorySequence
 	if s.HasVersion4() {
 		s.root.Restoration.Predecessors = predecessors
+		s.rescheduleProbes()
 	}
 	// The new cluster must not fetch from the source's URLs or expire results by its retention.
 	s.root.Configuration = nil

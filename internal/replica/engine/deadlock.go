@@ -44,8 +44,11 @@ func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
 		return
 	}
 	remaining := time.Duration(lastWait.TimeoutTime-s.root.Time) * time.Microsecond
+	if s.usesHeldProbeKeys() {
+		remaining = max(remaining, 4*steadyProbeInterval) // The timeout cannot fire.
+	}
 	interval = max(minProbeInterval, min(interval, remaining/4, max(steadyProbeInterval, remaining/steadyProbeCount)))
-	dueTime := s.root.Time + interval.Microseconds()
+	dueTime := s.getProbeKey(s.root.Time + interval.Microseconds())
 	if check.DueTime == 0 || dueTime < check.DueTime {
 		s.cancelDeadlockProbe(t)
 		check.DueTime, check.Interval = dueTime, interval.Microseconds()

@@ -74,13 +74,14 @@ func (s *State) HasDueTimer(entryTime int64) bool {
 // GetNextTimerTime returns the least Entry.Time with which the next entry fires a timer, or math.MaxInt64.
 func (s *State) GetNextTimerTime() int64 {
 	timer, exists := s.seekTimer(memory.Item{})
+	_, probeTime := s.seekHeldProbe()
 	if !exists || int64(timer.Key) > s.limitExpiryTime(math.MaxInt64) {
-		return math.MaxInt64
+		return probeTime
 	}
 	if s.root.Restoration.GetHoldsTimers() {
 		return 0
 	}
-	return int64(timer.Key)
+	return min(int64(timer.Key), probeTime)
 }
 
 func (s *State) fireTimers(budget int) {
@@ -91,7 +92,11 @@ func (s *State) fireTimers(budget int) {
 	for ; budget > 0 && s.usedWork < s.workBudget; budget-- {
 		timer, exists := s.seekTimer(memory.Item{})
 		if !exists || int64(timer.Key) > s.getExpiryTime() {
-			return
+			probe, probeTime := s.seekHeldProbe()
+			if probeTime > s.root.Time {
+				return
+			}
+			timer = probe
 		}
 		s.fireTimer(timer)
 	}
