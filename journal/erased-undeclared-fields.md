@@ -1,0 +1,22 @@
+# Map.Set erased undeclared fields
+
+Found by three independent checks, by models. A later tester, also a model, found the needless errors and the quadratic time.
+
+**Symptom.** `Set` committed without stored fields below `omitzero`, in an element that moved to another slice, and in a value that did not decode.
+It also refused some updates that changed no element with such fields, and exceeded the CPU limit on a Go map of 500 entries with a former field name.
+
+**Cause.** The merge knew no types. It could not tell an omitted struct from a removed pointer, or an omitted field from an undeclared one, and
+it saw one slice at a time. It compared elements by their bytes, which differ between payloads with and without a JSON part.
+
+**Fix.** The merge follows the Go type, and parses all three values from JSON text. A first pass collects the removed objects, and a second
+matches them with the added ones anywhere in the value. Where the owner of a field is uncertain, and for a stored object that does not
+decode, `Set` returns `ErrUndecodableValue`.
+
+**Failed attempts.** Collecting only the removed objects with undeclared fields made every other moved element look new, which the random test
+showed as an error. Bisecting the paths of former names still took 160,800 decodings for 200 entries, because every path failed. The
+entries of a Go map now share one path.
+
+**Cost.** More work for a `Set` whose stored value has undeclared fields; not measured. A program that replaces an undecodable object must call `Delete` first.
+
+**Tests.** `TestUnknownFieldsAreKeptOrTheUpdateIsRefused`, `TestFormerNamesInMapEntriesTakeLinearTime`, and
+`TestRandomMovesAgreeWithTheCompleteType`, whose model makes the same update with a type that declares every field.
