@@ -55,6 +55,8 @@ func (h *lostValueHandler) PutKeepingHash(address, value []byte) {
 	h.data.SetHash(hash)
 }
 
+func (h *lostValueHandler) ResetDataHash() { h.data.ResetHash() }
+
 func (h *lostValueHandler) ReportMisread(transactionID string) {
 	h.logger.Warn("under the previous release, a transaction read an absent or older value instead of a committed map value",
 		"transaction", transactionID)
@@ -106,4 +108,30 @@ func (h *lostValueHandler) acceptRepair() error {
 	h.logger.Warn("repaired map entries that the previous release had lost; "+engine.LostMapValuesRemedy,
 		"count", len(h.report.Findings), "verified", h.report.IsVerified, "report", path)
 	return nil
+}
+
+// checkRepairedHashes names the remedy for a group in which no majority has repaired lost map values to one state hash.
+// It postpones the reload of an outvoted replica, which would reach the same hash, since the remedy needs all five.
+func (r *Replica) checkRepairedHashes() {
+	d := r.divergence
+	if r.machine.state == nil || !r.machine.state.HasLostMapValues() || d.isDiverged {
+		return
+	}
+	for _, own := range slices.Backward(d.hashes[r.config.Self.Slot]) {
+		if _, exists := d.findCommonHash(own.Index, platform.Majority); exists {
+			return
+		}
+		reportCount := 0
+		for slot := range platform.GroupSize {
+			if _, exists := d.findHash(slot, own.Index); exists {
+				reportCount++
+			}
+		}
+		if reportCount == platform.GroupSize {
+			d.reloadTime = r.config.Loop.Now() + reloadTimeout
+			r.alarms.raiseAlarm(alarmDiverged, statusTimeout, "the replicas have different state hashes after the repair "+
+				"of lost map values; run 'reprise cluster upgrade --to 4', and "+engine.LostMapValuesRemedy)
+			return
+		}
+	}
 }

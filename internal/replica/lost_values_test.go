@@ -269,6 +269,53 @@ func TestStepOnAbsentValueIsVoidUnderVersion4(t *testing.T) {
 	}
 }
 
+// The snapshot has only one of two lost values, and a full audit precedes the evidence of a misread.
+func TestVersion4UnifiesHashesOfReplicasWithDifferentSnapshots(t *testing.T) {
+	g := newLossyGroup(t)
+	g.writeValues("lost-twice", 10, 200, 20, 201, 30)
+	g.writeValues("rewritten", 10, 200)
+	number := g.lockEntry("rewritten")
+	g.applyEntry(&enginepb.Entry{FullAudit: true})
+	g.finishTransaction(number, newWrite("rewritten", 20))
+	g.decideTransaction(number)
+	replayed, repaired := g.loadReplica(""), g.loadReplica(g.writeDamagedSnapshot())
+	if g.replayEntries(replayed, 0, len(g.log)) != nil || replayed.data.GetHash() == repaired.data.GetHash() {
+		t.Fatal("expected a complete replay to another hash than the snapshot's")
+	}
+	g.version = formatversion.Version4
+	g.applyEntry(&enginepb.Entry{})
+	for _, machine := range []stateMachine{replayed, repaired} {
+		if failure := g.replayEntries(machine, len(g.log)-1, len(g.log)); failure != nil {
+			t.Fatal(failure)
+		}
+	}
+	if replayed.state.GetHash() != repaired.state.GetHash() {
+		t.Error("the state hashes differ under version 4")
+	}
+}
+
+// The deletion of a value that is already lost changes neither the data nor its hash.
+func TestKnownIssueRepairRestoresMapEntryThatWasDeletedAfterItsLoss(t *testing.T) {
+	g := newLossyGroup(t)
+	g.writeValues("deleted", 10, 200, 0)
+	var violation error
+	if value := g.loadReplica(g.writeDamagedSnapshot()).state.GetValue(getOrderAddress("deleted")); value != nil {
+		violation = fmt.Errorf("the deleted entry has %d bytes", len(value))
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
+// The snapshot has only one of two lost values of similar length, so its hash cannot order the values of any key.
+func TestKnownIssueUnverifiedRepairKeepsOlderMapValue(t *testing.T) {
+	g := newLossyGroup(t)
+	g.writeValues("lost-twice", 10, 200, 20, 201)
+	var violation error
+	if value := g.loadReplica(g.writeDamagedSnapshot()).state.GetValue(getOrderAddress("lost-twice")); len(value) != 201 {
+		violation = fmt.Errorf("the entry has %d bytes, expected 201", len(value))
+	}
+	testkit.ExpectFailure(t, violation)
+}
+
 func TestReplayStopsAtUnknownMisreadValue(t *testing.T) {
 	g := newLossyGroup(t)
 	g.writeValues("lost", 5, 10, 200)
@@ -367,10 +414,13 @@ func TestHashIdentifiesTheNameAndTheOrderOfLostValues(t *testing.T) {
 	for index := range 50 {
 		g.writeValues(fmt.Sprint(index), 10, 200)
 	}
+	for index := range 50 {
+		g.writeValues(fmt.Sprint("large-", index), 10, 200, 210)
+	}
 	g.writeValues("7", 20)
 	g.writeValues("31", 20)
 	machine, statuses := g.restoreBackup()
-	for key, byteCount := range map[string]int{"6": 200, "7": 20, "31": 20, "49": 200} {
+	for key, byteCount := range map[string]int{"6": 200, "7": 20, "31": 20, "49": 200, "large-3": 210} {
 		g.requireValue(machine, key, byteCount)
 	}
 	if statuses["6"] != maprepair.StatusRestored || statuses["7"] != maprepair.StatusReplaced {

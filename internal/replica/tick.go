@@ -22,6 +22,7 @@ func (r *Replica) handleTick() {
 		r.stopForReplacement(err)
 	}
 	r.configuration.updateConfiguration()
+	r.checkRepairedHashes()
 	if err := r.divergence.handleTick(); err != nil {
 		r.stopForReplacement(err)
 	}

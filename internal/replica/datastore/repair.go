@@ -21,6 +21,15 @@ func (s *Store) SetHash(hash uint64) {
 		encoded = binary.LittleEndian.AppendUint64(nil, offset)
 	}
 	s.Put(address, encoded)
+	s.hasHashOffset = encoded != nil
+}
+
+// ResetHash undoes all calls of SetHash. Without any, it does not read the database.
+func (s *Store) ResetHash() {
+	if s.hasHashOffset {
+		s.Put([]byte(hashOffsetAddress), nil)
+		s.hasHashOffset = false
+	}
 }
 
 // HashItem returns the amount that an item adds to GetHash.

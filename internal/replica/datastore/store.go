@@ -60,6 +60,8 @@ type Store struct {
 	err       error
 	cache     cache
 	writeback writeback
+	// hasHashOffset is set while hashOffsetAddress has a value.
+	hasHashOffset bool
 	// loadJobCount is the number of unfinished jobs of Pins. onLoadsFinished is set if Close waits for them.
 	loadJobCount    int
 	onLoadsFinished func()
@@ -131,7 +133,7 @@ func (s *Store) Prefetch(addresses []memory.HashedKey) {
 	}
 }
 
-// GetHash returns the sum of the hashes of all items. It depends only on the contents.
+// GetHash returns the sum of the hashes of all items. Without SetHash, it depends only on the contents.
 func (s *Store) GetHash() uint64 { return s.hash }
 
 // Err returns the error of the first failed read, or of a write that cannot be retried. Once it is set,

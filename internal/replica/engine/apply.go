@@ -67,6 +67,7 @@ type Fetch struct {
 // The order of the phases is part of the format, because it determines sequence numbers and the order of the outbox.
 // The comments name the dependencies. Any other order of two phases is a convention.
 func (s *State) Apply(entry *enginepb.Entry) *Result {
+	s.resetHashesAtVersion4(entry)
 	// A checkpoint has the state before the entry.
 	if s.BeginsBackupEpoch(entry) {
 		s.addCutToOutputHash()

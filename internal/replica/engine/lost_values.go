@@ -8,6 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
 
@@ -48,6 +50,8 @@ type LostValueHandler interface {
 	RepairData(stateHash uint64, isExpectedHash func(dataHash uint64) bool) (isRepaired bool, err error)
 	// PutKeepingHash is Data.Put without an effect on Data.GetHash.
 	PutKeepingHash(address, value []byte)
+	// ResetDataHash makes Data.GetHash depend only on the values again.
+	ResetDataHash()
 	// ReportMisread is called for a step that ran on a misread value.
 	ReportMisread(transactionID string)
 	// RecordSupersededStep makes IsStepSuperseded true for step, also after a restart.
@@ -59,8 +63,8 @@ type LostValueHandler interface {
 type lostValueTracker struct {
 	state   *State
 	handler LostValueHandler
-	// isSuspect is set by the first write that may have been lost, misread or repair.
-	isSuspect bool
+	// isDamaged is set by the first misread or repair. isSuspect is also set by a write that may have been lost.
+	isDamaged, isSuspect bool
 	// olderValues maps the hash of each value that may have been lost to the values that it has replaced.
 	olderValues     map[uint64][][]byte
 	olderValueBytes int
@@ -84,11 +88,32 @@ func (s *State) getLostValueTracker() *lostValueTracker {
 	return s.accounts.lostValues
 }
 
-// MayHaveLostMapValues reports whether a replica that runs the release of format version 3 may have another state
+// mayHaveLostMapValues reports whether a replica that runs the release of format version 3 may have another state
 // after the same entries.
-func (s *State) MayHaveLostMapValues() bool {
+func (s *State) mayHaveLostMapValues() bool {
 	tracker := s.getLostValueTracker()
 	return tracker != nil && tracker.isSuspect
+}
+
+// HasLostMapValues reports whether this replica has seen a misread or repaired its snapshot, and the group has not
+// reached format version 4. Its state hash may then differ from that of a correct peer; see resetHashesAtVersion4.
+func (s *State) HasLostMapValues() bool {
+	return s.mayHaveLostMapValues() && s.accounts.lostValues.isDamaged
+}
+
+// resetHashesAtVersion4 removes the past from the state hash before the first entry of format version 4.
+//
+// A group's log has no evidence of a misread by another group's transaction. Replicas that have replayed it from
+// different snapshots therefore have the same values and outcomes, but different output hashes and data hashes.
+func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
+	if s.HasVersion4() || entry.FormatVersion < formatversion.Version4 {
+		return
+	}
+	s.root.OutputHash = 0
+	if tracker := s.accounts.lostValues; tracker != nil {
+		tracker.handler.ResetDataHash()
+		tracker.olderValues, tracker.alternativeSteps = nil, nil
+	}
 }
 
 // observeWrite is called before the data store gets the value of a modified map entry.
@@ -139,7 +164,8 @@ func (s *State) reconcileRecord(t *Transaction, recordHash uint64) (mayAccept bo
 	for variant := range tracker.visitMisreadRecords(t.Record, recordHash != currentHash) {
 		hashes = append(hashes, t.HashRecord(variant))
 		if hashes[len(hashes)-1] == recordHash {
-			t.Record, t.recordBuffer, tracker.isSuspect = slices.Clip(variant), nil, true
+			t.Record, t.recordBuffer = slices.Clip(variant), nil
+			tracker.isDamaged, tracker.isSuspect = true, true
 			tracker.handler.ReportMisread(t.Id)
 			break
 		}
@@ -165,7 +191,7 @@ func (l *lostValueTracker) addAlternativeSteps(accepted StepID, recordHashes []u
 // The first step's leader then differed from the majority, which voided that step and replaced the leader. The replica
 // restarts from its snapshot, and voids it too.
 func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
-	if t == nil || !s.MayHaveLostMapValues() {
+	if t == nil || !s.mayHaveLostMapValues() {
 		return
 	}
 	tracker := s.accounts.lostValues
@@ -183,7 +209,7 @@ func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
 // checkProgramEnded is called for a command that a leader logs only after the program of t has ended. t may be nil. If
 // the program still runs, a step was void that was accepted before, and executing it again could change its outcome.
 func (s *State) checkProgramEnded(t *Transaction) {
-	if t != nil && t.Phase == phaseRunning && s.MayHaveLostMapValues() {
+	if t != nil && t.Phase == phaseRunning && s.mayHaveLostMapValues() {
 		s.failAssertion("the log ends transaction %q, but this replica cannot derive the values that it has read; %s",
 			t.Id, LostMapValuesRemedy)
 	}

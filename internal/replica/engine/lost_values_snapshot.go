@@ -21,7 +21,7 @@ func (s *State) repairData(stateHash uint64) (isRepaired bool, err error) {
 	if tracker == nil {
 		return false, nil
 	}
-	tracker.isSuspect = true
+	tracker.isDamaged, tracker.isSuspect = true, true
 	assumed := &assumedHashData{Data: s.data}
 	return tracker.handler.RepairData(stateHash, func(dataHash uint64) bool {
 		assumed.hash, s.data = dataHash, assumed

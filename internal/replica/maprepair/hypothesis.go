@@ -4,6 +4,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
 )
 
@@ -13,7 +15,7 @@ const (
 	// maxSubsetValueCount is the number of an entry's lost values up to which each subset is a hypothesis.
 	maxSubsetValueCount = 6
 	// commonHypothesisCount is the number of hypotheses that have the same meaning for every entry.
-	commonHypothesisCount = 3
+	commonHypothesisCount = 4
 )
 
 // hypothesis says which values of a damagedEntry the expected hash counts.
@@ -129,13 +131,22 @@ func selectHypotheses(
 	return 0, false
 }
 
-// getCommonIndex returns the index of a common hypothesis: the stored value is newer, is older, or is newer and the only
-// one in the hash. Without a stored value, all three mean that the lost values are in the hash.
+// getCommonIndex returns the index of a common hypothesis: the stored value is newer; it is older; it is newer and the
+// only one in the hash; or it is older exactly if it is short enough to have preceded the loss. Without a stored value,
+// all mean that the lost values are in the hash.
 func (e *damagedEntry) getCommonIndex(commonIndex int) int {
-	if hasStoredValue := e.hypotheses[0].status == StatusReplaced; hasStoredValue {
+	const newerIndex, olderIndex = 0, 1
+	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
+	switch newer := e.hypotheses[newerIndex]; {
+	case newer.status != StatusReplaced:
+		return newerIndex
+	case commonIndex < commonHypothesisCount-1:
 		return commonIndex
+	case getVarintSize(newer.value) < getVarintSize(e.lostValues[0]):
+		return olderIndex
+	default:
+		return newerIndex
 	}
-	return 0
 }
 
 // tryExceptions changes the selection of exceptionCount entries from firstIndex on. It undoes that unless isFound.

@@ -95,6 +95,8 @@ var bugs = []bug{
 		""},
 	{"trust-local-clock", "replica/groupclock/groupclock.go",
 		"return max(estimate, c.getFloor(now))", "return max(estimate, ownTime)"},
+	{"overwrite-cached-key", "replica/memory/mutabletable.go",
+		"key, value = bytes.Clone(key), bytes.Clone(value)", "value = bytes.Clone(value)"},
 	{"accept-stale-step", "replica/engine/step.go", "&& step.RecordHash == t.HashRecord(t.Record) {", "{"},
 	{"commit-before-prepared", "replica/engine/commit.go",
 		"t.Ending.Attesters == 0 || len(t.Ending.Awaited) > 0", "t.Ending.Attesters == 0"},
