@@ -41,6 +41,11 @@ type executionCache struct {
 	costBytes int
 }
 
+// UsesCache reports whether a Runtime keeps the execution of task alive if it suspends.
+func UsesCache(task *programpb.Task) bool {
+	return task.Kind == programpb.TaskKind_TASK_KIND_STEP && isLongRecord(task.Record)
+}
+
 // isLongRecord reports whether record has at least minCachedChoices choices.
 func isLongRecord(record []byte) bool {
 	for range minCachedChoices {

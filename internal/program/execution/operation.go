@@ -133,6 +133,7 @@ func (e *Execution) takeChoice() *operation {
 	}
 	e.record = rest
 	e.deliveredCount++
+	e.workspace.deliveredCount.Add(1)
 	if choice.Rejection != nil {
 		return nil
 	}

@@ -58,6 +58,9 @@ func (r *Runtime) GetManifest() *programpb.Manifest {
 	}
 }
 
+// GetDeliveredCount returns the number of choices that all tasks have consumed. It does not wait for a running task.
+func (r *Runtime) GetDeliveredCount() uint64 { return r.workspace.deliveredCount.Load() }
+
 // Execute runs one task. It neither modifies nor retains task.
 func (r *Runtime) Execute(task *programpb.Task) *programpb.TaskResult {
 	result := &programpb.TaskResult{}
@@ -115,7 +118,7 @@ func (r *Runtime) executeStep(task *programpb.Task, result *programpb.TaskResult
 		result.Rejection = truncateMessage(fmt.Sprintf("program: %q is not among the deployment's programs %q", task.Name, r.GetManifest().Programs))
 		return
 	}
-	if task.Kind == programpb.TaskKind_TASK_KIND_STEP && isLongRecord(task.Record) {
+	if UsesCache(task) {
 		r.workspace.stepLongExecution(program, task).encodeStep(task, result)
 		return
 	}

@@ -3,6 +3,7 @@ package execution
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/limits"
@@ -23,6 +24,8 @@ type workspace struct {
 
 	// choice is the choice delivered last. Its waiter runs before another is delivered.
 	choice programpb.Choice
+	// deliveredCount counts the choices of all tasks.
+	deliveredCount atomic.Uint64
 	// step is the encoded Step. While the program runs, it holds the new operations, and
 	// operationBytes is their total size.
 	step           []byte

@@ -13,7 +13,7 @@ const addressSpaceSlackBytes = 512 << 20
 
 // limitAddressSpace makes the kernel refuse an allocation that is so large that the watchdog could
 // react only after it had been filled. The runtime then ends the process with "out of memory".
-func limitAddressSpace(memoryLimitBytes int64) error {
+func limitAddressSpace(memoryLimitBytes, cutBytes int64) error {
 	statistics, err := os.ReadFile("/proc/self/statm")
 	if err != nil {
 		return err
@@ -27,6 +27,7 @@ func limitAddressSpace(memoryLimitBytes int64) error {
 		return err
 	}
 	// The heap never returns address space, so fragmentation needs a multiple of the memory limit.
-	limit.Cur = min(limit.Cur, uint64(pageCount*int64(os.Getpagesize())+2*memoryLimitBytes+addressSpaceSlackBytes))
+	spareBytes := 2*memoryLimitBytes + addressSpaceSlackBytes - cutBytes
+	limit.Cur = min(limit.Cur, uint64(pageCount*int64(os.Getpagesize())+spareBytes))
 	return syscall.Setrlimit(syscall.RLIMIT_AS, &limit)
 }

@@ -4,4 +4,4 @@ package worker
 
 // limitAddressSpace does nothing: macOS does not enforce such a limit reliably, and the race detector
 // maps shadow memory far beyond it. The watchdog alone enforces the memory limit.
-func limitAddressSpace(int64) error { return nil }
+func limitAddressSpace(_, _ int64) error { return nil }

@@ -34,9 +34,11 @@ type watchdog struct {
 	samples []metrics.Sample
 
 	// observing is false if no task was in progress at the previous sample.
-	observing     bool
-	finishedCount uint64
-	// processCPUTime is the previous sample's. cpuTime and blockedTime count from the task's first sample.
+	observing bool
+	// progressCount counts the finished tasks and the delivered choices. The time limits apply between two of them,
+	// because a task may repeat all earlier steps of its transaction.
+	progressCount uint64
+	// processCPUTime is the previous sample's. cpuTime and blockedTime count from the last progress.
 	processCPUTime time.Duration
 	cpuTime        time.Duration
 	blockedTime    time.Duration
@@ -71,8 +73,8 @@ func (d *watchdog) inspectWorker() bool {
 		return false
 	}
 	processCPUTime := getCPUTime()
-	if !d.observing || d.finishedCount != w.finishedCount {
-		d.observing, d.finishedCount = true, w.finishedCount
+	if count := w.finishedCount + w.runtime.GetDeliveredCount(); !d.observing || d.progressCount != count {
+		d.observing, d.progressCount = true, count
 		d.processCPUTime, d.cpuTime, d.blockedTime = processCPUTime, 0, 0
 	}
 	d.cpuTime += min(processCPUTime-d.processCPUTime, maxSampleCPUTime)

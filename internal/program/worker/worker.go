@@ -50,7 +50,7 @@ func init() {
 	debug.SetMaxStack(settings.StackLimitBytes)
 	// The collector must work harder before garbage could count against the limit.
 	debug.SetMemoryLimit(settings.MemoryLimitBytes / 4 * 3)
-	if err := limitAddressSpace(settings.MemoryLimitBytes); err != nil {
+	if err := limitAddressSpace(settings.MemoryLimitBytes, settings.AddressSpaceCutBytes); err != nil {
 		fmt.Fprintf(os.Stderr, "reprise: cannot limit the worker's address space: %v\n", err)
 	}
 }

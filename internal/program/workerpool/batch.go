@@ -24,6 +24,9 @@ type batch struct {
 	suspectCount int
 	hasDelivered bool
 	finished     bool
+	// endsSingleTasks is set for a call of ExecuteTasks. withdrawn is nil until one of its tasks is withdrawn.
+	endsSingleTasks bool
+	withdrawn       []bool
 }
 
 // job is a part of a batch that one worker executes in one exchange.
@@ -40,6 +43,8 @@ type job struct {
 	isolated      bool
 	attemptCount  int
 	queuedAt      time.Time
+	// first is the first task. It is nil in the initial job of a batch.
+	first *programpb.Task
 }
 
 // isSingleTask reports whether a failure of the job proves its task to be the cause.

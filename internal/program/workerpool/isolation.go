@@ -69,14 +69,21 @@ func (p *Pool) classifyIsolatedExitLocked(j *job, exit exitReport) {
 			j.attemptCount, exit.description))
 		return
 	}
-	p.isolationQueue = slices.Insert(p.isolationQueue, 0, j)
+	p.isolationQueue.addJob(j, true)
 }
 
-// failIsolatedJobLocked ends the batch of j with platform.ErrMachineFault. The shared workers may still be working.
+// failIsolatedJobLocked ends j, or its whole batch, with a machine fault. The shared workers may still be working.
 func (p *Pool) failIsolatedJobLocked(j *job, cause error) {
 	task := j.listUnansweredTasks()[0].header
-	p.finishBatchLocked(j.batch,
-		fmt.Errorf("%w of %q in transaction %q: %w", platform.ErrMachineFault, task.Name, task.TransactionId, cause))
+	err := fmt.Errorf("%w of %q in transaction %q: %w", platform.ErrMachineFault, task.Name, task.TransactionId, cause)
+	if !j.batch.endsSingleTasks {
+		p.finishBatchLocked(j.batch, err)
+		return
+	}
+	for j.answeredCount < j.taskCount {
+		j.addResult(&programpb.TaskResult{FailureCode: platform.CodeMachineFault, FailureMessage: err.Error()})
+	}
+	p.deliverResultsLocked(j.batch)
 }
 
 func (j *job) listUnansweredTasks() []unansweredTask {
@@ -99,26 +106,29 @@ func (p *Pool) requeueTasksLocked(interrupted *job, tasks []unansweredTask, isol
 	if len(tasks) == 0 {
 		return
 	}
-	e := interrupted.executable
-	j := &job{
-		executable: e, batch: interrupted.batch, frame: protocol.BeginFrame(nil, protocol.KindUnbufferedBatch),
-		taskCount: len(tasks), unbuffered: true, isolated: isolated, queuedAt: time.Now(),
-	}
-	for _, task := range tasks {
-		j.frame = append(protocol.AppendElementHeader(j.frame, len(task.encoded)), task.encoded...)
-		j.batchIndexes = append(j.batchIndexes, task.batchIndex)
-	}
-	protocol.FinishFrame(j.frame)
+	e, j := interrupted.executable, interrupted.selectTasks(tasks, isolated)
 	if isolated && !interrupted.isolated {
 		j.batch.sharedCount -= len(tasks)
 	}
-	switch {
-	case !isolated:
+	if isolated {
+		p.isolationQueue.addJob(j, false)
+	} else {
 		e.queue = slices.Insert(e.queue, 0, j)
-	case j.isSingleTask():
-		p.isolationQueue = append(p.isolationQueue, j)
-	default:
-		// A group may consist of ordinary tasks, and occupies a worker only briefly.
-		p.isolationQueue = slices.Insert(p.isolationQueue, 0, j)
 	}
+}
+
+// selectTasks returns a new, unbuffered job with some of the tasks of j. tasks must not be empty.
+func (j *job) selectTasks(tasks []unansweredTask, isolated bool) *job {
+	part := &job{
+		executable: j.executable, batch: j.batch, frame: protocol.BeginFrame(nil, protocol.KindUnbufferedBatch),
+		taskCount: len(tasks), unbuffered: true, isolated: isolated, queuedAt: time.Now(), first: &programpb.Task{},
+	}
+	for _, task := range tasks {
+		part.frame = append(protocol.AppendElementHeader(part.frame, len(task.encoded)), task.encoded...)
+		part.batchIndexes = append(part.batchIndexes, task.batchIndex)
+	}
+	protocol.FinishFrame(part.frame)
+	encoded, _, _ := protocol.CutElement(part.frame[protocol.HeaderBytes:])
+	_ = part.first.UnmarshalVTUnsafe(encoded) // The worker rejects a malformed task.
+	return part
 }

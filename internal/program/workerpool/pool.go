@@ -35,7 +35,9 @@ type Pool struct {
 	mutex       sync.Mutex
 	executables map[string]*executable
 	// isolationQueue holds the jobs that wait for an isolated worker.
-	isolationQueue      []*job
+	isolationQueue isolationQueue
+	// retainedWorkers holds the idle isolated workers, the least recently used first.
+	retainedWorkers     []*worker
 	sharedWorkerCount   int
 	isolatedWorkerCount int
 	batchCount          int
@@ -157,7 +159,10 @@ func (p *Pool) addBatch(path string, tasks []byte, b *batch) {
 	default:
 		e := p.getExecutableLocked(path)
 		b.sharedCount = taskCount
-		e.queue = append(e.queue, &job{executable: e, batch: b, frame: frame, taskCount: taskCount, queuedAt: time.Now()})
+		j := &job{executable: e, batch: b, frame: frame, taskCount: taskCount, queuedAt: time.Now()}
+		if rest := p.divertLongTasksLocked(j); rest != nil {
+			e.queue = append(e.queue, rest)
+		}
 		p.dispatchSharedLocked(e)
 	}
 }
@@ -195,7 +200,7 @@ func (p *Pool) getExecutableLocked(path string) *executable {
 func (p *Pool) releaseLocked(e *executable, cause error) {
 	delete(p.executables, e.path)
 	p.failWaitingCallsLocked(e, cause)
-	for _, j := range p.isolationQueue {
+	for _, j := range p.isolationQueue.listJobs() {
 		if j.executable == e {
 			p.finishBatchLocked(j.batch, cause)
 		}
@@ -206,6 +211,7 @@ func (p *Pool) releaseLocked(e *executable, cause error) {
 		}
 		p.removeWorkerLocked(w)
 	}
+	p.stopRetainedLocked(func(w *worker) bool { return w.executable == e })
 	if !p.closed {
 		p.dispatchIsolatedLocked()
 	}

@@ -19,12 +19,12 @@ var (
 	errHeartbeatTimeout = errors.New("it wrote no heartbeat before the heartbeat timeout")
 )
 
-// takeJob removes the first job of an unfinished batch from queue. It returns nil if there is none.
-func takeJob(queue *[]*job) *job {
-	for len(*queue) > 0 {
-		j := (*queue)[0]
-		*queue = slices.Delete(*queue, 0, 1)
-		if !j.batch.finished {
+// takeSharedJobLocked removes the first job that is still needed from the queue of e. It returns nil if there is none.
+func (p *Pool) takeSharedJobLocked(e *executable) *job {
+	for len(e.queue) > 0 {
+		first := e.queue[0]
+		e.queue = slices.Delete(e.queue, 0, 1)
+		if j := p.dropWithdrawnLocked(first); j != nil {
 			return j
 		}
 	}
@@ -36,7 +36,7 @@ func takeJob(queue *[]*job) *job {
 func (p *Pool) dispatchSharedLocked(e *executable) {
 	for _, w := range e.sharedWorkers {
 		if w.isReady() && w.job == nil {
-			w.job = takeJob(&e.queue)
+			w.job = p.takeSharedJobLocked(e)
 			if w.job == nil {
 				return
 			}
@@ -75,11 +75,13 @@ func (p *Pool) growWorkers(e *executable) {
 // dispatchIsolatedLocked starts a new worker for each isolated job, up to the limit.
 func (p *Pool) dispatchIsolatedLocked() {
 	for p.isolatedWorkerCount < p.config.MaxIsolatedWorkers {
-		j := takeJob(&p.isolationQueue)
+		j := p.isolationQueue.takeJob(p.dropWithdrawnLocked)
 		if j == nil {
 			return
 		}
-		p.startWorkerLocked(j.executable, j)
+		if !p.reuseRetainedLocked(j) {
+			p.startWorkerLocked(j.executable, j)
+		}
 	}
 }
 
@@ -91,6 +93,10 @@ func (p *Pool) maintainWorkers() {
 		return
 	}
 	p.maintenanceTimer.Reset(maintenanceInterval)
+	p.stopRetainedLocked(func(w *worker) bool {
+		w.silentTime += maintenanceInterval
+		return w.silentTime > p.config.IdleTimeout
+	})
 	for _, e := range p.executables {
 		for index, w := range slices.Concat(e.sharedWorkers, e.isolatedWorkers) {
 			w.silentTime += maintenanceInterval

@@ -15,6 +15,10 @@ import (
 // maxStartAttempts bounds the starts of one worker while its process is killed from outside.
 const maxStartAttempts = 3
 
+// addressSpaceCutBytes applies to every second attempt at a task. An allocation that just fits the worker's address space
+// leaves no room for its metadata, and the runtime then prints no size, as if the machine were short of memory.
+const addressSpaceCutBytes = 256 << 20
+
 var errRemoved = errors.New("the pool stopped it")
 
 // worker is the pool's view of one subprocess. A goroutine per worker starts the process, reads its
@@ -30,6 +34,9 @@ type worker struct {
 	// protocolVersion is that of the manifest.
 	protocolVersion uint32
 	job             *job
+	// transactionID is set once the worker has been retained, and isReused once it has had a further job.
+	transactionID string
+	isReused      bool
 	// silentTime is the time since the last frame in either direction.
 	silentTime time.Duration
 	// removed means that the pool ignores all further events of the worker.
@@ -52,9 +59,10 @@ func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
 	ctx, kill := context.WithCancelCause(context.Background())
 	w := &worker{executable: e, isolated: isolatedJob != nil, job: isolatedJob, kill: kill}
 	w.settings = p.config.getSettings(w.isolated && isolatedJob.isSingleTask())
-	workers, workerCount := p.getWorkerListLocked(w)
-	*workers = append(*workers, w)
-	*workerCount++
+	if w.isolated {
+		w.settings.AddressSpaceCutBytes = int64(isolatedJob.attemptCount%2) * addressSpaceCutBytes
+	}
+	p.listWorkerLocked(w)
 	p.processes.Add(1)
 	go p.runWorker(ctx, w)
 }
@@ -62,6 +70,16 @@ func (p *Pool) startWorkerLocked(e *executable, isolatedJob *job) {
 func (p *Pool) removeWorkerLocked(w *worker) {
 	w.removed = true
 	w.kill(errRemoved)
+	p.unlistWorkerLocked(w)
+}
+
+func (p *Pool) listWorkerLocked(w *worker) {
+	workers, workerCount := p.getWorkerListLocked(w)
+	*workers = append(*workers, w)
+	*workerCount++
+}
+
+func (p *Pool) unlistWorkerLocked(w *worker) {
 	workers, workerCount := p.getWorkerListLocked(w)
 	*workers = slices.DeleteFunc(*workers, func(other *worker) bool { return other == w })
 	*workerCount--
@@ -200,11 +218,13 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 		return nil
 	}
 	w.job = nil
-	if w.process.pendingWriteCount.Load() == 0 {
+	if !w.isolated && w.process.pendingWriteCount.Load() == 0 {
 		p.frames.Put(new(j.frame))
 	}
 	if w.isolated {
-		p.removeWorkerLocked(w)
+		if !p.retainWorkerLocked(w, j, &results[len(results)-1]) {
+			p.removeWorkerLocked(w)
+		}
 		p.dispatchIsolatedLocked()
 	} else {
 		p.dispatchSharedLocked(w.executable)
@@ -215,6 +235,7 @@ func (p *Pool) handleResults(w *worker, results []programpb.TaskResult) error {
 func (p *Pool) handleExit(w *worker, exit exitReport) {
 	p.mutex.Lock()
 	defer p.unlockAndPost()
+	p.stopRetainedLocked(func(retained *worker) bool { return retained == w })
 	if w.removed {
 		return
 	}
@@ -226,7 +247,9 @@ func (p *Pool) handleExit(w *worker, exit exitReport) {
 	}
 	p.config.Logger.Log(context.Background(), level, "a worker ended", "executable", w.executable.path, "isolated", w.isolated, "cause", exit.description)
 	p.removeWorkerLocked(w)
-	if w.job != nil && !w.job.batch.finished {
+	if w.isReused {
+		p.isolationQueue.addJob(w.job, true) // Only a new process can give a task a failure code.
+	} else if w.job != nil && !w.job.batch.finished {
 		p.recoverJobLocked(w.job, exit)
 	}
 	p.dispatchSharedLocked(w.executable)

@@ -3,6 +3,7 @@ package attestation
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 // FailureGate holds the result of a task that has failed on the leader until a follower has reproduced the failure.
 // Such a result aborts a transaction or rejects a write, and no replay follows it. If the follower succeeds, the leader
 // executes the task again. After maxRefutations it reports a machine fault, which moves leadership.
+//
+// A machine fault of the leader is checked too. It moves leadership only once a follower has executed the task.
 type FailureGate struct {
 	config *CollectorConfig
 	peers  Peers
@@ -41,16 +44,19 @@ type FailureGate struct {
 	checks   map[uint64]*taskCheck
 	timers   fifo.Queue[uint64]
 	lastSlot int
+	// oldest is the oldest check that HandleTick has found. It may have ended.
+	oldest *taskCheck
 }
 
 type taskCheck struct {
 	request *peerpb.TaskCheck
 	task    taskqueue.HeldTask
 	// result is the leader's, and summary its peerpb form.
-	result         *programpb.TaskResult
-	summary        *peerpb.TaskCheckResult
-	lastSlot       int
-	delay, dueTime time.Duration
+	result                        *programpb.TaskResult
+	summary                       *peerpb.TaskCheckResult
+	lastSlot                      int
+	delay, dueTime                time.Duration
+	startTime, nextWithdrawalTime time.Duration
 }
 
 // NewFailureGate returns the gate for one term of a leader, and makes it the Reviewer of tasks.
@@ -77,11 +83,12 @@ func (g *FailureGate) NeedsReview(result *programpb.TaskResult) bool {
 
 // ReviewResult implements taskqueue.Reviewer.
 func (g *FailureGate) ReviewResult(task taskqueue.HeldTask, result *programpb.TaskResult) {
-	id := g.config.Loop.Random().Uint64()
+	id, now := g.config.Loop.Random().Uint64(), g.config.Loop.Now()
 	task.Encoded = bytes.Clone(task.Encoded)
 	check := &taskCheck{
 		request: &peerpb.TaskCheck{Id: id, Deployment: task.Deployment, Task: task.Encoded}, task: task,
 		result: result, summary: summarizeResult(id, result), lastSlot: g.lastSlot, delay: taskCheckDelay,
+		startTime: now, nextWithdrawalTime: now + taskqueue.WithdrawalInterval,
 	}
 	if result.FailureCode == abortcode.CPULimit {
 		check.delay = maxTaskCheckDelay
@@ -110,8 +117,25 @@ func (g *FailureGate) askNextFollower(check *taskCheck) {
 	if unsupportedCount > 0 {
 		// The first upgraded node of a group decides alone, as each of its peers would.
 		delete(g.checks, check.request.Id)
+		g.acceptResult(check)
+	}
+}
+
+func (g *FailureGate) acceptResult(check *taskCheck) {
+	if check.result.FailureCode == taskqueue.CodeMachineFault {
+		g.tasks.RetryTask(check.task, errors.New(check.result.FailureMessage))
+	} else {
 		g.tasks.AcceptResult(check.task, check.result)
 	}
+}
+
+// CheckProgress returns an error if a failure has waited for longer than timeout.
+func (g *FailureGate) CheckProgress(timeout time.Duration) error {
+	check := g.oldest
+	if check == nil || g.checks[check.request.Id] == nil || g.config.Loop.Now()-check.startTime < timeout {
+		return nil
+	}
+	return fmt.Errorf("%s fails on the leader, and no follower has executed it for %v", check.task.DescribeTask(), timeout)
 }
 
 // ReceiveResult handles the answer of the follower in slot.
@@ -123,13 +147,14 @@ func (g *FailureGate) ReceiveResult(slot int, received *peerpb.TaskCheckResult) 
 	delete(g.checks, received.Id)
 	// The codes may differ, because a runaway step can reach either of two limits first.
 	own := check.summary
-	if (received.FailureCode != "") == (own.FailureCode != "") && received.IsRejected == own.IsRejected &&
-		received.StepHash == own.StepHash {
-		g.tasks.AcceptResult(check.task, check.result)
+	isReproduced := (received.FailureCode != "") == (own.FailureCode != "") && received.IsRejected == own.IsRejected &&
+		received.StepHash == own.StepHash
+	if isReproduced || own.FailureCode == taskqueue.CodeMachineFault {
+		g.acceptResult(check)
 		return
 	}
 	var machineFault error
-	if check.task.RetryCount+1 >= maxRefutations {
+	if check.task.GetRetryCount()+1 >= maxRefutations {
 		cause := cmp.Or(check.result.FailureMessage, check.result.Rejection, "the step is malformed")
 		machineFault = fmt.Errorf("%w of %s, which succeeds in slot %d: %s",
 			platform.ErrMachineFault, check.task.DescribeTask(), slot, cause)
@@ -146,13 +171,27 @@ func (g *FailureGate) HandleTick(now time.Duration) {
 		case g.config.State.GetDeployment(check.task.Deployment).Number == 0:
 			delete(g.checks, id)
 			g.tasks.RetryTask(check.task, nil)
+		case !check.isNeeded(now):
+			delete(g.checks, id)
+			g.tasks.AcceptResult(check.task, &programpb.TaskResult{FailureCode: taskqueue.CodeWithdrawn})
 		default:
 			g.timers.Push(id)
+			if g.oldest == nil || g.checks[g.oldest.request.Id] == nil || check.startTime < g.oldest.startTime {
+				g.oldest = check
+			}
 			if now >= check.dueTime {
 				g.askNextFollower(check)
 			}
 		}
 	}
+}
+
+func (c *taskCheck) isNeeded(now time.Duration) bool {
+	if now < c.nextWithdrawalTime {
+		return true
+	}
+	c.nextWithdrawalTime = now + taskqueue.WithdrawalInterval
+	return c.task.IsNeeded(now - c.startTime)
 }
 
 // CheckTask executes a task for the FailureGate of the leader. It stays silent if this machine cannot execute it.
@@ -163,9 +202,12 @@ func (p *Replayer) CheckTask(check *peerpb.TaskCheck) {
 		return
 	}
 	p.runningChecks[id] = true
-	p.config.Tasks.Add(check.Deployment, task, func(result *programpb.TaskResult) {
+	options := taskqueue.Options{IsSuspect: true, IsNeeded: func(age time.Duration) bool { return age < maxUnneededAge }}
+	p.config.Tasks.AddWithOptions(check.Deployment, task, options, func(result *programpb.TaskResult) {
 		delete(p.runningChecks, id)
-		if code := result.FailureCode; code != taskqueue.CodeDeploymentRemoved && code != taskqueue.CodeMachineFault {
+		switch result.FailureCode {
+		case taskqueue.CodeDeploymentRemoved, taskqueue.CodeMachineFault, taskqueue.CodeWithdrawn:
+		default:
 			p.config.SendToLeader(&peerpb.Frame{TaskCheckResults: []*peerpb.TaskCheckResult{summarizeResult(id, result)}})
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
@@ -12,6 +13,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 	"github.com/gendry-freight/reprise/internal/replica/engine"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // fetchBatch is the replay of the fetches of one entry or one frame.
@@ -116,7 +118,11 @@ func (p *Replayer) continueReplay(replay *fetchReplay) {
 		task.Record = t.Record[:lengths[len(lengths)/2]]
 	}
 	recordLength := len(task.Record)
-	p.config.Tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
+	options := taskqueue.Options{IsNeeded: func(time.Duration) bool {
+		_, hasOperations := p.findTransaction(replay)
+		return hasOperations
+	}}
+	p.config.Tasks.AddWithOptions(t.Deployment, task, options, func(result *programpb.TaskResult) {
 		p.handleResult(replay, recordLength, result)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,10 +31,15 @@ const (
 // maxReplayWaiters bounds the repeated requests that one replay answers. The leader has deleted the older rounds.
 const maxReplayWaiters = 8
 
+// maxUnneededAge is how long a task waits for a worker if the leader may no longer need it. Even a late replay can raise
+// an alarm.
+const maxUnneededAge = 10 * time.Second
+
 // abstentionCodes are the failures that are no evidence of another path. A step that was near a resource limit on the
 // leader may exceed it here.
 var abstentionCodes = []string{
 	abortcode.CPULimit, abortcode.MemoryLimit, taskqueue.CodeDeploymentRemoved, taskqueue.CodeMachineFault,
+	taskqueue.CodeWithdrawn,
 }
 
 // State is the applied state of a replica, as a stateview.Reader presents it.
@@ -201,7 +207,9 @@ func (p *Replayer) replayTransaction(t *stateview.Transaction, waiter replayWait
 	}
 	added := p.addReplay(t.Number, completionHash)
 	added.id, added.executionHash, added.state = append(p.ids.New(len(t.ID)), t.ID...), executionHash, replayRunning
-	p.config.Tasks.Add(t.Deployment, t.NewTask(), func(result *programpb.TaskResult) {
+	number := t.Number
+	isNeeded := func(age time.Duration) bool { return age < maxUnneededAge || p.config.State.IsUndecided(number) }
+	p.config.Tasks.AddWithOptions(t.Deployment, t.NewTask(), taskqueue.Options{IsNeeded: isNeeded}, func(result *programpb.TaskResult) {
 		p.recordResult(added, result)
 		p.answerWaiter(waiter, added.hash, added.mismatch)
 		for _, later := range added.waiters {

@@ -222,7 +222,7 @@ func (a *admission) validateMessage(w *write) (deployment uint32) {
 	}
 	w.checkCount++
 	task := &programpb.Task{Kind: kind, Name: w.source.Name, Input: w.message.Content.Payload}
-	a.tasks.Add(deployment, task, func(result *programpb.TaskResult) {
+	a.runTask(w, deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
 			w.rejectArgument("%s", result.Rejection)
 		} else if result.FailureCode != "" {
@@ -258,7 +258,7 @@ func (a *admission) validateForReceiver(w *write, deployment uint32) {
 	task := &programpb.Task{
 		Kind: programpb.TaskKind_TASK_KIND_VALIDATE_MESSAGE, Name: w.source.Name, Input: w.message.Content.Payload,
 	}
-	a.tasks.Add(deployment, task, func(result *programpb.TaskResult) {
+	a.runTask(w, deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" && w.rejection == nil {
 			// The sender may have no right to know the receiver's ID.
 			w.rejectArgument("%s (for a waiting transaction that runs on deployment %.6x)", result.Rejection, digest)

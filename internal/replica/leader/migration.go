@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -25,6 +26,9 @@ const (
 	maxConcurrentChunks  = 4
 	// maxMigrationAttempts bounds the replays of a transaction whose record keeps growing.
 	maxMigrationAttempts = 8
+	// Once maxFailedReplays of a chunk have exhausted their workers, the others wait for one only for replayTimeout.
+	maxFailedReplays = 3
+	replayTimeout    = 10 * time.Second
 )
 
 // MigrationRequest asks for the next chunk of a migration.
@@ -55,8 +59,9 @@ type migrationChunk struct {
 	cursor *engine.ScanCursor
 	result MigrationResult
 	// unfinishedCount counts the transactions without a result, plus one during the scan.
-	unfinishedCount int
-	done            func(*MigrationResult, *request.Error)
+	unfinishedCount   int
+	failedReplayCount int
+	done              func(*MigrationResult, *request.Error)
 }
 
 type migratorConfig struct {

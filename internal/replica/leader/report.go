@@ -34,6 +34,7 @@ func (s *scheduler) newReport() Report {
 	for fault := range EndpointFaultCount {
 		report.EndpointFaults[fault] = s.fetches.describeFaults(fault)
 	}
+	report.Stall = s.failures.CheckProgress(stallTimeout)
 	for _, monitor := range s.monitors {
 		report.Stall = cmp.Or(report.Stall, monitor.checkProgress())
 	}

@@ -86,7 +86,7 @@ func (a *admission) executeFirstStep(w *write) {
 	}
 	w.checkCount++
 	task := &programpb.Task{TransactionId: start.Id, Name: start.Program, Input: start.Input}
-	a.tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
+	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
 			w.rejectArgument("%s", result.Rejection)
 		}
@@ -123,7 +123,7 @@ func (a *admission) executePredictedStep(w *write, record []byte) {
 	}
 	step.Deployment, step.RecordHash = start.Deployment, engine.HashTask(task)
 	step.InputHash = engine.HashInput(start.Id, start.Program, start.Input)
-	a.tasks.Add(start.Deployment, task, func(result *programpb.TaskResult) {
+	a.runTask(w, start.Deployment, task, func(result *programpb.TaskResult) {
 		fillStep(step, result)
 		if a.checkCongestion(step) != nil {
 			a.completeCheck(w) // stepScheduler repeats the step, and blocks the transaction.

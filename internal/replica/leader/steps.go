@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -12,7 +14,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// Beyond these limits a runnable transaction waits as a number, without a copy of its record.
+// Beyond these limits a runnable transaction waits as a number, without a copy of its record. maxQueuedTasks
+// applies to each program.
 const (
 	maxQueuedTasks     = 8192
 	maxQueuedTaskBytes = 32 << 20
@@ -49,6 +52,10 @@ type stepScheduler struct {
 	// deferred holds the transactions that may be runnable, and loadingCount counts those that a query is copying.
 	deferred     fifo.Queue[uint64]
 	loadingCount int
+	// programQueues holds the transactions whose program had no capacity. No queue is empty.
+	programQueues []*programQueue
+	// slowRuns waits for the next call of flushQueries.
+	slowRuns []*stepRun
 	// blockingGroups holds, for each blocked transaction, the congested group that it waits for.
 	blocked        fifo.Queue[uint64]
 	blockingGroups map[uint64]int
@@ -67,6 +74,8 @@ type stepRun struct {
 	isConfirmed bool
 	// isLatest is set while stepScheduler.runs has the run.
 	isLatest bool
+	// isOutdated is set if the record has changed, or the transaction has ended, during the execution.
+	isOutdated bool
 	// needsWakeBudget is from stateview.Transaction.
 	needsWakeBudget bool
 	// source is what the run executes. It is kept only for predictSuccessor.
@@ -82,8 +91,6 @@ func newStepScheduler(config stepConfig) *stepScheduler {
 	return &stepScheduler{stepConfig: config, blockingGroups: map[uint64]int{}}
 }
 
-func (s *stepScheduler) getBacklog() int { return s.runs.Len() + s.deferred.Len() + s.loadingCount }
-
 func (s *stepScheduler) findRun(transaction uint64) *stepRun {
 	return s.runs.Get(flatmap.HashNumber(transaction), transaction)
 }
@@ -93,11 +100,6 @@ func (s *stepScheduler) removeRun(run *stepRun) {
 	run.isLatest = false
 }
 
-func (s *stepScheduler) hasCapacity() bool {
-	taskCount, byteCount := s.tasks.GetBacklog()
-	return taskCount < maxQueuedTasks && byteCount < maxQueuedTaskBytes
-}
-
 // scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
 func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
 	if s.isBlocked(t.Number) || s.state.GetDeployment(t.Deployment).IsPaused {
@@ -105,12 +107,21 @@ func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
 	}
 	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
 		if hash := t.HashRecord(); hash == run.recordHash || hash == run.predecessorHash {
+			run.isOutdated = false
+			return
+		}
+		if !run.hasEnded {
+			// Each answer to one of many branches would otherwise queue another execution.
+			run.isOutdated = true
 			return
 		}
 	}
-	if s.hasCapacity() && !t.IsPartial {
+	switch {
+	case s.getFreeTaskCount(t.Deployment, t.Program) <= 0:
+		s.waitForProgram(t)
+	case s.hasFreeBytes() && !t.IsPartial:
 		s.executeStep(t, true).source = t
-	} else {
+	default:
 		s.deferStep(t.Number)
 	}
 }
@@ -121,7 +132,7 @@ func (s *stepScheduler) deferStep(number uint64) { s.deferred.Push(number) }
 // predictStep runs a step on t, which has a predicted record, and returns nil if it does not.
 // An unconfirmed run must be passed to confirmRun or discardRun.
 func (s *stepScheduler) predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
-	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity() || s.state.GetDeployment(t.Deployment).IsPaused {
+	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity(t) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return nil
 	}
 	return s.executeStep(t, isConfirmed)
@@ -134,8 +145,11 @@ func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
 
 // flushQueries asks the state for the records of the deferred and the predicted steps.
 func (s *stepScheduler) flushQueries() {
-	if s.deferred.Len() > 0 && s.loadingCount == 0 && s.hasCapacity() {
+	if s.deferred.Len()+len(s.programQueues) > 0 && s.loadingCount == 0 && s.hasFreeBytes() {
 		s.loadDeferred()
+	}
+	if len(s.slowRuns) > 0 {
+		s.querySlowRuns()
 	}
 	if len(s.chunkContents) > 0 {
 		s.queryAnswers()
@@ -151,8 +165,10 @@ func popNumbers(queue *fifo.Queue[uint64], maxCount int) []uint64 {
 }
 
 func (s *stepScheduler) loadDeferred() {
-	taskCount, _ := s.tasks.GetBacklog()
-	numbers := popNumbers(&s.deferred, min(maxLoadedTransactions, maxQueuedTasks-taskCount))
+	numbers := append(s.popWaitingNumbers(), popNumbers(&s.deferred, maxLoadedTransactions)...)
+	if len(numbers) == 0 {
+		return
+	}
 	s.loadingCount = len(numbers)
 	queryState(s.link, func(copier *stateview.Copier) []stateview.Transaction {
 		return copier.CopyRunnable(numbers)
@@ -188,7 +204,7 @@ func (s *stepScheduler) predictSuccessor(run *stepRun) {
 	source := run.source
 	run.source = nil
 	s.lookahead.predictRecord(source.Record, run.step.Progress, func(record []byte) {
-		if record != nil && run.isLatest && s.hasCapacity() {
+		if record != nil && run.isLatest && s.hasCapacity(source) {
 			t := *source
 			t.Record = record
 			t.OperationCount++
@@ -207,7 +223,12 @@ func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) 
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		replaced.isLatest = false
 	}
-	s.tasks.Add(t.Deployment, task, func(result *programpb.TaskResult) {
+	options := taskqueue.Options{IsNeeded: func(time.Duration) bool { return s.checkSlowRun(run) }}
+	s.tasks.AddWithOptions(t.Deployment, task, options, func(result *programpb.TaskResult) {
+		if run.isOutdated || result.FailureCode == taskqueue.CodeWithdrawn {
+			s.abandonRun(run)
+			return
+		}
 		fillStep(&run.step, result)
 		run.hasEnded = true
 		run.step.Transaction, run.step.Deployment, run.step.RecordHash = run.transaction, run.deployment, run.recordHash
@@ -241,10 +262,14 @@ func (s *stepScheduler) confirmRun(run *stepRun) {
 // discardRun reports that the command on which run and its siblings rest was dropped. run may be nil.
 func (s *stepScheduler) discardRun(run *stepRun) {
 	for ; run != nil; run = run.takeSibling() {
-		if run.isLatest {
-			s.removeRun(run)
-			s.deferStep(run.transaction)
-		}
+		s.abandonRun(run)
+	}
+}
+
+func (s *stepScheduler) abandonRun(run *stepRun) {
+	if run.isLatest {
+		s.removeRun(run)
+		s.deferStep(run.transaction)
 	}
 }
 

@@ -19,9 +19,24 @@ type HeldTask struct {
 	Deployment uint32
 	// Encoded is a programpb.Task.
 	Encoded []byte
-	// RetryCount counts the earlier calls of RetryTask.
-	RetryCount int
-	done       func(*programpb.TaskResult)
+	queued  queuedTask
+}
+
+// GetRetryCount returns the number of earlier calls of RetryTask.
+func (t HeldTask) GetRetryCount() int { return t.queued.retryCount }
+
+// IsNeeded is Options.IsNeeded, or true.
+func (t HeldTask) IsNeeded(age time.Duration) bool { return t.queued.isNeeded(age) }
+
+func (q *Queue) needsReview(result *programpb.TaskResult) bool {
+	code := result.FailureCode
+	return q.reviewer != nil && code != CodeDeploymentRemoved && code != CodeWithdrawn && q.reviewer.NeedsReview(result)
+}
+
+func (q *Queue) holdTask(task HeldTask, result *programpb.TaskResult) {
+	q.heldCount++
+	q.setSlow(&task.queued, result.FailureCode != "")
+	q.reviewer.ReviewResult(task, result)
 }
 
 func (t HeldTask) decodeTask() *programpb.Task {
@@ -46,7 +61,8 @@ func (q *Queue) GetHeldCount() int { return q.heldCount }
 func (q *Queue) AcceptResult(task HeldTask, result *programpb.TaskResult) {
 	q.heldCount--
 	q.finishedCount++
-	task.done(result)
+	q.setSlow(&task.queued, false)
+	task.queued.done(result)
 }
 
 // RetryTask ends the review of task, and executes it again. GetFailure reports machineFault, unless it is nil.
@@ -57,6 +73,8 @@ func (q *Queue) RetryTask(task HeldTask, machineFault error) {
 	}
 	q.config.Loop.After(delay, func() {
 		q.heldCount--
-		q.addTask(task.Deployment, task.decodeTask(), queuedTask{done: task.done, retryCount: task.RetryCount + 1})
+		q.setSlow(&task.queued, false)
+		task.queued.retryCount++
+		q.addTask(task.Deployment, task.decodeTask(), task.queued)
 	})
 }

@@ -36,8 +36,10 @@ const (
 const (
 	// CodeDeploymentRemoved is the failure code of a task that outlives its deployment.
 	CodeDeploymentRemoved = "deployment_removed"
-	// CodeMachineFault is the failure code of a task that was dropped after EnableDropping or by DropTasks.
-	CodeMachineFault = "machine_fault"
+	// CodeMachineFault is the failure code of a task that this machine cannot execute, or that DropTasks has dropped.
+	CodeMachineFault = platform.CodeMachineFault
+	// CodeWithdrawn is the failure code of a task that was no longer needed; see Options.
+	CodeWithdrawn = platform.CodeWithdrawn
 )
 
 var errNotStored = errors.New("the executable is not yet stored on this node")
@@ -61,10 +63,14 @@ type Queue struct {
 	queues                 []*deploymentQueue
 	taskCount, byteCount   int
 	reviewer               Reviewer
+	slowCount              int
 	heldCount              int
 	finishedCount          uint64
 	closed                 bool
 	dropsAfterMachineFault bool
+	// started holds the batches that a platform.TaskExecutor has not finished.
+	started            []*batch
+	nextWithdrawalTime time.Duration
 	// generation counts the calls of DropTasks.
 	generation uint64
 	// machineFault is the last error that matched platform.ErrMachineFault, at machineFaultTime. The success of
@@ -78,6 +84,10 @@ type batch struct {
 	tasks        []queuedTask
 	hasDelivered bool
 	generation   uint64
+	// startTime and withdraw belong to the last call of ExecuteTasks.
+	startTime     time.Duration
+	withdraw      func(index int)
+	finishedCount int
 }
 
 type queuedTask struct {
@@ -86,6 +96,10 @@ type queuedTask struct {
 	// start and end delimit the task in batch.encoded.
 	start, end int
 	retryCount int
+	options    Options
+	// program counts the task, as one of its slow tasks if isSlow is set.
+	program *ProgramLoad
+	isSlow  bool
 }
 
 type deploymentQueue struct {
@@ -93,6 +107,9 @@ type deploymentQueue struct {
 	// failure is the last error, unless a batch has succeeded since. The first one was at failingSince.
 	failure      error
 	failingSince time.Duration
+
+	// programs is keyed by Task.Name.
+	programs map[string]*ProgramLoad
 
 	open batch
 	// reusable holds the buffers of finished batches.
@@ -136,6 +153,8 @@ func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTa
 		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
 	d.taskCount++
+	queued.program, queued.isSlow = d.ensureProgram(task.Name), false
+	queued.program.TaskCount++
 	previousSize := len(d.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
 	size := task.SizeVT()
@@ -181,6 +200,7 @@ func (q *Queue) Flush() {
 	if q.taskCount == 0 {
 		return
 	}
+	q.withdrawTasks()
 	for _, d := range q.queues {
 		if len(d.open.tasks) > 0 && d.sealed.Len() == 0 && q.isPartialBatchDue(d) {
 			d.sealBatch()
@@ -222,9 +242,10 @@ func (q *Queue) runBatch(d *deploymentQueue, b *batch) {
 		q.retryBatch(d, b, errNotStored)
 		return
 	}
-	q.config.Executor.Execute(path, b.encoded, func(results []*programpb.TaskResult, err error) {
+	q.executeBatch(path, b, func(results []*programpb.TaskResult, err error) {
 		switch {
 		case err == nil:
+			q.recordTaskFaults(b, results)
 			q.deliverResults(d, b, results)
 		case errors.Is(err, platform.ErrMachineFault):
 			q.handleMachineFault(d, b, err)
@@ -260,15 +281,21 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 	}
 	for i, result := range results {
 		task := b.tasks[i]
-		if task.done == nil || result == nil || q.closed {
+		if task.done == nil || q.closed {
 			continue
 		}
+		if result == nil {
+			q.setSlow(&b.tasks[i], true)
+			continue
+		}
+		q.setSlow(&task, false)
 		b.tasks[i] = queuedTask{}
+		b.finishedCount++
 		q.taskCount--
 		d.taskCount--
-		if q.reviewer != nil && result.FailureCode != CodeDeploymentRemoved && q.reviewer.NeedsReview(result) {
-			q.heldCount++
-			q.reviewer.ReviewResult(HeldTask{d.deployment, b.encoded[task.start:task.end], task.retryCount, task.done}, result)
+		task.program.TaskCount--
+		if q.needsReview(result) {
+			q.holdTask(HeldTask{d.deployment, b.encoded[task.start:task.end], task}, result)
 		} else {
 			q.finishedCount++
 			task.done(result)
@@ -312,4 +339,7 @@ func (q *Queue) GetFailure(timeout time.Duration) error {
 }
 
 // Close drops every unfinished task.
-func (q *Queue) Close() { q.closed = true }
+func (q *Queue) Close() {
+	q.closed = true
+	q.withdrawAllTasks()
+}

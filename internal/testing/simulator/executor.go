@@ -50,6 +50,9 @@ type WorkerFaults struct {
 	// batch by up to 300 ms. ExhaustionProbability ends a step with cpu_limit, and in half of the cases
 	// also the next execution of its transaction.
 	FailureProbability, SlowProbability, ExhaustionProbability float64
+	// IsQueuedForever selects tasks that get no worker, as behind endless loops. KillsWorker selects those that end with
+	// a machine fault. Both may be nil.
+	IsQueuedForever, KillsWorker func(*Node, *programpb.Task) bool
 	// repeatedID is the transaction of that next execution.
 	repeatedID string
 }

@@ -35,6 +35,16 @@ func (s *scenario) startBurst(count int, instructions ...script.Instruction) (id
 	return ids
 }
 
+func (s *scenario) cancelBurst(ids []string) {
+	for part := range slices.Chunk(ids, 1000) {
+		request := &reprisev1.SubmitRequest{}
+		for _, id := range part {
+			request.Cancellations = append(request.Cancellations, &reprisev1.CancelRequest{Id: id})
+		}
+		s.waitForResults(s.submitOnce(s.FindLeader(0), request))
+	}
+}
+
 func (s *scenario) setTaskDuration(duration time.Duration) {
 	for _, node := range s.ListNodes() {
 		node.TaskDuration, node.ExecutedTaskCount = duration, 0
@@ -100,13 +110,7 @@ func TestCommitsResumeBeforeInheritedWorkIsLoaded(t *testing.T) {
 			s.require(outage <= maxOutage, "a new transaction commits after %v, expected at most %v", outage, maxOutage)
 			// The cancellations shorten the test. The last transaction is in the last slice.
 			s.setTaskDuration(0)
-			for part := range slices.Chunk(ids[:count-1], 1000) {
-				request := &reprisev1.SubmitRequest{}
-				for _, id := range part {
-					request.Cancellations = append(request.Cancellations, &reprisev1.CancelRequest{Id: id})
-				}
-				s.waitForResults(s.submitOnce(s.FindLeader(0), request))
-			}
+			s.cancelBurst(ids[:count-1])
 			s.FetchFaults.HTTPStatus = 0
 			s.requireOutcome(ids[count-1], committed)
 		})

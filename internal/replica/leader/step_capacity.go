@@ -1,0 +1,97 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// This file keeps the steps of one slow or looping program from using up the capacity of all programs.
+
+// programQueue holds the numbers of the transactions that wait until their program has fewer tasks.
+type programQueue struct {
+	deployment uint32
+	program    string
+	numbers    fifo.Queue[uint64]
+}
+
+// getBacklog returns the number of transactions that wait for a step. It omits slow tasks and the queues of congested
+// programs, for which admission refuses only the starts of those programs.
+func (s *stepScheduler) getBacklog() int {
+	count := max(0, s.runs.Len()-s.tasks.GetSlowCount()) + s.deferred.Len() + s.loadingCount
+	for _, queue := range s.programQueues {
+		if !s.tasks.GetProgramLoad(queue.deployment, queue.program).IsCongested() {
+			count += queue.numbers.Len()
+		}
+	}
+	return count
+}
+
+func (s *stepScheduler) getFreeTaskCount(deployment uint32, program string) int {
+	if load := s.tasks.GetProgramLoad(deployment, program); !load.IsCongested() {
+		return maxQueuedTasks - load.TaskCount
+	}
+	return 0
+}
+
+func (s *stepScheduler) hasFreeBytes() bool {
+	_, byteCount := s.tasks.GetBacklog()
+	return byteCount < maxQueuedTaskBytes
+}
+
+func (s *stepScheduler) hasCapacity(t *stateview.Transaction) bool {
+	return s.hasFreeBytes() && s.getFreeTaskCount(t.Deployment, t.Program) > 0
+}
+
+func (s *stepScheduler) waitForProgram(t *stateview.Transaction) {
+	index := slices.IndexFunc(s.programQueues, func(queue *programQueue) bool {
+		return queue.deployment == t.Deployment && queue.program == t.Program
+	})
+	if index < 0 {
+		index = len(s.programQueues)
+		s.programQueues = append(s.programQueues, &programQueue{deployment: t.Deployment, program: t.Program})
+	}
+	s.programQueues[index].numbers.Push(t.Number)
+}
+
+// popWaitingNumbers returns the waiting transactions for which their programs now have capacity.
+func (s *stepScheduler) popWaitingNumbers() (numbers []uint64) {
+	share := 1 + maxLoadedTransactions/max(1, len(s.programQueues))
+	s.programQueues = slices.DeleteFunc(s.programQueues, func(queue *programQueue) bool {
+		if count := min(share, s.getFreeTaskCount(queue.deployment, queue.program)); count > 0 {
+			numbers = append(numbers, popNumbers(&queue.numbers, count)...)
+		}
+		return queue.numbers.Len() == 0
+	})
+	return numbers
+}
+
+// checkSlowRun implements taskqueue.Options.IsNeeded. A later call learns whether the transaction has ended.
+func (s *stepScheduler) checkSlowRun(run *stepRun) (isNeeded bool) {
+	isNeeded = run.isLatest && !run.isOutdated && !s.state.GetDeployment(run.deployment).IsPaused
+	if isNeeded {
+		s.slowRuns = append(s.slowRuns, run)
+	}
+	return isNeeded
+}
+
+func (s *stepScheduler) querySlowRuns() {
+	runs, numbers := s.slowRuns, make([]uint64, len(s.slowRuns))
+	s.slowRuns = nil
+	for i, run := range runs {
+		numbers[i] = run.transaction
+	}
+	queryState(s.link, func(copier *stateview.Copier) []bool {
+		hasEnded := make([]bool, len(numbers))
+		for i, number := range numbers {
+			t, isOpen := copier.GetReader().FindTransaction(number)
+			hasEnded[i] = !isOpen || t.Status == stateview.Ending
+		}
+		return hasEnded
+	}, func(hasEnded []bool) {
+		for i, run := range runs {
+			run.isOutdated = run.isOutdated || hasEnded[i]
+		}
+	})
+}

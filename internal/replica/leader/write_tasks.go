@@ -1,0 +1,47 @@
+package leader
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
+)
+
+// writeTaskTimeout is how long the task of a client's write may wait for a worker.
+const writeTaskTimeout = 30 * time.Second
+
+// runTask runs task as a part of one check of w, and passes the result to done. It refuses the write of a client
+// instead, and completes that check, if the program is congested, or if the task still waits after writeTaskTimeout,
+// a pause or a change of its route.
+func (a *admission) runTask(w *write, deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
+	if w.request == nil {
+		a.tasks.Add(deployment, task, done)
+		return
+	}
+	kind, name := task.Kind, task.Name
+	if a.tasks.GetProgramLoad(deployment, name).IsCongested() {
+		// The callers expect no result before they have returned.
+		a.term.scheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
+		return
+	}
+	route := a.state.FindRoute(kind, name)
+	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
+		isPaused := w.start != nil && a.state.GetDeployment(deployment).IsPaused
+		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.state.FindRoute(kind, name) == route
+	}}
+	a.tasks.AddWithOptions(deployment, task, options, func(result *programpb.TaskResult) {
+		if result.FailureCode == taskqueue.CodeWithdrawn {
+			a.refuseSlowWrite(w, name)
+		} else {
+			done(result)
+		}
+	})
+}
+
+func (a *admission) refuseSlowWrite(w *write, name string) {
+	w.refusal = cmp.Or(w.refusal, request.NewError(request.Overloaded,
+		"group %d is overloaded: the code of %q is slow, and its tasks wait for workers", a.self.Group, name))
+	a.completeCheck(w)
+}

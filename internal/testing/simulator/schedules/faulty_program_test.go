@@ -1,0 +1,98 @@
+package schedules
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/api/reprisev1"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+func isBurstTask(_ *simulator.Node, task *programpb.Task) bool {
+	return strings.HasPrefix(task.TransactionId, "burst")
+}
+
+func (s *scenario) getTransactionBacklog() int {
+	return s.FindLeader(0).GetReplica().GetReport().TransactionBacklog
+}
+
+func TestLoopingProgramBlocksNoOtherAndIsWithdrawn(t *testing.T) {
+	runSchedule(t, "", simulator.Options{Settings: topology.Settings{MaxBacklog: 2000}}, func(s *scenario) {
+		// They exceed the capacity of the leader's queue, and the backlog at which it refuses cancellations.
+		ids := s.startBurst(8500, burstSubscription)
+		s.WorkerFaults.IsQueuedForever = isBurstTask
+		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+		s.runUntil("all are runnable", func() bool { return !s.Checker.GetState(0).HasWakeUps() })
+		s.createAccount(0, 1)
+		s.cancelBurst(ids)
+		s.commitTransactions(0, 1)
+		s.runUntil("no step is left", func() bool { return s.getTransactionBacklog() == 0 })
+	})
+}
+
+func TestQueuedStartsAreRefusedAfterAPauseOrATimeout(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		runSchedule(t, fmt.Sprint("paused ", isPaused), simulator.Options{}, func(s *scenario) {
+			s.WorkerFaults.IsQueuedForever = isBurstTask
+			leader, start := s.FindLeader(0), newStart(s.newName("burst", 0), 0)
+			s.submitOnce(leader, &reprisev1.SubmitRequest{Starts: []*reprisev1.StartRequest{start}})
+			s.runUntil("the start is queued", func() bool { return leader.GetReplica().GetReport().WriteBacklog == 1 })
+			timeout := time.Minute
+			if isPaused {
+				timeout = time.Second
+				s.ChangeDeployment(0, 1, reprisev1.DeploymentAction_DEPLOYMENT_ACTION_PAUSE, func(*reprisev1.Deployment) {})
+				defer s.ChangeDeployment(0, 1, reprisev1.DeploymentAction_DEPLOYMENT_ACTION_RESUME, func(*reprisev1.Deployment) {})
+			}
+			s.World.RunFor(timeout)
+			s.require(leader.GetReplica().GetReport().WriteBacklog == 0, "the start is still queued")
+		})
+	}
+}
+
+func TestTransactionHasOneStepInProgress(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		const branchCount = 40
+		parallel := script.Instruction{Kind: script.KindParallel}
+		for i := range branchCount {
+			parallel.Branches = append(parallel.Branches, []script.Instruction{newReceive(fmt.Sprint("key-", i))})
+		}
+		id := s.startSuspended(0, parallel)
+		recordLengths := map[int]bool{}
+		s.WorkerFaults.IsQueuedForever = func(_ *simulator.Node, task *programpb.Task) bool {
+			recordLengths[len(task.Record)] = true
+			return task.TransactionId == id
+		}
+		for i := range branchCount {
+			s.WaitForResult(s.Send(newMessage(script.JobsChannel, fmt.Sprint("key-", i), "proof")))
+		}
+		s.require(len(recordLengths) < branchCount/4, "%d steps were queued", len(recordLengths))
+		s.WorkerFaults.IsQueuedForever = nil
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestMachineFaultMovesLeadershipOnlyIfAnotherMachineSucceeds(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids, leader := s.startBurst(2, burstSubscription), s.FindLeader(0)
+		term := leader.GetStatus().Term
+		s.WorkerFaults.KillsWorker = isBurstTask
+		s.Publish(newMessage(script.NewsTopic, burstKey, "publication"))
+		for range 15 {
+			s.commitTransactions(0, 1)
+			s.World.RunFor(time.Second)
+		}
+		s.require(leader.GetStatus().Term == term && hasAlarm(leader, "burst"), "the status is {%v}", leader.GetStatus())
+		s.Cancel(ids[0])
+		s.requireOutcome(ids[0], abortcode.Cancelled)
+		s.WorkerFaults.KillsWorker = func(node *simulator.Node, task *programpb.Task) bool {
+			return node == leader && isBurstTask(node, task)
+		}
+		s.requireOutcome(ids[1], committed)
+	})
+}
