@@ -16,6 +16,8 @@ const (
 	lagTimeout = 2 * time.Second
 	// allowedRoundTrips covers the attestation's own round trip, and as much again for jitter or a repeated append.
 	allowedRoundTrips = 2
+	// maxSlowdown is how many times as long as the majority a replica may take under the same load.
+	maxSlowdown = 4
 	// An overdue replica is skipped until it has had no lag beyond its timeout for a backoff. The backoff doubles if
 	// the replica is overdue again within maxBackoff, so periodic stalls do not each delay the commits in progress.
 	minBackoff = 200 * time.Millisecond
@@ -65,7 +67,8 @@ type attesterSet struct {
 	// attestationTimes holds when each replica last attested a transaction or a fetch.
 	attestationTimes [platform.GroupSize]time.Duration
 	// intervalEndTime is when the present interval of attester.minLags ends.
-	intervalEndTime time.Duration
+	intervalEndTime   time.Duration
+	majorityRoundTrip time.Duration
 }
 
 type attester struct {
@@ -81,6 +84,12 @@ type attester struct {
 // getTimeout returns the lag at which a decision stops waiting for a replica.
 func (s *attesterSet) getTimeout(slot int) time.Duration {
 	return s.attestationTimeout + allowedRoundTrips*s.attesters[slot].RoundTrip
+}
+
+// getLoadAllowance returns the lag that counts as none if the majority has answered after majorityDuration. It is zero
+// for the duration that a group without a backlog needs.
+func (s *attesterSet) getLoadAllowance(majorityDuration time.Duration) time.Duration {
+	return (maxSlowdown - 1) * max(0, majorityDuration-s.attestationTimeout/10-s.majorityRoundTrip)
 }
 
 func (s *attesterSet) getMaxNormalLag(slot int) time.Duration {
@@ -101,6 +110,7 @@ func (s *attesterSet) updateMembers(describeMember func(slot int) Member, now ti
 	}
 	slices.Sort(roundTrips[:])
 	majorityRoundTrip, isNewInterval := roundTrips[platform.Majority-1], now >= s.intervalEndTime
+	s.majorityRoundTrip = majorityRoundTrip
 	if isNewInterval {
 		s.intervalEndTime = now + minLagInterval
 	}

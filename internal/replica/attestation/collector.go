@@ -1,6 +1,7 @@
 package attestation
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"log/slog"
 	"slices"
@@ -59,14 +60,17 @@ type Collector struct {
 	// activeRounds holds the rounds that are not yet retried, by retryCount, and retriedRounds the others.
 	activeRounds  [maxBackoffSteps + 1]fifo.Queue[*attestationRound]
 	retriedRounds fifo.Queue[*attestationRound]
-	// requestedReplays has the next retryCount of each transaction whose replay request is not yet applied.
-	requestedReplays     map[uint64]int
+	// requestedReplays has each transaction whose replay request is not yet applied.
+	requestedReplays     map[uint64]replayRequest
 	decisionCount        uint64
 	bufferedAttestations []bufferedAttestation
 	appliedIndex         uint64
 	// undecidedCount covers activeRounds.
 	undecidedCount int
 	attesters      attesterSet
+	// confirmedIndexes and confirmationTimes describe the last call of RecordConfirmation for each replica.
+	confirmedIndexes  [platform.GroupSize]uint64
+	confirmationTimes [platform.GroupSize]time.Duration
 	// timedRounds lists the rounds whose wait has begun, until each replica has answered or timed out.
 	timedRounds  []*attestationRound
 	lastTickTime time.Duration
@@ -74,6 +78,12 @@ type Collector struct {
 	newDecisions allocator.Values[enginepb.Decision]
 	// mismatches holds the latest mismatches, including the late and the ignored ones, which are in no decision.
 	mismatches []recentMismatch
+}
+
+// replayRequest carries the fields of an attestationRound and a candidate to the next round. startTime may be zero.
+type replayRequest struct {
+	retryCount int
+	startTime  time.Duration
 }
 
 type bufferedAttestation struct {
@@ -86,7 +96,7 @@ func NewCollector(config CollectorConfig) *Collector {
 	return &Collector{
 		config:           config,
 		rounds:           map[uint64]*attestationRound{},
-		requestedReplays: map[uint64]int{},
+		requestedReplays: map[uint64]replayRequest{},
 		attesters:        attesterSet{attestationTimeout: config.AttestationTimeout},
 		exclusion:        newExclusionPolicy(config.Loop, config.Logger, config.State, config.ReserveEntryWithCallback),
 	}
@@ -105,12 +115,12 @@ func (c *Collector) GetDecisionCount() uint64 { return c.decisionCount }
 
 // AddInherited opens a round for a transaction of byteCount bytes whose attestations went to an earlier leader.
 func (c *Collector) AddInherited(transaction uint64, byteCount int) {
-	c.requestReplay(transaction, byteCount, 0)
+	c.requestReplay(transaction, byteCount, replayRequest{})
 }
 
-func (c *Collector) requestReplay(transaction uint64, byteCount, retryCount int) {
+func (c *Collector) requestReplay(transaction uint64, byteCount int, request replayRequest) {
 	if _, isRequested := c.requestedReplays[transaction]; !isRequested {
-		c.requestedReplays[transaction] = retryCount
+		c.requestedReplays[transaction] = request
 		c.config.RequestReplay(transaction, byteCount)
 	}
 }
@@ -125,9 +135,10 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 	index, stateHash := applied.Index, applied.StateHash
 	c.appliedIndex = index
 	if count := len(applied.Replays); count > 0 {
+		now := c.config.Loop.Now()
 		r := &attestationRound{
 			index: index, stateHash: stateHash, retryCount: maxBackoffSteps, undecidedCount: count,
-			candidates: make([]candidate, count),
+			candidates: make([]candidate, count), startTime: now,
 		}
 		own := &peerpb.Attestation{Index: index, StateHash: stateHash, Hashes: make([]byte, 0, count*sha256.Size)}
 		for i := range applied.Replays {
@@ -138,11 +149,14 @@ func (c *Collector) HandleApplied(entry *enginepb.Entry, applied *stateview.Appl
 				transaction: t.Number, deployment: t.Deployment, programHash: xxh3.HashString(t.Program), hash: hash,
 				byteCount: t.GetByteCount(),
 			}
-			r.retryCount = min(r.retryCount, c.requestedReplays[t.Number])
+			requested := c.requestedReplays[t.Number]
+			r.retryCount = min(r.retryCount, requested.retryCount)
+			r.candidates[i].startTime = cmp.Or(requested.startTime, now)
+			r.startTime = min(r.startTime, r.candidates[i].startTime)
 			own.Hashes = append(own.Hashes, hash[:]...)
 		}
 		c.rounds[index] = r
-		r.dueTime = c.config.Loop.Now() + replayRequestDelay<<r.retryCount
+		r.dueTime = now + replayRequestDelay<<r.retryCount
 		c.activeRounds[r.retryCount].Push(r)
 		c.undecidedCount += r.undecidedCount
 		if HasExecuted(entry) {
@@ -171,7 +185,8 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 	now, hadMajority := c.config.Loop.Now(), r.hasMajority()
 	r.answered |= 1 << slot
 	if hadMajority {
-		c.attesters.recordAttestation(slot, now-r.waitStartTime, now, r.timedOut.containsSlot(slot))
+		lag := max(0, now-r.waitStartTime-r.loadAllowance)
+		c.attesters.recordAttestation(slot, lag, now, r.timedOut.containsSlot(slot))
 	} else {
 		c.attesters.recordAttestation(slot, 0, now, false)
 	}
@@ -198,6 +213,9 @@ func (c *Collector) beginWait(r *attestationRound, now time.Duration) {
 		c.timedRounds = append(c.timedRounds, r)
 	}
 	r.isTimed, r.waitStartTime, r.timedOut = true, now, 0
+	if r.hasMajority() {
+		r.loadAllowance = c.attesters.getLoadAllowance(now - r.startTime)
+	}
 }
 
 // getAwaited returns the replicas for which the round's decisions still wait.
@@ -217,6 +235,9 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 		if (r.answered | r.timedOut).containsSlot(slot) || lag < c.attesters.getTimeout(slot) {
 			continue
 		}
+		if lag < c.attesters.getTimeout(slot)+r.loadAllowance && c.isResponsive(slot, r) {
+			continue
+		}
 		r.timedOut |= 1 << slot
 		if r.hasMajority() {
 			c.attesters.recordTimeout(slot, c.config.Loop.Now())
@@ -227,6 +248,17 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 		c.decideRound(r)
 	}
 	return !r.isTimed
+}
+
+// RecordConfirmation notes that the replica in slot has applied the entry at index.
+func (c *Collector) RecordConfirmation(slot int, index uint64) {
+	c.confirmedIndexes[slot], c.confirmationTimes[slot] = index, c.config.Loop.Now()
+}
+
+// isResponsive reports whether a replica has begun the replays of r, or is on its way there.
+func (c *Collector) isResponsive(slot int, r *attestationRound) bool {
+	return slot == c.config.Self.Slot || c.confirmedIndexes[slot] >= r.index ||
+		c.lastTickTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
 }
 
 func (c *Collector) decideRound(r *attestationRound) {
@@ -309,7 +341,7 @@ func (c *Collector) retryRound(r *attestationRound) {
 	c.retriedRounds.Push(r)
 	for i := range r.candidates {
 		if candidate := &r.candidates[i]; !candidate.isDecided {
-			c.requestReplay(candidate.transaction, candidate.byteCount, r.retryCount+1)
+			c.requestReplay(candidate.transaction, candidate.byteCount, replayRequest{r.retryCount + 1, candidate.startTime})
 		}
 	}
 }

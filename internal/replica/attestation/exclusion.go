@@ -18,7 +18,7 @@ const (
 	// minExclusionTime keeps a nondeterministic program from moving the exclusion, and with it the
 	// leadership, from replica to replica.
 	minExclusionTime = time.Minute
-	// exclusionTimeout without a mismatch ends an exclusion.
+	// exclusionTimeout without a mismatch ends an exclusion, once the replica has agreed again.
 	exclusionTimeout = 10 * time.Minute
 )
 
@@ -31,8 +31,9 @@ type exclusionPolicy struct {
 	reserveEntry func(done func(isApplied bool)) *enginepb.Entry
 
 	soleMismatches map[uint32]*soleMismatchCount
-	// lastMismatchTime concerns the excluded replica.
+	// lastMismatchTime concerns the excluded replica. hasAgreed is set if it has attested a transaction since.
 	lastMismatchTime time.Duration
+	hasAgreed        bool
 	isChanging       bool
 }
 
@@ -93,7 +94,7 @@ func (e *exclusionPolicy) recordMismatch(r *attestationRound, position int, matc
 
 func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, index, programHash uint64) {
 	if e.getExcluded(deployment).containsSlot(slot) {
-		e.lastMismatchTime = e.loop.Now()
+		e.lastMismatchTime, e.hasAgreed = e.loop.Now(), false
 		return
 	}
 	soleMismatches := e.soleMismatches[deployment]
@@ -114,6 +115,10 @@ func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, index,
 // mismatches of a nondeterministic program never add up to an exclusion, which would hide the next ones. It follows
 // recordMismatch, because an entry with a mismatch continues the series.
 func (e *exclusionPolicy) recordAgreements(r *attestationRound) {
+	if exclusion := e.state.Exclusion; exclusion != nil && len(r.attestations[exclusion.Slot].GetMismatches()) == 0 {
+		matching, _ := r.countAttestations(0)
+		e.hasAgreed = e.hasAgreed || matching.containsSlot(int(exclusion.Slot))
+	}
 	for position := 0; position < len(r.candidates) && len(e.soleMismatches) > 0; position++ {
 		c := &r.candidates[position]
 		series := e.soleMismatches[c.deployment]
@@ -137,7 +142,7 @@ func (e *exclusionPolicy) excludeReplica(slot int, deployment uint32) {
 }
 
 func (e *exclusionPolicy) handleTick(now time.Duration) {
-	if e.state.Exclusion != nil && now-e.lastMismatchTime >= exclusionTimeout {
+	if e.state.Exclusion != nil && e.hasAgreed && now-e.lastMismatchTime >= exclusionTimeout {
 		e.proposeExclusion(&enginepb.Exclusion{})
 	}
 }
@@ -148,7 +153,7 @@ func (e *exclusionPolicy) proposeExclusion(exclusion *enginepb.Exclusion) {
 	}
 	e.logger.Warn("changing the replica that is excluded from attesting",
 		"slot", exclusion.Slot, "deployments", exclusion.Deployments)
-	e.isChanging, e.lastMismatchTime = true, e.loop.Now()
+	e.isChanging, e.lastMismatchTime, e.hasAgreed = true, e.loop.Now(), false
 	entry := e.reserveEntry(func(bool) {
 		e.isChanging = false
 		clear(e.soleMismatches)

@@ -28,6 +28,10 @@ type attestationRound struct {
 	answered, counted, timedOut slotSet
 	// retryCount is the least number of earlier rounds of any candidate.
 	retryCount int
+	// startTime is the earliest startTime of the candidates.
+	startTime time.Duration
+	// loadAllowance is the lag that the load of the group explains. It is set with the majority.
+	loadAllowance time.Duration
 	// dueTime is when the round leaves its queue in the Collector.
 	dueTime time.Duration
 	// waitStartTime is when a majority had answered. Until then it is when one replica had mismatched.
@@ -42,6 +46,8 @@ type candidate struct {
 	programHash uint64
 	// byteCount is stateview.Transaction.GetByteCount.
 	byteCount int
+	// startTime is when its first round in this term began.
+	startTime time.Duration
 	// hash is the transaction hash of the logged completion.
 	hash engine.Digest
 }
