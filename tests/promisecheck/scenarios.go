@@ -86,6 +86,7 @@ func listScenarios() []scenario {
 	}
 	return append(scenarios,
 		scenario{"misbehaving-programs", true, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunMisbehavingPrograms) }},
+		scenario{"slow-step-burst", false, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunSlowStepBurst) }},
 		scenario{"diverging-replicas", true, func(j *injector) { j.recordFault(record.Other, nil, func() {}, j.workload.RunDivergingPrograms) }},
 	)
 }

@@ -55,9 +55,10 @@ func runNode(path, program, markerPath string) {
 }
 
 type faultyInput struct {
-	Text        string `json:"text"`
-	MarkerPath  string `json:"marker_path"`
-	ReleasePath string `json:"release_path"`
+	Text            string `json:"text"`
+	MarkerPath      string `json:"marker_path"`
+	ReleasePath     string `json:"release_path"`
+	SuspensionCount int    `json:"suspension_count"`
 }
 
 // harness is a pool whose callbacks run on the test's goroutine.

@@ -45,6 +45,14 @@ func TestShortageOfMemoryFailsOnlyTasksAboveTheLimit(t *testing.T) {
 	}
 }
 
+func TestAllocationThatJustFitsTheAddressSpaceIsNoMachineFault(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, stableConfig)
+	for mebibytes := 1460; mebibytes <= 1540; mebibytes += 8 {
+		h.waitForOutcomes(h.submitTasks(h.newTask("allocate", faultyInput{Text: fmt.Sprint(mebibytes)})))
+	}
+}
+
 func TestKernelTimeIsNotChargedToTask(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, Config{CPULimit: time.Second})

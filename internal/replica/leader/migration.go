@@ -177,8 +177,18 @@ func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, 
 	}
 	task := t.NewReplayTask()
 	task.LoggedFetches = m.reader.ListLoggedFetches(number)
-	m.tasks.Add(c.target.Number, task, func(result *programpb.TaskResult) {
+	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
+		return c.failedReplayCount < maxFailedReplays || age < replayTimeout
+	}}
+	m.tasks.AddWithOptions(c.target.Number, task, options, func(result *programpb.TaskResult) {
+		if result.FailureCode != "" {
+			c.failedReplayCount++
+		}
 		continueIfUnchanged(func(t stateview.Transaction) {
+			if result.FailureCode == taskqueue.CodeWithdrawn {
+				m.reportFailure(c, t, "it was not replayed, because the replays of other transactions exhaust the workers")
+				return
+			}
 			migration, reason := m.reader.CheckReplay(number, c.target.Number, result)
 			if migration == nil {
 				m.reportFailure(c, t, reason)

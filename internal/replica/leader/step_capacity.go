@@ -3,8 +3,10 @@ package leader
 import (
 	"slices"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
+	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
 // This file keeps the steps of one slow or looping program from using up the capacity of all programs.
@@ -21,15 +23,19 @@ type programQueue struct {
 func (s *stepScheduler) getBacklog() int {
 	count := max(0, s.runs.Len()-s.tasks.GetSlowCount()) + s.deferred.Len() + s.loadingCount
 	for _, queue := range s.programQueues {
-		if !s.tasks.GetProgramLoad(queue.deployment, queue.program).IsCongested() {
+		if !s.getProgramLoad(queue.deployment, queue.program).IsCongested() {
 			count += queue.numbers.Len()
 		}
 	}
 	return count
 }
 
+func (s *stepScheduler) getProgramLoad(deployment uint32, program string) taskqueue.ProgramLoad {
+	return s.tasks.GetProgramLoad(deployment, programpb.TaskKind_TASK_KIND_STEP, program)
+}
+
 func (s *stepScheduler) getFreeTaskCount(deployment uint32, program string) int {
-	if load := s.tasks.GetProgramLoad(deployment, program); !load.IsCongested() {
+	if load := s.getProgramLoad(deployment, program); !load.IsCongested() {
 		return maxQueuedTasks - load.TaskCount
 	}
 	return 0

@@ -21,7 +21,7 @@ func (a *admission) runTask(w *write, deployment uint32, task *programpb.Task, d
 		return
 	}
 	kind, name := task.Kind, task.Name
-	if a.tasks.GetProgramLoad(deployment, name).IsCongested() {
+	if a.tasks.GetProgramLoad(deployment, kind, name).IsCongested() {
 		// The callers expect no result before they have returned.
 		a.term.scheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
 		return

@@ -1,11 +1,21 @@
 package taskqueue
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+)
 
 // maxSlowTasks is the number of slow tasks from which a program is congested.
 const maxSlowTasks = 256
 
-// ProgramLoad counts the unfinished tasks of one deployment that have the same Task.Name.
+// programKey identifies the user code of a task.
+type programKey struct {
+	kind programpb.TaskKind
+	name string
+}
+
+// ProgramLoad counts the unfinished tasks of one deployment that have the same kind and name.
 type ProgramLoad struct {
 	// TaskCount omits the tasks under review.
 	TaskCount int
@@ -16,10 +26,10 @@ type ProgramLoad struct {
 // IsCongested reports whether the program should get no further task for now.
 func (l ProgramLoad) IsCongested() bool { return l.SlowCount >= maxSlowTasks }
 
-// GetProgramLoad returns the load of the tasks with the given name.
-func (q *Queue) GetProgramLoad(deployment uint32, name string) ProgramLoad {
+// GetProgramLoad returns the load of the tasks with the given kind and name.
+func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name string) ProgramLoad {
 	if d := q.findDeploymentQueue(deployment); d != nil {
-		if load := d.programs[name]; load != nil {
+		if load := d.programs[programKey{kind, name}]; load != nil {
 			return *load
 		}
 	}
@@ -29,14 +39,14 @@ func (q *Queue) GetProgramLoad(deployment uint32, name string) ProgramLoad {
 // GetSlowCount returns the sum of ProgramLoad.SlowCount.
 func (q *Queue) GetSlowCount() int { return q.slowCount }
 
-func (d *deploymentQueue) ensureProgram(name string) *ProgramLoad {
-	load := d.programs[name]
+func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string) *ProgramLoad {
+	load := d.programs[programKey{kind, name}]
 	if load == nil {
 		if d.programs == nil {
-			d.programs = map[string]*ProgramLoad{}
+			d.programs = map[programKey]*ProgramLoad{}
 		}
 		load = &ProgramLoad{}
-		d.programs[strings.Clone(name)] = load
+		d.programs[programKey{kind, strings.Clone(name)}] = load
 	}
 	return load
 }

@@ -108,8 +108,7 @@ type deploymentQueue struct {
 	failure      error
 	failingSince time.Duration
 
-	// programs is keyed by Task.Name.
-	programs map[string]*ProgramLoad
+	programs map[programKey]*ProgramLoad
 
 	open batch
 	// reusable holds the buffers of finished batches.
@@ -153,7 +152,7 @@ func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTa
 		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
 	d.taskCount++
-	queued.program, queued.isSlow = d.ensureProgram(task.Name), false
+	queued.program, queued.isSlow = d.ensureProgram(task.Kind, task.Name), false
 	queued.program.TaskCount++
 	previousSize := len(d.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
@@ -80,3 +81,6 @@ func computeDepth(depth int64) int64 {
 	}
 	return computeDepth(depth+1) + 1
 }
+
+// blockWorker stands for a computation. It uses no CPU time, which the nodes of one machine would compete for.
+func blockWorker(milliseconds int64) { time.Sleep(time.Duration(milliseconds) * time.Millisecond) }

@@ -74,6 +74,7 @@ func settleContract(tx *reprise.Tx, input schema.Input) (schema.Result, error) {
 	}
 	request := schema.QuoteRequest{Contract: tx.ID(), Nonce: tx.Random().Int64N(1 << 50), Behavior: input.Behavior}
 	tx.Select(cases...)
+	blockWorker(input.StepMillis)
 	request.Choice = message.ID
 	request.NowMicros = tx.Now().UnixMicro()
 

@@ -101,6 +101,8 @@ type Input struct {
 	TimeoutMillis int64 `json:"timeout_ms,omitempty"`
 	// FetchTimeoutMillis, if positive, limits the wait for the quote.
 	FetchTimeoutMillis int64 `json:"fetch_timeout_ms,omitempty"`
+	// StepMillis is the time that each execution of SettleProgram takes once it has its proof or arrival.
+	StepMillis int64 `json:"step_ms,omitempty"`
 	// SleepMillis, if positive, suspends the program once more after it has made its choices.
 	SleepMillis    int64    `json:"sleep_ms,omitempty"`
 	Keys           []string `json:"keys,omitempty"`

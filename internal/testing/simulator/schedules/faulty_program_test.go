@@ -1,7 +1,9 @@
 package schedules
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +55,28 @@ func TestQueuedStartsAreRefusedAfterAPauseOrATimeout(t *testing.T) {
 			s.require(leader.GetReplica().GetReport().WriteBacklog == 0, "the start is still queued")
 		})
 	}
+}
+
+func TestDryRunOfAFaultyReleaseEnds(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids := s.startBurst(10, burstSubscription)
+		s.Deploy(3)
+		isReplay := func(_ *simulator.Node, task *programpb.Task) bool {
+			return task.Kind == programpb.TaskKind_TASK_KIND_REPLAY
+		}
+		s.WorkerFaults.KillsWorker = isReplay
+		// The client repeats its request, so new replays keep arriving.
+		startTimes, maxAge := map[*programpb.Task]time.Duration{}, time.Duration(0)
+		s.WorkerFaults.IsQueuedForever = func(node *simulator.Node, task *programpb.Task) bool {
+			startTimes[task] = cmp.Or(startTimes[task], s.World.Now())
+			maxAge = max(maxAge, s.World.Now()-startTimes[task])
+			return isReplay(node, task) && !slices.Contains(ids[:3], task.TransactionId)
+		}
+		s.Migrate(0, 3, true)
+		s.World.RunFor(20 * time.Second)
+		s.require(maxAge > 9*time.Second && maxAge < 11*time.Second, "a replay has waited for %v, expected 10 s", maxAge)
+		s.cancelBurst(ids)
+	})
 }
 
 func TestTransactionHasOneStepInProgress(t *testing.T) {

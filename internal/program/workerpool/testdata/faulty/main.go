@@ -21,6 +21,8 @@ type input struct {
 	MarkerPath string `json:"marker_path"`
 	// ReleasePath is the file that the program "poll" waits for.
 	ReleasePath string `json:"release_path"`
+	// SuspensionCount is the number of further steps, each of which has the same behavior.
+	SuspensionCount int `json:"suspension_count"`
 }
 
 type listNode struct{ next *listNode }
@@ -62,6 +64,13 @@ var behaviors = map[string]func(input) string{
 		}
 		return in.Text
 	},
+	// delay is blocked for the time in Text.
+	"delay": func(in input) string {
+		duration, _ := time.ParseDuration(in.Text)
+		time.Sleep(duration)
+		return in.Text
+	},
+	"kill": func(input) string { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL); select {} },
 	"poll": func(in input) string {
 		for {
 			if _, err := os.Stat(in.ReleasePath); !errors.Is(err, os.ErrNotExist) {
@@ -136,7 +145,7 @@ func getCPUTime() time.Duration {
 func main() {
 	var programs []reprise.Program
 	for name, behavior := range behaviors {
-		programs = append(programs, reprise.NewProgram(name, func(_ *reprise.Tx, in input) (string, error) {
+		programs = append(programs, reprise.NewProgram(name, func(tx *reprise.Tx, in input) (string, error) {
 			if in.MarkerPath != "" {
 				file, err := os.OpenFile(in.MarkerPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
 				if err != nil {
@@ -144,6 +153,10 @@ func main() {
 				}
 				fmt.Fprintln(file, os.Getpid())
 				file.Close()
+			}
+			for range in.SuspensionCount {
+				behavior(in)
+				tx.Now()
 			}
 			return behavior(in), nil
 		}))

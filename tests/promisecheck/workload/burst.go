@@ -1,0 +1,25 @@
+package workload
+
+import (
+	"sync"
+
+	"github.com/gendry-freight/reprise/tests/promisecheck/schema"
+)
+
+// RunSlowStepBurst wakes contracts whose replays together take far longer than the leader waits before it asks again,
+// and waits for their outcomes.
+func (w *Workload) RunSlowStepBurst() {
+	contract, ids := newContract(), make([]string, 500)
+	contract.Voyage, contract.StepMillis = w.newID("voyage"), 25
+	var group sync.WaitGroup
+	for i := range ids {
+		start := w.newStart(schema.SettleProgram, contract)
+		ids[i] = start.ID
+		group.Go(func() { w.submitWrite(w.getClientRoute(), start) })
+	}
+	group.Wait()
+	w.submitWithRetries(w.newMessage(schema.ArrivalsTopic, contract.Voyage, contract.Payee))
+	for _, id := range ids {
+		w.waitForOutcome(w.getClientRoute(), id)
+	}
+}
