@@ -83,6 +83,8 @@ func (r *Replica) checkReadiness() error {
 		return errors.New("the state differs from the majority's")
 	case r.machine.version2 != nil:
 		return errConversionPending
+	case r.machine.state != nil && r.machine.isExcluded(r.config.Self.Slot):
+		return errors.New("the replica is excluded from attesting")
 	case status.IsReceivingSnapshot:
 		return errors.New("a snapshot is being received")
 	case status.Role == consensus.RoleCandidate || (isVoter(status.Role) && status.LeaderSlot == platform.NoSlot):
