@@ -33,6 +33,9 @@ too, either may be newer. The snapshot's state hash decides: it counts the store
 The repair tests up to 2^20 combinations, uniform ones first. The same search finds the first byte of a map's name. If none
 matches, as after two losses of similar length on one key, it keeps stored values and lists all keys as ambiguous.
 
+A backup also has the effects of every commit within the retention, so a restore then gives each damaged key the value
+of its last write. That needs the histories of all groups, because a write is recorded in its transaction's home.
+
 ## What failed
 
 That passed the reported cases. A load of three clients on two groups with frequent snapshots did not: all snapshots
@@ -50,9 +53,10 @@ right replay, and the new release stops at the first decision that it cannot exp
 
 ## Open
 
-A key that was deleted after its loss looks like a lost one in a snapshot, so the repair restores and lists it. The
-history could tell within its retention, but the deletion is in another group's history, which neither a node nor
-`restore node` reads. This was not attempted. An overwritten counter's amount is in no file except as a term of a hash.
+A key that was deleted after its loss looks like a lost one in a snapshot, so a node restores and lists it. A node
+also keeps an older value where no combination matches the hash. It lacks the other groups' histories, and querying them
+was not attempted. A restore has both faults only for writes that have expired. An overwritten counter is only listed: a
+snapshot has its amount only as a term of a hash.
 
 ## Cost and tests
 

@@ -16,6 +16,7 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -385,14 +386,20 @@ func TestSnapshotWithLostValuesIsRepaired(t *testing.T) {
 	}
 }
 
-// restoreBackup returns the state of a restored cluster, and the status of each key.
-func (g *lossyGroup) restoreBackup() (stateMachine, map[string]maprepair.Status) {
+// restoreBackup returns the state of a restored cluster, and the status of each key. blocks is the history.
+func (g *lossyGroup) restoreBackup(blocks ...[]byte) (stateMachine, map[string]maprepair.Status) {
 	directory := g.writeDamagedSnapshot()
 	loaded, err := LoadCheckpoint(g.config, directory)
 	testkit.RequireNoError(g, err)
 	if loaded.DescribeCheckpoint().StateHash != g.state.GetHash() {
 		g.Error("the checkpoint's description has another state hash than the manifest")
 	}
+	testkit.RequireNoError(g, loaded.CompleteRepair(func(visit func([]byte) error) (err error) {
+		for _, block := range slices.Backward(blocks) {
+			err = errors.Join(err, visit(block))
+		}
+		return err
+	}))
 	statuses := map[string]maprepair.Status{}
 	for _, finding := range loaded.GetRepairReport().Findings {
 		_, keyParts := keyspace.SplitAddress(finding.Address)
@@ -436,6 +443,26 @@ func TestBackupWithUnverifiableValuesListsThem(t *testing.T) {
 	machine, statuses := g.restoreBackup()
 	g.requireValue(machine, "never-stored", 200)
 	if statuses["lost-twice"] != maprepair.StatusAmbiguous {
+		t.Errorf("the statuses are %v", statuses)
+	}
+}
+
+func TestRestoreTakesLastWritesFromHistoryUnlessLaterOnesHaveExpired(t *testing.T) {
+	g := newLossyGroup(t)
+	g.writeValues("expired", 10, 200, 20)
+	var expiredBlock historypb.Block
+	testkit.RequireNoError(t, expiredBlock.UnmarshalVT(g.blocks[len(g.blocks)-1]))
+	expiredBlock.Audits = nil
+	g.blocks[len(g.blocks)-1] = wire.Encode(&expiredBlock)
+	g.writeValues("deleted", 10, 200, 0)
+	g.writeValues("lost-twice", 10, 200, 20, 201)
+	machine, statuses := g.restoreBackup(g.blocks...)
+	for key, byteCount := range map[string]int{"expired": 20, "deleted": 0, "lost-twice": 201} {
+		g.requireValue(machine, key, byteCount)
+	}
+	if !maps.Equal(statuses, map[string]maprepair.Status{
+		"expired": maprepair.StatusAmbiguous, "deleted": maprepair.StatusReplaced, "lost-twice": maprepair.StatusConfirmed,
+	}) {
 		t.Errorf("the statuses are %v", statuses)
 	}
 }

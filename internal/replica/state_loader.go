@@ -157,6 +157,14 @@ func LoadCheckpoint(config Config, directory string) (*LoadedCheckpoint, error) 
 	return &LoadedCheckpoint{loader, machine, directory, lostValues}, nil
 }
 
+// CompleteRepair must precede MarkRestored. It uses readHistories only if the checkpoint had lost map values.
+func (c *LoadedCheckpoint) CompleteRepair(readHistories maprepair.HistoryReader) error {
+	if report := c.GetRepairReport(); report != nil {
+		return report.ApplyHistory(c.machine.data, readHistories)
+	}
+	return nil
+}
+
 // GetRepairReport returns nil unless the checkpoint had lost map values.
 func (c *LoadedCheckpoint) GetRepairReport() *maprepair.Report { return c.lostValues.report }
 

@@ -91,7 +91,7 @@ func TestLostMapValuesReturnByUpgradeAndByRestore(t *testing.T) {
 	}
 	h.cluster.Stop()
 
-	requireCommand(t, true, `restored map="orders" key="snapshot-1"`, "backup", "verify", backupDirectory)
+	requireCommand(t, true, `confirmed map="orders" key="snapshot-1"`, "backup", "verify", backupDirectory)
 	config.Binary = current
 	restored, _ := startRestoredCluster(t, backupDirectory, config)
 	restored.requireCommand(true, "running", "restore", "resume", "--source-stopped")

@@ -205,6 +205,17 @@ func (s *Source) readHistory(ctx context.Context, group int, visit func([]byte) 
 	})
 }
 
+// newHistoryReader returns a reader of all groups' histories that reports no progress.
+func (s *Source) newHistoryReader(ctx context.Context) maprepair.HistoryReader {
+	source := Source{Manifest: s.Manifest, directory: s.directory}
+	return func(visit func([]byte) error) (err error) {
+		for group := 0; group < len(s.Groups) && err == nil; group++ {
+			err = source.readHistory(ctx, group, visit)
+		}
+		return err
+	}
+}
+
 func (s *Source) restoreExecutables(ctx context.Context, group int, dataDirectory string) error {
 	// A node makes the files executable when it verifies them.
 	return s.extractFiles(ctx, s.directory, s.ListExecutables(group), dataDirectory)
@@ -222,10 +233,12 @@ func (s *Source) loadState(ctx context.Context, group int, stateDirectory, worki
 	if err != nil {
 		return fmt.Errorf("load the state of group %d: %w", group, err)
 	}
-	s.repairs[group].Store(loaded.GetRepairReport())
 	if cut := newCut(loaded.DescribeCheckpoint()); !reflect.DeepEqual(cut, part.Cut) {
 		err = fmt.Errorf("the state of group %d is %+v, but the manifest has %+v", group, cut, part.Cut)
+	} else if repairError := loaded.CompleteRepair(s.newHistoryReader(ctx)); repairError != nil {
+		err = fmt.Errorf("group %d has lost map values, whose repair reads the history of every group: %w", group, repairError)
 	} else {
+		s.repairs[group].Store(loaded.GetRepairReport())
 		err = use(loaded)
 	}
 	return errors.Join(err, loaded.Close())

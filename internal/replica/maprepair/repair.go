@@ -126,7 +126,7 @@ func (e *damagedEntry) applySelection(store *datastore.Store, memory Memory, isV
 	}
 	selected := e.hypotheses[e.selectedIndex]
 	stored := store.Get(selected.address)
-	finding := Finding{Address: selected.address, Status: selected.status, Value: selected.value}
+	finding := Finding{Address: selected.address, Status: selected.status, Value: selected.value, lostValues: e.lostValues}
 	if !isVerified {
 		finding.Status = StatusAmbiguous
 	}

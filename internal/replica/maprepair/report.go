@@ -17,6 +17,8 @@ type Status string
 const (
 	// StatusRestored means that the entry has its lost value again. A later deletion would have left no trace.
 	StatusRestored Status = "restored"
+	// StatusConfirmed means that the entry has its lost value again, and that the history has no later write.
+	StatusConfirmed Status = "confirmed"
 	// StatusReplaced means that the entry was written after the loss, and keeps that result.
 	StatusReplaced Status = "replaced"
 	// StatusAmbiguous means that the order of the entry's values is unknown.
@@ -34,6 +36,7 @@ type Finding struct {
 	// Value is stored at Address. OtherValues are the other candidates.
 	Value       []byte
 	OtherValues [][]byte
+	lostValues  [][]byte
 }
 
 // Report is the result of Repair.

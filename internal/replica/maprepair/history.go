@@ -1,0 +1,89 @@
+package maprepair
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/datastore"
+)
+
+// HistoryReader passes each encoded history block of every group to visit, in any order.
+type HistoryReader func(visit func(encodedBlock []byte) error) error
+
+type committedWrite struct {
+	timestamp int64
+	value     []byte
+}
+
+// writeCollector finds the last committed write to some addresses. The writes to one address have rising timestamps.
+type writeCollector struct {
+	lastWrites map[string]*committedWrite
+	// expiredTimestamp is the highest of a commit whose effects have expired.
+	expiredTimestamp int64
+}
+
+// ApplyHistory gives each damaged map entry the value of its last committed write, unless a later one may have expired.
+// Only a backup allows that, because a write is in the history of its transaction's home group.
+func (r *Report) ApplyHistory(store *datastore.Store, readHistories HistoryReader) error {
+	collector := writeCollector{lastWrites: map[string]*committedWrite{}}
+	for _, f := range r.Findings {
+		collector.lastWrites[string(f.Address)] = &committedWrite{}
+	}
+	if err := readHistories(collector.addBlock); err != nil {
+		return err
+	}
+	for i := range r.Findings {
+		f := &r.Findings[i]
+		write := collector.lastWrites[string(f.Address)]
+		if write.timestamp <= collector.expiredTimestamp || f.Status == StatusNameLost {
+			continue
+		}
+		isLast := func(value []byte) bool { return bytes.Equal(value, write.value) }
+		if len(f.Value) > 0 {
+			f.OtherValues = append(f.OtherValues, f.Value)
+		}
+		f.Status, f.Value, f.OtherValues = StatusReplaced, write.value, slices.DeleteFunc(f.OtherValues, isLast)
+		if slices.ContainsFunc(f.lostValues, isLast) {
+			f.Status = StatusConfirmed
+		}
+		store.Put(f.Address, f.Value)
+	}
+	return store.Err()
+}
+
+func (c *writeCollector) addBlock(encoded []byte) error {
+	var block historypb.Block
+	if err := block.UnmarshalVTUnsafe(encoded); err != nil {
+		return err
+	}
+	for index, outcome := range block.Outcomes {
+		if index >= len(block.Audits) {
+			c.expiredTimestamp = max(c.expiredTimestamp, outcome.Timestamp)
+		} else if outcome.ErrorCode == "" {
+			if err := c.addCommit(outcome.Timestamp, block.Audits[index]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *writeCollector) addCommit(timestamp int64, encodedAudit []byte) error {
+	var audit historypb.Audit
+	var completion programpb.Completion
+	if err := audit.UnmarshalVTUnsafe(encodedAudit); err != nil {
+		return err
+	}
+	if err := completion.UnmarshalVTUnsafe(audit.Completion); err != nil {
+		return err
+	}
+	for _, effect := range completion.Effects {
+		write := c.lastWrites[string(effect.Address)]
+		if effect.Kind == programpb.EffectKind_EFFECT_KIND_WRITE && write != nil && timestamp >= write.timestamp {
+			*write = committedWrite{timestamp, bytes.Clone(effect.Value)}
+		}
+	}
+	return nil
+}
