@@ -36,11 +36,12 @@ func TestInstalledSnapshotKeepsTheHistoryOfAcknowledgedEntries(t *testing.T) {
 
 		// Three nodes acknowledge a commit. The other two later get a snapshot, but no history.
 		stopNodes(lagging...)
-		id := s.commitTransactions(0, 1)[0]
 		s.World.SetMessageFilter(func(message simulation.Message) bool {
 			return isNotBackfill(message) && (message.To != witness.ID || message.Channel != platform.ChannelReplica)
 		})
-		// Without the statuses of its peers, the witness completes no snapshot of its own.
+		// Without the statuses of its peers, the witness stays in its first snapshot, and syncs no later history.
+		s.compactLogs(lost...)
+		id := s.commitTransactions(0, 1)[0]
 		s.compactLogs(lost...)
 		stopNodes(witness)
 		restartNodes(lagging...)
