@@ -178,7 +178,7 @@ func (l *Log) rotateSegment() error {
 		return errors.Join(err, closeSegments([]*segment{s}))
 	}
 	l.spareFiles = l.spareFiles[1:]
-	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, fileBytes: fileBytes, unsynced: buffer}
+	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, alignsToPages: l.config.AlignsToPages, fileBytes: fileBytes, unsynced: buffer}
 	return nil
 }
 

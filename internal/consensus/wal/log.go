@@ -35,6 +35,9 @@ type Config struct {
 	Directory string
 	// SegmentBytes is the size at which a segment is sealed. Its last record may end beyond that size.
 	SegmentBytes int64
+	// AlignsToPages keeps an Append from modifying a page of 4 KiB that holds a synced record, since a power loss can
+	// destroy all of a physical sector that is being written. The default SegmentBytes implies it.
+	AlignsToPages bool
 }
 
 // Log is a durable Raft log. One goroutine may call Append and Reset while another calls Compact and

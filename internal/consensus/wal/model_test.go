@@ -41,12 +41,13 @@ func (m *logModel) matchesLog(t *testing.T, log *Log, compactedIndex uint64) boo
 
 // modelRun applies random operations and faults to a log, and tracks what a recovery may return.
 type modelRun struct {
-	t            *testing.T
-	seed         uint64
-	random       *rand.Rand
-	device       *simulation.Disk
-	segmentBytes int64
-	log          *Log
+	t             *testing.T
+	seed          uint64
+	random        *rand.Rand
+	device        *simulation.Disk
+	segmentBytes  int64
+	alignsToPages bool
+	log           *Log
 	// acknowledged has the last durable state, followed by the unsynced ones.
 	acknowledged []logModel
 	// failed has the states of the failed operations since the last successful write.
@@ -68,8 +69,13 @@ func TestRandomFaultsAgainstModel(t *testing.T) {
 }
 
 func runSchedule(t *testing.T, seed uint64) {
+	runScheduleWithLayout(t, seed, false)
+	runScheduleWithLayout(t, seed, true)
+}
+
+func runScheduleWithLayout(t *testing.T, seed uint64, alignsToPages bool) {
 	r := &modelRun{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), device: simulation.NewDisk(seed), acknowledged: []logModel{{}}}
-	r.segmentBytes = 512 << r.random.IntN(8)
+	r.segmentBytes, r.alignsToPages = 512<<r.random.IntN(8), alignsToPages
 	r.recoverLog(true)
 	for range 200 {
 		r.injectFault()
@@ -181,7 +187,7 @@ func (r *modelRun) recoverLog(losesPower bool) {
 			r.device.LosePower()
 		}
 		r.injectFault()
-		log, err := Open(Config{FileSystem: r.device.Mount(), Directory: testDirectory, SegmentBytes: r.segmentBytes})
+		log, err := Open(Config{FileSystem: r.device.Mount(), Directory: testDirectory, SegmentBytes: r.segmentBytes, AlignsToPages: r.alignsToPages})
 		if err == nil {
 			r.log = log
 			break

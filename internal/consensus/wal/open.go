@@ -21,7 +21,7 @@ func Open(config Config) (*Log, error) {
 		return nil, fmt.Errorf("open log: SegmentBytes is %d, expected 0 to %d", config.SegmentBytes, MaxSegmentBytes)
 	}
 	if config.SegmentBytes == 0 {
-		config.SegmentBytes = DefaultSegmentBytes
+		config.SegmentBytes, config.AlignsToPages = DefaultSegmentBytes, true
 	}
 	l := &Log{config: config}
 	if err := l.loadSegments(); err != nil {
@@ -108,7 +108,7 @@ func (l *Log) replaySegment(s *segment, isSealed bool) error {
 		return s.newCorruptionError(sectorCount, fmt.Sprintf("invalid record, although the segment was synced to offset %d", scanner.syncedCount*sectorBytes))
 	}
 	unsynced, err := s.readSectors(scanner.syncedCount, sectorCount)
-	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, sectorCount: sectorCount, unsynced: unsynced, needsRepair: true}
+	l.active = &segmentWriter{segment: s, targetBytes: l.config.SegmentBytes, alignsToPages: l.config.AlignsToPages, sectorCount: sectorCount, unsynced: unsynced, needsRepair: true}
 	return err
 }
 

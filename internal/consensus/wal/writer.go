@@ -21,10 +21,11 @@ const (
 // torn record therefore never combine with, or follow, a later record.
 type segmentWriter struct {
 	segment *segment
-	// targetBytes is Config.SegmentBytes.
-	targetBytes int64
-	fileBytes   int64
-	sectorCount int64
+	// targetBytes is Config.SegmentBytes, and alignsToPages is Config.AlignsToPages.
+	targetBytes   int64
+	alignsToPages bool
+	fileBytes     int64
+	sectorCount   int64
 	// unsynced holds the last sectors of the segment, which may not be durable.
 	unsynced []byte
 	// needsRepair means that the file may lack unsynced, and may have valid sectors after it.
@@ -38,7 +39,10 @@ func (w *segmentWriter) getSyncedCount() int64 {
 	return w.sectorCount - int64(len(w.unsynced))/sectorBytes
 }
 
-func (w *segmentWriter) isFull() bool { return w.getEndBytes() >= w.targetBytes }
+// isFull also holds if the synced records end within a page, as after a torn write or in a log of an earlier release.
+func (w *segmentWriter) isFull() bool {
+	return w.getEndBytes() >= w.targetBytes || w.alignsToPages && w.getSyncedCount()*sectorBytes%pageBytes != 0
+}
 
 // appendRecord writes a record and returns the number of its first sector. After an error the record is
 // not part of the segment.
@@ -50,12 +54,16 @@ func (w *segmentWriter) appendRecord(state hardState, entries []*raftpb.Entry, m
 	}
 	firstSector, offset, start := w.sectorCount, w.getEndBytes(), len(w.unsynced)
 	buffer := appendRecord(w.unsynced, state, entries)
+	mustSync = mustSync || len(buffer) > maxUnsyncedBytes
+	// Records without entries fill the page, because every release can read those.
+	for mustSync && w.alignsToPages && (offset+int64(len(buffer)-start))%pageBytes != 0 {
+		buffer = appendRecord(buffer, state, nil)
+	}
 	end := len(buffer)
 	writeSectorHeaders(buffer[start:], w.segment.sequence, firstSector, w.getSyncedCount())
 	writeEnd := w.computeWriteEnd(offset, offset+int64(end-start))
 	buffer = padBuffer(buffer, int64(start)+writeEnd-offset)
 
-	mustSync = mustSync || end > maxUnsyncedBytes
 	_, err := w.segment.file.WriteAt(buffer[start:], offset)
 	if err == nil && mustSync {
 		err = w.segment.file.Sync()
