@@ -249,6 +249,10 @@ func (n *Node) finishProbeRound() {
 	case platform.GroupSize-1-len(lostSlots) < requiredPeersWithData && !r.isMarkedCurrent:
 		r.leaderlessRounds = 0
 		n.setBlockedReason(fmt.Sprintf("there is no leader, and the disks of slots %v are empty or old", lostSlots))
+	case n.isReinitialized():
+		r.leaderlessRounds = 0
+		n.setReason("the group has had a leader, but three or more disks are lost or newly initialized, including this one; " +
+			"start the nodes on their original disks, or restore a backup")
 	default:
 		r.leaderlessRounds++
 		if r.leaderlessRounds >= requiredRounds {
@@ -259,6 +263,21 @@ func (n *Node) finishProbeRound() {
 	if n.diskState == diskUnverified && r.leaderlessRounds > 0 {
 		n.sendProbes()
 	}
+}
+
+// isReinitialized reports whether a complete round shows that this disk was initialized although its group had run.
+// A peer has an entry then, so a majority has voted for a leader, but no majority has a trace of that.
+func (n *Node) isReinitialized() bool {
+	// InitializeFromSnapshot leaves a snapshot at index 1, and Initialize none.
+	initial := getSnapshotPosition(n.snapshots.latest)
+	if n.diskState != diskUnverified || initial.index > 1 || n.hardState.term != initial.term || n.writer.durableLast != initial {
+		return false
+	}
+	usedSlots := n.listPeerSlots(func(reply *consensuspb.ProbeReply) bool {
+		return reply.DiskState >= diskUnverified && reply.Term > initial.term
+	})
+	return len(usedSlots) < platform.Majority &&
+		len(n.listPeerSlots(func(reply *consensuspb.ProbeReply) bool { return reply.LastIndex > initial.index })) > 0
 }
 
 // adoptFloor admits an unverified disk. Later rounds replace the floor, because the log that set it may

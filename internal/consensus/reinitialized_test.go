@@ -1,0 +1,46 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+// replaceAndInitialize is an operator who runs the command for a new cluster on replaced machines.
+func (c *testCluster) replaceAndInitialize(slots ...int) {
+	c.wipeDisks(slots...)
+	c.losePower(slots...)
+	for _, slot := range slots {
+		c.initializeDisk(slot)
+	}
+}
+
+func TestReinitializedMajorityElectsNoLeader(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, noSnapshots)
+		survivors := c.listFollowers()[:1+seed%2]
+		lostSlots := listOtherSlots(survivors...)
+		c.crashNodes(survivors...)
+		c.commitEntries(3)
+		c.replaceAndInitialize(lostSlots...)
+		c.startNodes(allSlots...)
+		c.requireNever("a leader serves without the last commits", c.hasLeader)
+		c.requireReason(lostSlots[0], "newly initialized")
+	})
+}
+
+// Five initialized disks on new machines are indistinguishable from a new group.
+func TestKnownIssueReinitializedGroupServesWithoutItsCommits(t *testing.T) {
+	c := newCluster(t, 1, noSnapshots)
+	c.replaceAndInitialize(allSlots...)
+	// The cluster's own checks would end the test.
+	c.digests, c.leaders = c.digests[:1], map[uint64]*testProcess{}
+	c.startNodes(allSlots...)
+	var violation error
+	if c.world.RunUntil(c.hasLeader, 5*time.Second) {
+		violation = errors.New("a leader serves without the committed entries")
+	}
+	testkit.ExpectFailure(t, violation)
+}
