@@ -53,6 +53,7 @@ func getReceiptCutoff(now int64) int64 { return now - limits.DeduplicationMargin
 // has later blocks than that, and the retention may have grown since. Only what had expired at logTime is deleted.
 // The caller repeats the call as logTime advances.
 func (s *Store) SetRetention(retention time.Duration, logTime int64) {
+	s.logTime = logTime
 	lead := max(0, s.stored.latestTime-logTime)
 	retention = time.Duration(min(retention.Microseconds()+lead, UnlimitedRetention.Microseconds())) * time.Microsecond
 	if retention < s.config.Retention {
@@ -71,11 +72,13 @@ func (s *Store) getExpiryTime() int64 { return min(s.stored.latestTime, s.maxExp
 
 // startRetention stays below the first gap and the legacy blocks, so the pages for those are ahead of its cursor.
 func (s *Store) startRetention() {
-	m, now, retention := &s.maintenance, s.getExpiryTime(), s.config.Retention.Microseconds()
+	// The log time advances also while the group is idle and produces no block.
+	now := min(max(s.stored.latestTime, s.logTime), s.maxExpiryTime)
+	m, retention := &s.maintenance, s.config.Retention.Microseconds()
 	if s.err != nil || m.isRetaining {
 		return
 	}
-	m.cursors.ReceiptCutoff = getReceiptCutoff(now)
+	m.cursors.ReceiptCutoff = getReceiptCutoff(s.getExpiryTime())
 	afterSequence, lastSequence := m.cursors.RetentionSequence, s.stored.ranges.getPrefixLength()
 	if s.stored.firstLegacySequence != 0 {
 		lastSequence = min(lastSequence, s.stored.firstLegacySequence-1)

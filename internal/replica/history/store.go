@@ -41,7 +41,7 @@ type Config struct {
 	// Engine opens the databases of the previous format, until their blocks have been converted.
 	Engine    kv.Engine
 	Directory string
-	// Retention is how long results and audits are kept, measured by the time of the latest block.
+	// Retention is how long results and audits are kept, measured by the latest block or SetRetention.
 	// Queries omit them a few seconds later, and their space is freed within a further eighth of the period plus a
 	// minute. Open requires a positive value.
 	Retention time.Duration
@@ -77,8 +77,8 @@ type Store struct {
 	known  rangeSet
 	// durablePrefixLength is the number of blocks before the first gap as of the last commit.
 	durablePrefixLength uint64
-	// maxExpiryTime is set by LimitExpiryTime.
-	maxExpiryTime int64
+	// maxExpiryTime is set by LimitExpiryTime, and logTime by SetRetention.
+	maxExpiryTime, logTime int64
 
 	readers     [platform.QueueCount]queueReader
 	tail        tail
