@@ -29,7 +29,7 @@ import (
 
 const (
 	// snapshotLogBytes exceeds the log of a scenario, so only forceSnapshots causes a snapshot.
-	snapshotLogBytes = 256 << 10
+	snapshotLogBytes = 1 << 20
 	maxArchiveBytes  = 1 << 20
 )
 

@@ -126,7 +126,7 @@ func TestLogKeepsVersion1UntilAnEntryIsCompressed(t *testing.T) {
 func TestEntryDataCannotImitateSectors(t *testing.T) {
 	for padding := range sectorBytes {
 		device := simulation.NewDisk(1)
-		log := openLog(t, device.Mount(), 0)
+		log := openLog(t, device.Mount(), DefaultSegmentBytes) // The second record starts at the second sector.
 		entries := makeEntries(1, 1, 2, padding)
 		for number := range int64(4) {
 			imitation := appendRecord(nil, hardState{term: 9}, makeEntries(2, 9, 1, 10))
@@ -209,7 +209,7 @@ func TestAppendAfterFailedReset(t *testing.T) {
 
 func TestRecordAfterATornOneNeverReappears(t *testing.T) {
 	device := simulation.NewDisk(1)
-	log := openLog(t, device.Mount(), 0)
+	log := openLog(t, device.Mount(), DefaultSegmentBytes) // The second record starts at the second sector.
 	for index := range uint64(3) {
 		testkit.RequireNoError(t, log.Append(nil, makeEntries(index+1, 1, 1, 10), index == 0))
 	}
