@@ -25,17 +25,17 @@ var errMissingItem = fmt.Errorf("%w: a cached value is missing from the index", 
 // item is the current value of an address. An empty value records that the address is absent.
 type item = memory.MutableRecord[itemState]
 
-// itemState is the metadata of an item.
+// itemState is the metadata of an item. The fields without a check affect only when it is evicted.
 type itemState struct {
 	// batchNumber is that of the batch that has this version of the item, or zero. The item is not evicted before that
 	// batch is written, and this field and the value are immutable while the batch is sealed.
 	batchNumber checkedNumber
 	// pinCount is the number of Pins that prevent the eviction.
-	pinCount uint32
+	pinCount checkedNumber
 	// isLoading is set while the value is unknown. Such an item is pinned.
-	isLoading bool
+	isLoading checkedFlag
 	// isResident is the result of Config.IsResident.
-	isResident bool
+	isResident checkedFlag
 	// isReferenced is set by each use, and cleared by the sweep.
 	isReferenced bool
 	// isObsolete is set in a slot from which the item has moved.
@@ -64,7 +64,7 @@ type cache struct {
 	// maxBytes bounds the items that are not resident. residentBytes is the size of the others.
 	maxBytes, residentBytes int
 	// isComplete is set while the cache has every stored value, so that any other address is known to be absent.
-	isComplete bool
+	isComplete checkedFlag
 	// writtenBatchNumber is that of the last batch that the database has.
 	writtenBatchNumber uint32
 	// freeableSlots lists the obsolete slots of written batches.
@@ -91,10 +91,10 @@ func (c *cache) addItem(address memory.HashedKey, value []byte, added *item) {
 // adds the previous slot to obsoleteSlots, and the item then belongs to no batch.
 func (c *cache) setValue(cached *item, value []byte, mayOverwrite bool, obsoleteSlots *handleList) {
 	previous := cached.Metadata
-	if previous.isResident {
+	if previous.isResident.isSet() {
 		c.residentBytes -= cached.GetSizeBytes()
 	}
-	previous.isLoading = false
+	previous.isLoading = flagClear
 	if !mayOverwrite || !cached.TrySetValue(value) {
 		if mayOverwrite {
 			previous.batchNumber = 0 // The open batch must not write the previous value.
@@ -113,10 +113,10 @@ func (c *cache) pinItem(address memory.HashedKey) (isLoading bool) {
 	var pinned item
 	if !c.findItem(address, &pinned) {
 		c.addItem(address, nil, &pinned)
-		pinned.Metadata.isLoading = !c.isComplete
+		pinned.Metadata.isLoading = newCheckedFlag(!c.isComplete.isSet())
 	}
-	pinned.Metadata.pinCount++
-	return pinned.Metadata.isLoading
+	pinned.Metadata.pinCount = newCheckedNumber(pinned.Metadata.pinCount.getNumber() + 1)
+	return pinned.Metadata.isLoading.isSet()
 }
 
 func (c *cache) unpinItem(address memory.HashedKey) {
@@ -124,8 +124,8 @@ func (c *cache) unpinItem(address memory.HashedKey) {
 	if !c.items.Find(address, &pinned) {
 		panic(errMissingItem)
 	}
-	pinned.Metadata.pinCount--
-	if pinned.Metadata.isLoading && pinned.Metadata.pinCount == 0 {
+	pinned.Metadata.pinCount = newCheckedNumber(pinned.Metadata.pinCount.getNumber() - 1)
+	if pinned.Metadata.isLoading.isSet() && pinned.Metadata.pinCount == 0 {
 		c.items.Delete(&pinned)
 	}
 	c.evictItems()
@@ -139,13 +139,13 @@ func (c *cache) finishLoading(loading *item, value []byte) {
 		c.items.Free(previousHandle)
 		*loading.Metadata = state
 	}
-	loading.Metadata.isLoading = false
+	loading.Metadata.isLoading = flagClear
 	c.updateResidency(loading)
 }
 
 func (c *cache) updateResidency(cached *item) {
-	cached.Metadata.isResident = c.isResident(cached.Key, cached.Value)
-	if cached.Metadata.isResident {
+	cached.Metadata.isResident = newCheckedFlag(c.isResident(cached.Key, cached.Value))
+	if cached.Metadata.isResident.isSet() {
 		c.residentBytes += cached.GetSizeBytes()
 	}
 }
@@ -166,7 +166,7 @@ func (c *cache) evictItems() {
 	c.freeObsoleteSlots()
 	for count := 0; count < maxSweepCount && len(c.freeableSlots) == 0 && c.isFull(); count++ {
 		switch state, handle := c.items.Sweep(); {
-		case state.isObsolete || state.isResident || state.pinCount > 0:
+		case state.isObsolete || state.isResident.isSet() || state.pinCount.getNumber() > 0:
 		case state.batchNumber.getNumber() > c.writtenBatchNumber:
 		case state.isReferenced:
 			state.isReferenced = false
@@ -175,7 +175,7 @@ func (c *cache) evictItems() {
 			if !c.items.Find(memory.HashKey(c.items.GetKey(handle)), &evicted) || evicted.Handle != handle {
 				panic(errMissingItem)
 			}
-			c.isComplete = c.isComplete && len(evicted.Value) == 0
+			c.isComplete = newCheckedFlag(c.isComplete.isSet() && len(evicted.Value) == 0)
 			c.items.Delete(&evicted)
 		}
 	}

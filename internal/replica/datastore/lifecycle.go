@@ -33,7 +33,7 @@ func Load(config Config, checkpointDirectory string) (*Store, error) {
 	s := &Store{
 		config:    config,
 		directory: directory,
-		cache:     cache{isResident: config.IsResident, maxBytes: config.CacheBytes, isComplete: true},
+		cache:     cache{isResident: config.IsResident, maxBytes: config.CacheBytes, isComplete: flagSet},
 		writeback: writeback{open: &batch{number: 1}},
 	}
 	if checkpointDirectory == "" {
@@ -90,7 +90,7 @@ func (s *Store) scanDatabase() error {
 		if !s.cache.isFull() || s.cache.isResident(address, value) {
 			s.cache.addItem(memory.HashKey(address), value, &added)
 		} else {
-			s.cache.isComplete = false
+			s.cache.isComplete = flagClear
 		}
 		return true
 	})

@@ -30,7 +30,7 @@ type Pin struct {
 }
 
 // IsComplete reports whether all values are cached. No Pin is needed then, until the next write or Pin.
-func (s *Store) IsComplete() bool { return s.cache.isComplete }
+func (s *Store) IsComplete() bool { return s.cache.isComplete.isSet() }
 
 // Pin starts to load the values that a log entry needs, with parallel reads. Unless IsLoaded holds at once, it calls
 // onLoaded when that holds. A failed read sets Err. The addresses must not be modified afterwards.
@@ -108,7 +108,7 @@ func (p *Pin) finishJob(items []Item, err error) {
 	}
 	var loading item
 	for _, loaded := range items {
-		if s.cache.findItem(memory.HashKey(loaded.Address), &loading) && loading.Metadata.isLoading {
+		if s.cache.findItem(memory.HashKey(loaded.Address), &loading) && loading.Metadata.isLoading.isSet() {
 			s.cache.finishLoading(&loading, loaded.Value)
 		}
 	}

@@ -22,7 +22,7 @@ const (
 // the number of cached items in that part.
 func (s *Store) ScanResident(part int, visit func(address []byte)) int {
 	return s.cache.items.ScanPart(part, func(cached *item) {
-		if cached.Metadata.isResident {
+		if cached.Metadata.isResident.isSet() {
 			visit(cached.Key)
 		}
 	})

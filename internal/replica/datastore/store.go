@@ -83,7 +83,7 @@ func (s *Store) ViewHashed(address memory.HashedKey) []byte {
 	switch {
 	case exists && len(cached.Value) > 0:
 		return cached.Value
-	case exists && !cached.Metadata.isLoading, s.cache.isComplete, s.err != nil:
+	case exists && !cached.Metadata.isLoading.isSet(), s.cache.isComplete.isSet(), s.err != nil:
 		return nil
 	}
 	value, err := s.database.Get(appendKey(nil, address.Bytes))
@@ -115,7 +115,7 @@ func (s *Store) Replace(address memory.HashedKey, previous, value []byte) {
 	s.hash += hashItem(addressHash, value) - hashItem(addressHash, previous)
 	var cached item
 	if s.cache.findItem(address, &cached) {
-		if !cached.Metadata.isLoading && !bytes.Equal(cached.Value, previous) {
+		if !cached.Metadata.isLoading.isSet() && !bytes.Equal(cached.Value, previous) {
 			panic(fmt.Errorf("%w: the cached value at address %q differs from the writer's copy",
 				platform.ErrDamagedMemory, address.Bytes))
 		}

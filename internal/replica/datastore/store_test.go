@@ -290,7 +290,7 @@ func (d *observedDatabase) WriteSorted(mutations iter.Seq2[[]byte, []byte]) erro
 
 func TestFailedReadIsStickyAndPreventsCheckpoints(t *testing.T) {
 	f := newFixture(t, 1, false)
-	f.store.cache.isComplete = false
+	f.store.cache.isComplete = flagClear
 	observed := &observedDatabase{Database: f.store.database, readError: syscall.EIO}
 	f.store.database = observed
 	f.store.Put(getAddress(1), []byte("value"))

@@ -1,6 +1,11 @@
 package memory
 
-import "math/bits"
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/gendry-freight/reprise/internal/platform"
+)
 
 const (
 	minPointerSlots = 16
@@ -20,8 +25,19 @@ type PointerMap[T any] struct {
 }
 
 type pointerSlot[T any] struct {
-	key   uint64
-	value *T
+	// keyCopy reveals a flipped bit in key, which would otherwise hide the value.
+	key, keyCopy uint64
+	value        *T
+}
+
+var errDamagedPointerSlot = fmt.Errorf("%w: a key in a map differs from its copy", platform.ErrDamagedMemory)
+
+// getKey panics with platform.ErrDamagedMemory if the key is damaged.
+func (s *pointerSlot[T]) getKey() uint64 {
+	if s.key != s.keyCopy {
+		panic(errDamagedPointerSlot)
+	}
+	return s.key
 }
 
 func (m *PointerMap[T]) getHome(key uint64) int {
@@ -34,7 +50,7 @@ func (m *PointerMap[T]) getNext(position int) int { return (position + 1) & (len
 // findSlot returns the position of key, or that of the unused slot that ends its probe run.
 func (m *PointerMap[T]) findSlot(key uint64) int {
 	position := m.getHome(key)
-	for m.slots[position].value != nil && m.slots[position].key != key {
+	for m.slots[position].value != nil && m.slots[position].getKey() != key {
 		position = m.getNext(position)
 	}
 	return position
@@ -42,7 +58,7 @@ func (m *PointerMap[T]) findSlot(key uint64) int {
 
 // Get returns the value of key, or nil.
 func (m *PointerMap[T]) Get(key uint64) *T {
-	if m.count == 0 {
+	if len(m.slots) == 0 {
 		return nil
 	}
 	return m.slots[m.findSlot(key)].value
@@ -54,14 +70,14 @@ func (m *PointerMap[T]) Insert(key uint64, value *T) {
 	if m.count*2 > len(m.slots) {
 		m.resizeSlots(max(minPointerSlots, 2*len(m.slots)))
 	}
-	m.slots[m.findSlot(key)] = pointerSlot[T]{key, value}
+	m.slots[m.findSlot(key)] = pointerSlot[T]{key, key, value}
 }
 
 // Delete removes a key that is present.
 func (m *PointerMap[T]) Delete(key uint64) {
 	gap := m.findSlot(key)
 	for position := m.getNext(gap); m.slots[position].value != nil; position = m.getNext(position) {
-		if canMoveBack(gap, position, m.getHome(m.slots[position].key)) {
+		if canMoveBack(gap, position, m.getHome(m.slots[position].getKey())) {
 			m.slots[gap] = m.slots[position]
 			gap = position
 		}
@@ -78,7 +94,7 @@ func (m *PointerMap[T]) resizeSlots(size int) {
 	m.slots = make([]pointerSlot[T], size)
 	for _, slot := range previous {
 		if slot.value != nil {
-			m.slots[m.findSlot(slot.key)] = slot
+			m.slots[m.findSlot(slot.getKey())] = slot
 		}
 	}
 }
