@@ -47,6 +47,17 @@ func (e *executableReplicator) hasActiveExecutables() bool {
 	})
 }
 
+// findStartFailure returns an error if this machine cannot start the executable of an active deployment.
+func (e *executableReplicator) findStartFailure() error {
+	for _, deployment := range e.machine.getDeployments() {
+		err := e.store.GetStartFailure(executables.Digest(deployment.Digest))
+		if err != nil && deployment.Activation != 0 {
+			return err
+		}
+	}
+	return nil
+}
+
 func (e *executableReplicator) listStoredDeployments() (numbers []uint32) {
 	for _, deployment := range e.machine.getDeployments() {
 		if e.hasExecutable(deployment) {

@@ -93,6 +93,8 @@ func (r *Replica) checkReadiness() error {
 		return fmt.Errorf("the role is %v, expected follower or leader", status.Role)
 	case r.replayCheck.isPending():
 		return errors.New("the log is being replayed")
+	case !r.replicator.hasActiveExecutables() || r.replicator.findStartFailure() != nil:
+		return errors.New("the executable of a deployment is missing or does not start")
 	case isLeader && !r.IsLeading():
 		return errors.New("the node is elected but does not serve yet")
 	case !isLeader && r.statuses.getStatus(status.LeaderSlot) == nil:

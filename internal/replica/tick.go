@@ -52,6 +52,9 @@ func (r *Replica) checkExecutor() {
 	if err == nil && r.IsLeading() {
 		err = r.leadership.leader.GetReport().ExecutorFailure
 	}
+	if err == nil {
+		err = r.replicator.findStartFailure()
+	}
 	if err != nil && !r.alarms.isActive(alarmExecutor) {
 		r.alarms.raiseAlarm(alarmExecutor, executorBackoff, fmt.Sprintf("programs cannot run: %v", err))
 		r.executables.RecheckFiles()

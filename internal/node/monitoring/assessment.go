@@ -98,6 +98,8 @@ func describeDeficiency(group *reprisev1.GroupReport, replica *reprisev1.Replica
 		return fmt.Sprintf("node %v is not ready: %s", id, replica.State.UnreadyCause)
 	case !replica.State.HistoryComplete:
 		return fmt.Sprintf("node %v is still copying the history", id)
+	case slices.ContainsFunc(replica.State.Alarms, func(alarm *reprisev1.ReplicaAlarm) bool { return alarm.Kind == "executor" }):
+		return fmt.Sprintf("node %v cannot run programs", id)
 	default:
 		return ""
 	}

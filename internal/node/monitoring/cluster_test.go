@@ -71,6 +71,16 @@ func TestGroupAssessment(t *testing.T) {
 	}
 }
 
+func TestNoPeerOfAReplicaThatCannotRunProgramsIsSafeToStop(t *testing.T) {
+	answers := newHealthyAnswers()
+	answers[3].report.State.Alarms = []*reprisev1.ReplicaAlarm{{Kind: "executor", Text: "permission denied"}}
+	for slot, replica := range assessGroup(0, make([]string, platform.GroupSize), answers).Replicas {
+		if replica.SafeToStop != (slot == 3) {
+			t.Errorf("SafeToStop of slot %d is %t", slot, replica.SafeToStop)
+		}
+	}
+}
+
 func TestDeposedLeaderIsNotShown(t *testing.T) {
 	answers := newHealthyAnswers()
 	answers[3].report.State = &reprisev1.ReplicaState{Serving: true, Term: 3, CommitIndex: 35, AppliedIndex: 35}

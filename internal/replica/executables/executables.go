@@ -43,6 +43,9 @@ type Store struct {
 }
 
 type file struct {
+	// startFailure is the result of the worker that was started when the file was last installed.
+	startFailure error
+
 	path string
 	// isChecked is set once the disk has been searched for the file, and isStored once it is known to be
 	// durable with the right content.
@@ -69,6 +72,9 @@ func (s *Store) FindExecutable(digest Digest) (path string, isStored bool) {
 	f := s.getFile(digest)
 	return f.path, f.isStored
 }
+
+// GetStartFailure returns why the first worker of an executable did not start, or nil. RecheckFiles starts another.
+func (s *Store) GetStartFailure(digest Digest) error { return s.getFile(digest).startFailure }
 
 // ErrNotAProgram is matched by the error of AddExecutable for an executable that does not run as a worker.
 var ErrNotAProgram = errors.New("the executable cannot be deployed")
@@ -143,7 +149,10 @@ func (s *Store) installFile(f *file, job func() error) {
 			f.isBusy = false
 			if err == nil {
 				f.isStored = true
-				s.config.Executor.Describe(f.path, func(_ *programpb.Manifest, err error) { s.logFailure(f.path, err) })
+				s.config.Executor.Describe(f.path, func(_ *programpb.Manifest, err error) {
+					f.startFailure = err
+					s.logFailure(f.path, err)
+				})
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				s.logFailure(f.path, err)
 			}
