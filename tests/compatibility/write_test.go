@@ -30,7 +30,7 @@ import (
 const (
 	// snapshotLogBytes exceeds the log of a scenario, so only forceSnapshots causes a snapshot.
 	snapshotLogBytes = 1 << 20
-	maxArchiveBytes  = 1 << 20
+	maxArchiveBytes  = 2 << 20
 )
 
 var (
