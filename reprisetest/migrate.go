@@ -44,7 +44,8 @@ func (x *Transaction) TryMigrate() error {
 		}
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)
 	}
-	readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(x.deployment), c.adaptDeployment(target), t.IsHeld(),
+	status := readingcheck.Status{IsHeld: t.IsHeld(), IsRunnable: migration.NeedsStep}
+	readingcheck.Run(t.NewReplayTask(), result, c.adaptDeployment(x.deployment), c.adaptDeployment(target), status,
 		func(difference string) { reason = difference })
 	if reason != "" {
 		return fmt.Errorf("transaction %q does not replay on the latest version: %s", x.id, reason)

@@ -163,5 +163,5 @@ func isProtocol1Form(root item, valueType reflect.Type, strict bool) bool {
 		return false
 	}
 	written, _ := parseItem(data)
-	return compareItems(root, written, false) == nil
+	return fieldComparison{allowsRemovals: true}.compareItems(root, written) == nil
 }

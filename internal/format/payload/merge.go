@@ -387,28 +387,6 @@ func (m *merger) mergeArrays(array location, stored, known, updated item) (item,
 	return newContainer(majorArray, len(elements), elements), nil
 }
 
-// appendUnknownPaths appends the path of each field of stored that known lacks. A null is not counted, because it
-// decodes like a missing field.
-func appendUnknownPaths(paths []string, path string, stored, known item) []string {
-	switch {
-	case stored.major != known.major:
-	case stored.major == majorArray:
-		for index := range min(len(stored.children), len(known.children)) {
-			paths = appendUnknownPaths(paths, path+"[]", stored.children[index], known.children[index])
-		}
-	case stored.major == majorMap:
-		knownValues := matchMembers(stored, known)
-		for name, value := range stored.visitMembers {
-			if knownValue, exists := knownValues[name]; exists {
-				paths = appendUnknownPaths(paths, path+"."+name, value, knownValue)
-			} else if !value.isNull() {
-				paths = append(paths, path+"."+name)
-			}
-		}
-	}
-	return paths
-}
-
 func newContainer(major byte, length int, children []item) item {
 	encoded := appendHead(nil, major, uint64(length))
 	for _, child := range children {

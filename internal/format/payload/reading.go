@@ -3,9 +3,9 @@ package payload
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -39,6 +39,12 @@ func (r Recorded) parseValue() (item, error) {
 	return Split(r.Data).parseValue()
 }
 
+// CanListPaths is false for a reply that encoding/json accepts but a payload cannot hold, such as one with invalid UTF-8.
+func (r Recorded) CanListPaths() bool {
+	_, err := r.parseValue()
+	return err == nil || !json.Valid(r.Data)
+}
+
 // ListPaths returns the sorted paths of all fields.
 func (r Recorded) ListPaths() []string {
 	root, _ := r.parseValue()
@@ -67,27 +73,41 @@ func invalidatePaths(root item, paths []string) item {
 	if paths[0] == "" {
 		return undecodableItem
 	}
-	return replacePaths("", root, func(path string) bool {
-		_, isListed := slices.BinarySearch(paths, path)
+	return replacePaths("", root, newPathSelector(paths))
+}
+
+func newPathSelector(sortedPaths []string) func(path string) bool {
+	return func(path string) bool {
+		_, isListed := slices.BinarySearch(sortedPaths, path)
 		return isListed
-	})
+	}
 }
 
 // replacePaths returns value with undecodableItem in each field whose path is selected.
 func replacePaths(path string, value item, isSelected func(path string) bool) item {
-	children := slices.Clone(value.children)
+	return editPaths(path, value, isSelected, invalidateField)
+}
+
+// fieldEdit returns the replacement for the value of a field, or false to remove the field.
+type fieldEdit func(value item) (replacement item, isKept bool)
+
+func invalidateField(item) (item, bool) { return undecodableItem, true }
+
+// editPaths applies edit to each field whose path is selected, and does not visit the fields inside it.
+func editPaths(path string, value item, isSelected func(path string) bool, edit fieldEdit) item {
+	children := make([]item, 0, len(value.children))
 	switch value.major {
 	case majorArray:
-		for index := range children {
-			children[index] = replacePaths(path+"[]", children[index], isSelected)
+		for _, child := range value.children {
+			children = append(children, editPaths(path+"[]", child, isSelected, edit))
 		}
 		return newContainer(majorArray, len(children), children)
 	case majorMap:
-		for member := range slices.Chunk(children, 2) {
-			if fieldPath := path + "." + formatKey(member[0]); isSelected(fieldPath) {
-				member[1] = undecodableItem
-			} else {
-				member[1] = replacePaths(fieldPath, member[1], isSelected)
+		for member := range slices.Chunk(value.children, 2) {
+			if fieldPath := path + "." + formatKey(member[0]); !isSelected(fieldPath) {
+				children = append(children, member[0], editPaths(fieldPath, member[1], isSelected, edit))
+			} else if replacement, isKept := edit(member[1]); isKept {
+				children = append(children, member[0], replacement)
 			}
 		}
 		return newContainer(majorMap, len(children)/2, children)
@@ -95,46 +115,20 @@ func replacePaths(path string, value item, isSelected func(path string) bool) it
 	return value
 }
 
-// ListIgnoredPaths returns the sorted paths of the fields that decoding into target, a pointer, has skipped. If the
-// value cannot be analyzed, that is the empty path.
-func (r Recorded) ListIgnoredPaths(target any) []string {
-	root, err := r.parseValue()
-	if err != nil {
-		return []string{""}
-	}
-	candidates := r.ListPaths()
-	if encoded, err := Marshal(target); err == nil {
-		known, _ := Split(encoded).parseValue()
-		candidates = slices.Compact(slices.Sorted(slices.Values(appendUnknownPaths(nil, "", root, known))))
-	}
-	// The type may read a candidate without writing it, as for a zero with omitempty. Then it fails on an invalid one.
-	valueType := reflect.TypeOf(target).Elem()
-	canDecode := func(value item) bool {
-		return json.Unmarshal(appendJSON(nil, value), reflect.New(valueType).Interface()) == nil
-	}
-	if !r.IsReply && (Split(r.Data).Encoding == EncodingProtocol1 || !canDecode(root)) {
-		canDecode = func(value item) bool {
-			return unmarshalCBOR(value.encoded, reflect.New(valueType).Interface(), false) == nil
-		}
-	}
-	return selectPaths(candidates, func(paths []string) bool { return canDecode(invalidatePaths(root, paths)) })
-}
-
-// selectPaths finds by bisection each path for which areIgnored holds.
-func selectPaths(paths []string, areIgnored func([]string) bool) []string {
-	switch middle := len(paths) / 2; {
-	case len(paths) == 0 || areIgnored(paths):
-		return paths
-	case middle == 0:
-		return nil
-	default:
-		return slices.Concat(selectPaths(paths[:middle], areIgnored), selectPaths(paths[middle:], areIgnored))
-	}
-}
-
 // CompareFields returns an error for the first field that two payloads both have, with different values. With
 // allowsAdditions, a null in source equals every value.
 func CompareFields(source, target []byte, allowsAdditions bool) error {
+	return fieldComparison{allowsAdditions: allowsAdditions, allowsRemovals: true}.comparePayloads(source, target)
+}
+
+// CompareAllFields is like CompareFields, but also requires that target has each field of source that is not null.
+func CompareAllFields(source, target []byte, allowsAdditions bool) error {
+	return fieldComparison{allowsAdditions: allowsAdditions}.comparePayloads(source, target)
+}
+
+type fieldComparison struct{ allowsAdditions, allowsRemovals bool }
+
+func (c fieldComparison) comparePayloads(source, target []byte) error {
 	sourceRoot, err := Split(source).parseValue()
 	if err != nil {
 		return err
@@ -143,29 +137,35 @@ func CompareFields(source, target []byte, allowsAdditions bool) error {
 	if err != nil {
 		return err
 	}
-	return compareItems(sourceRoot, targetRoot, allowsAdditions)
+	return c.compareItems(sourceRoot, targetRoot)
 }
 
-func compareItems(source, target item, allowsAdditions bool) error {
+func (c fieldComparison) compareItems(source, target item) error {
 	switch {
 	case source.major == majorMap && target.major == majorMap:
 		counterparts := matchMembers(source, target)
 		for name, value := range source.visitMembers {
 			counterpart, exists := counterparts[name]
+			if !exists && !c.allowsRemovals && !value.isNull() {
+				return WithField(errors.New("it had a value, and would not exist"), name)
+			}
 			if !exists {
 				continue
 			}
-			if err := compareItems(value, counterpart, allowsAdditions); err != nil {
+			if err := c.compareItems(value, counterpart); err != nil {
 				return WithField(err, name)
 			}
 		}
 	case source.major == majorArray && target.major == majorArray && len(source.children) == len(target.children):
 		for index, element := range source.children {
-			if err := compareItems(element, target.children[index], allowsAdditions); err != nil {
+			if err := c.compareItems(element, target.children[index]); err != nil {
 				return WithIndex(err, index)
 			}
 		}
-	case !bytes.Equal(source.encoded, target.encoded) && !(allowsAdditions && source.isNull()):
+	case (source.major == majorLiteral) != (target.major == majorLiteral) &&
+		bytes.Equal(appendJSON(nil, source), appendJSON(nil, target)):
+		// Only one of the payloads has a JSON part, whose numbers are literals.
+	case !bytes.Equal(source.encoded, target.encoded) && !(c.allowsAdditions && source.isNull()):
 		return fmt.Errorf("it was %s, and would be %s", describeItem(source), describeItem(target))
 	}
 	return nil

@@ -26,6 +26,9 @@ func (c *check) probeValues(values []payload.Recorded) {
 				c.probeSource(subject, value, paths, next)
 				return
 			}
+		case !value.CanListPaths():
+			c.done("a recorded reply is not strict JSON, so it cannot be compared under worker protocol 1")
+			return
 		case c.source.reportsReadings():
 			if subject, paths := listReadPaths(c.source.step, value); len(paths) > 0 {
 				c.probeTarget(subject, value, paths, next)

@@ -6,7 +6,6 @@
 package readingcheck
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -38,23 +37,30 @@ type check struct {
 	done           func(reason string)
 }
 
+// Status is the state of the transaction that migrates.
+type Status struct {
+	// IsHeld lets the target also read a value where the source has read none, which may be the cause of the panic
+	// that the migration repairs.
+	IsHeld bool
+	// IsRunnable means that the record may end with choices that no step has consumed.
+	IsRunnable bool
+}
+
 // Run calls done with the reason to refuse the migration, or with "". task is a replay, and targetResult is the
 // target's step for it. Run retains neither.
-//
-// If isHeld is set, the target may also read a value where the source has read none, which may be the cause of the
-// panic that the migration repairs.
-func Run(task *programpb.Task, targetResult *programpb.TaskResult, source, target Deployment, isHeld bool,
+func Run(task *programpb.Task, targetResult *programpb.TaskResult, source, target Deployment, status Status,
 	done func(reason string)) {
 	c := &check{
 		task: copyTask(task), source: replay{Deployment: source}, target: replay{target, decodeStep(targetResult)},
-		isHeld: isHeld, done: done,
+		isHeld: status.IsHeld, done: done,
 	}
 	source.Execute(c.task, func(result *programpb.TaskResult) {
 		c.source.step = decodeStep(result)
 		switch {
+		case result.FailureCode != "" && status.IsRunnable:
+			c.searchPrefix(listPrefixLengths(c.task.Record), nil, describeSourceFailure(result))
 		case result.FailureCode != "":
-			done(fmt.Sprintf("the replay on its current deployment fails with %s: %s",
-				result.FailureCode, result.FailureMessage))
+			done(describeSourceFailure(result))
 		case result.Rejection != "":
 			done("") // The source has not run the program, so it has read nothing.
 		default:
@@ -150,10 +156,8 @@ func (c *check) compareReading(source, target *programpb.Reading) error {
 	case len(source.GoFields) == 0 || len(target.GoFields) == 0:
 		return errNotComparable
 	}
-	for _, path := range target.IgnoredPaths {
-		if !isIgnored(source, path) {
-			return newIgnoredFieldError(path)
-		}
+	if err := c.compareIgnoredPaths(source, target); err != nil {
+		return err
 	}
 	if err := payload.CompareFields(source.GoFields, target.GoFields, c.isHeld); err != nil {
 		return err
@@ -163,6 +167,19 @@ func (c *check) compareReading(source, target *programpb.Reading) error {
 	}
 	// This finds a changed value in a field that has another name in Go.
 	return payload.CompareFields(source.Value, target.Value, true)
+}
+
+func (c *check) compareIgnoredPaths(source, target *programpb.Reading) error {
+	if slices.Contains(source.IgnoredPaths, "") || slices.Contains(target.IgnoredPaths, "") {
+		// A worker could not analyze the value, so only the decoded fields show that nothing is lost.
+		return payload.CompareAllFields(source.GoFields, target.GoFields, c.isHeld)
+	}
+	for _, path := range target.IgnoredPaths {
+		if !isIgnored(source, path) {
+			return newIgnoredFieldError(path)
+		}
+	}
+	return nil
 }
 
 // isIgnored reports whether reading ignores the field at path, or one that contains it.

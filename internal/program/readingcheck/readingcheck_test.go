@@ -72,7 +72,7 @@ func TestSourceOfProtocol1IsProbed(t *testing.T) {
 		task := copyTask(x.Tasks[len(x.Tasks)-1])
 		task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
 		reason := "done was not called"
-		Run(task, test.target.Execute(task), adaptRuntime(test.source, 1), adaptRuntime(test.target, 2), false,
+		Run(task, test.target.Execute(task), adaptRuntime(test.source, 1), adaptRuntime(test.target, 2), Status{},
 			func(result string) { reason = result })
 		if (reason == "") != (test.expectedReason == "") || !strings.Contains(reason, test.expectedReason) {
 			t.Errorf("%s: the reason is %q, expected %q", name, reason, test.expectedReason)

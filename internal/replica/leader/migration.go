@@ -199,8 +199,9 @@ func (m *migrator) checkTransaction(c *migrationChunk, t stateview.Transaction, 
 					m.completeAttempt(c, t, migration, reason, attemptCount)
 				})
 			}
+			status := readingcheck.Status{IsHeld: t.Status == stateview.Held, IsRunnable: migration.NeedsStep}
 			readingcheck.Run(t.NewReplayTask(), result, m.adaptDeployment(m.state.GetDeployment(source)),
-				m.adaptDeployment(c.target), t.Status == stateview.Held, finish)
+				m.adaptDeployment(c.target), status, finish)
 		})
 	})
 }

@@ -1,0 +1,131 @@
+package readingcheck
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution"
+	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+)
+
+type priceReply struct{ Price int }
+
+type centsReply struct{ Cents int }
+
+// aliasingReply writes the field "price", but does not read it.
+type aliasingReply struct{ Cents int }
+
+func (aliasingReply) MarshalJSON() ([]byte, error) { return []byte(`{"price":450}`), nil }
+
+// discardingReply parses every field, but keeps only "cents".
+type discardingReply struct{ Cents float64 }
+
+func (r *discardingReply) UnmarshalJSON(text []byte) error {
+	var fields map[string]any
+	err := json.Unmarshal(text, &fields)
+	r.Cents, _ = fields["cents"].(float64)
+	return err
+}
+
+// lenientReply reads "price" into an unexported field, and suppresses errors.
+type lenientReply struct{ reply priceReply }
+
+func (r *lenientReply) UnmarshalJSON(text []byte) error {
+	_ = json.Unmarshal(text, &r.reply)
+	return nil
+}
+
+// newReplayTask returns the task of the step that consumes the last of replies.
+func newReplayTask(t *testing.T, source *execution.Runtime, replies ...string) *programpb.Task {
+	x := executiontest.Start(t, source, "t", "fetch", len(replies))
+	for index, reply := range replies {
+		x.Answer(index, &programpb.Choice{Value: []byte(reply)})
+	}
+	task := copyTask(x.Tasks[len(x.Tasks)-1])
+	task.Kind = programpb.TaskKind_TASK_KIND_REPLAY
+	return task
+}
+
+func checkReason(t *testing.T, task *programpb.Task, source Deployment, target *execution.Runtime, status Status, expected string) {
+	t.Helper()
+	reason := "done was not called"
+	Run(task, target.Execute(task), source, adaptRuntime(target, 2), status, func(result string) { reason = result })
+	if (reason == "") != (expected == "") || !strings.Contains(reason, expected) {
+		t.Errorf("the reason is %q, expected %q", reason, expected)
+	}
+}
+
+func TestFieldsOfRepliesAreCompared(t *testing.T) {
+	type nestedPrice struct{ Fuel priceReply }
+	type omittedCents struct {
+		Fuel centsReply `json:",omitzero"`
+	}
+	type withTime struct {
+		Fuel  priceReply
+		DueAt time.Time
+	}
+	const flat, nested, latin1 = `{"price":450,"port":"x"}`, `{"fuel":{"price":450,"unit":"l"}}`, "{\"price\":450,\"port\":\"Z\xfcrich\"}"
+	price := newRuntime[priceReply](true)
+	for name, test := range map[string]struct {
+		source, target        *execution.Runtime
+		reply, expectedReason string
+	}{
+		"omitzero":              {newRuntime[nestedPrice](true), newRuntime[omittedCents](true), nested, `"fuel.price" was read`},
+		"added time":            {newRuntime[nestedPrice](true), newRuntime[withTime](true), nested, ""},
+		"added time, no price":  {newRuntime[nestedPrice](true), newRuntime[withTime](true), `{"fuel":{"unit":"l"}}`, ""},
+		"invalid UTF-8":         {price, newRuntime[centsReply](true), latin1, `"Price": it had a value`},
+		"invalid UTF-8, equal":  {price, price, latin1, ""},
+		"duplicate key":         {price, newRuntime[centsReply](true), `{"price":450,"a":1,"a":2}`, `"Price": it had a value`},
+		"MarshalJSON":           {price, newRuntime[aliasingReply](true), flat, `"price" was read`},
+		"discarding target":     {price, newRuntime[discardingReply](true), flat, `"price" was read`},
+		"discarding, equal":     {newRuntime[discardingReply](true), newRuntime[discardingReply](true), flat, ""},
+		"source without errors": {newRuntime[lenientReply](true), newRuntime[centsReply](true), flat, `"price" was read`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			task := newReplayTask(t, test.source, test.reply)
+			checkReason(t, task, adaptRuntime(test.source, 2), test.target, Status{}, test.expectedReason)
+		})
+	}
+}
+
+func TestSourceMayCrashOnUnconsumedChoice(t *testing.T) {
+	price := newRuntime[priceReply](true)
+	task := newReplayTask(t, price, `{"price":1}`, `{"price":2}`, `{"price":3}`)
+	newCrashingSource := func(reply string) Deployment {
+		return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
+			if strings.Contains(string(task.Record), reply) {
+				done(&programpb.TaskResult{FailureCode: abortcode.StackOverflow})
+			} else {
+				done(price.Execute(task))
+			}
+		}}
+	}
+	runnable := Status{IsRunnable: true}
+	checkReason(t, task, newCrashingSource(`{"price":3}`), price, runnable, "")
+	checkReason(t, task, newCrashingSource(`{"price":3}`), newRuntime[centsReply](true), runnable, `"price" was read`)
+	checkReason(t, task, newCrashingSource(`{"price":3}`), price, Status{}, abortcode.StackOverflow)
+	checkReason(t, task, newCrashingSource(`{"price":2}`), price, runnable, abortcode.StackOverflow)
+}
+
+func TestKnownIssueSwappedTagsMigrateFromProtocol1(t *testing.T) {
+	type original struct{ Price, Rebate int }
+	type swapped struct {
+		Price  int `json:"rebate"`
+		Rebate int `json:"price"`
+	}
+	source, target := newRuntime[original](true), newRuntime[swapped](true)
+	task := newReplayTask(t, source, `{"price":450,"rebate":5}`)
+	var violation error
+	Run(task, target.Execute(task), adaptRuntime(source, 1), adaptRuntime(target, 2), Status{}, func(reason string) {
+		if reason == "" {
+			violation = errors.New("the migration is accepted, and changes the price from 450 to 5")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
+}

@@ -1,0 +1,70 @@
+package readingcheck
+
+import (
+	"fmt"
+
+	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
+)
+
+// A faulty source may crash on a choice that arrived while it was paused. No step has read that choice or a later
+// one, so the deployments are compared on the longest prefix of the record that the source replays.
+
+// replayedPrefix is the source's step for the first length bytes of the record.
+type replayedPrefix struct {
+	length int
+	step   *programpb.Step
+}
+
+func describeSourceFailure(result *programpb.TaskResult) string {
+	return fmt.Sprintf("the replay on its current deployment fails with %s: %s", result.FailureCode, result.FailureMessage)
+}
+
+func listPrefixLengths(record []byte) (lengths []int) {
+	var err error
+	for rest := record; len(rest) > 0 && err == nil; _, rest, err = protocol.CutElement(rest) {
+		lengths = append(lengths, len(record)-len(rest))
+	}
+	return lengths
+}
+
+// searchPrefix bisects lengths, all of which exceed that of longest, and ends the check. failure is the reason if no
+// prefix qualifies.
+func (c *check) searchPrefix(lengths []int, longest *replayedPrefix, failure string) {
+	if len(lengths) == 0 {
+		c.comparePrefix(longest, failure)
+		return
+	}
+	task, middle := copyTask(c.task), len(lengths)/2
+	task.Record = task.Record[:lengths[middle]]
+	c.source.Execute(task, func(result *programpb.TaskResult) {
+		if result.FailureCode != "" {
+			c.searchPrefix(lengths[:middle], longest, failure)
+		} else {
+			c.searchPrefix(lengths[middle+1:], &replayedPrefix{lengths[middle], decodeStep(result)}, failure)
+		}
+	})
+}
+
+func (c *check) comparePrefix(prefix *replayedPrefix, failure string) {
+	var completion programpb.Completion
+	switch {
+	case prefix == nil && c.task.KnownOperationCount == 0:
+		c.done("") // No step has been applied, so the source has read nothing.
+	case prefix == nil || completion.UnmarshalVT(prefix.step.Completion) != nil ||
+		completion.ErrorCode == abortcode.ReplayMismatch:
+		c.done(failure) // The source fails before it has issued the known operations, on a choice that it had consumed.
+	default:
+		c.task.Record, c.source.step = c.task.Record[:prefix.length], prefix.step
+		if c.target.reportsReadings() {
+			c.compareDeployments()
+			return
+		}
+		// The probes of the target need its step for the same record.
+		c.target.Execute(c.task, func(result *programpb.TaskResult) {
+			c.target.step = decodeStep(result)
+			c.compareDeployments()
+		})
+	}
+}
