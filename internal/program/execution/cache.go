@@ -87,7 +87,8 @@ func (entry *cacheEntry) canContinue(task *programpb.Task) bool {
 	return entry.programName == task.Name &&
 		len(entry.execution.operations) <= int(task.KnownOperationCount) &&
 		bytes.Equal(entry.input, task.Input) &&
-		bytes.HasPrefix(task.Record, entry.record)
+		bytes.HasPrefix(task.Record, entry.record) &&
+		!entry.execution.hasAcceptedMarkedMessage(task.Record[len(entry.record):])
 }
 
 // advanceEntry delivers the new choices of task. It reports whether the execution is suspended again.

@@ -46,6 +46,25 @@ func (r *rejectionSet) readMarkers(record []byte) {
 	}
 }
 
+// hasAcceptedMarkedMessage reports whether record, which continues what e has consumed, marks a message that e has
+// accepted. Another deployment has then rejected it, between two migrations.
+func (e *Execution) hasAcceptedMarkedMessage(record []byte) bool {
+	var later rejectionSet
+	later.readMarkers(record)
+	for _, rejection := range e.rejections.added {
+		delete(later.isMarked, rejection.Operation)
+	}
+	if len(later.isMarked) == 0 {
+		return false
+	}
+	for id := range e.operations {
+		if e.operations[id].answered && later.isMarked[uint32(id)] {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *rejectionSet) addRejection(operationID uint32, cause error) {
 	r.added = append(r.added, &programpb.Rejection{Operation: operationID, Reason: truncateText(cause.Error(), maxReasonBytes)})
 }
