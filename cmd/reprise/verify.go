@@ -36,6 +36,7 @@ The executable is run on this machine if its SHA-256 is the one in FILE.`,
 	flags.StringArrayVar(&options.publicKeys, "public-key", nil, "an Ed25519 key of an endpoint, as `NAME=BASE64`; repeatable")
 	flags.StringArrayVar(&options.trust.UnsignedEndpoints, "unsigned", nil, "the `NAME` of an endpoint whose replies need no signature; repeatable")
 	flags.StringVar(&options.trust.Hash, "hash", "", "the transaction hash in `HEX`, from a source that you trust")
+	flags.StringVar(&options.trust.Outcome, "outcome", "", "the `OUTCOME` from a source that you trust: committed or aborted:CODE")
 	_ = command.MarkFlagRequired("executable") // It fails only for an unknown flag.
 	return command
 }
@@ -88,6 +89,10 @@ func (o *verifyOptions) verifyFile(command *cobra.Command, arguments []string) (
 	}
 	if failureCount > 0 {
 		return fmt.Errorf("transaction %q fails %d of %d checks", file.TransactionID, failureCount, len(checks))
+	}
+	if o.trust.Outcome == "" {
+		fmt.Fprintf(command.OutOrStdout(), "The execution of %q is verified. Its outcome is not: that needs --outcome.\n", file.TransactionID)
+		return nil
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Transaction %q is verified.\n", file.TransactionID)
 	return nil

@@ -53,6 +53,14 @@ type Outcome struct {
 	Attesters       []uint32      `json:"attesters"`
 }
 
+// FormatStatus returns "committed", or "aborted:" and the error code.
+func (o Outcome) FormatStatus() string {
+	if o.ErrorCode == "" {
+		return string(o.Status)
+	}
+	return string(o.Status) + ":" + o.ErrorCode
+}
+
 // Summary is the readable form of the input, the record and the completion. Its text is part of the
 // format: a change to it, or to package programtext, needs a new formatVersion.
 type Summary struct {

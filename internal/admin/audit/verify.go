@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,6 +28,8 @@ type Trust struct {
 	UnsignedEndpoints []string
 	// Hash, unless empty, is the transaction hash in hexadecimal.
 	Hash string
+	// Outcome, unless empty, has the form of Outcome.FormatStatus. The hash does not cover it.
+	Outcome string
 }
 
 // Check is the result of one check.
@@ -137,7 +138,9 @@ var clusterAbortCodes = []string{
 }
 
 func (v *verification) checkOutcome() {
-	switch outcome := v.file.Outcome; {
+	switch outcome, trusted := v.file.Outcome, strings.TrimSpace(v.trust.Outcome); {
+	case v.trust.Outcome != "" && !strings.EqualFold(trusted, outcome.FormatStatus()):
+		v.addCheck("outcome", false, "the file states %s, but the trusted outcome is %s", outcome.FormatStatus(), trusted)
 	case outcome.Status == client.StatusCommitted && outcome.ErrorCode == "" && v.completion != nil && v.completion.ErrorCode == "":
 		v.addCheck("outcome", true, "committed")
 	case outcome.Status == client.StatusAborted && outcome.ErrorCode != "" && outcome.ErrorCode == v.completion.GetErrorCode():
@@ -147,48 +150,6 @@ func (v *verification) checkOutcome() {
 	default:
 		v.addCheck("outcome", false, "status is %q with error_code %q, but the program %s",
 			outcome.Status, outcome.ErrorCode, buildSummary(nil, &programpb.Record{}, v.completion).Ending)
-	}
-}
-
-// checkReplay executes the program on each prefix of the record, as the cluster did, because only a
-// suspended execution reports its requests.
-func (v *verification) checkReplay(execute Executor) error {
-	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
-	task.LoggedFetches = listLoggedFetches(v.record)
-	var prefix []byte
-	for choiceCount := 0; ; choiceCount++ {
-		task.Record = appendRejections(slices.Clip(prefix), v.record.Choices[choiceCount:])
-		result, err := execute(task)
-		if err != nil {
-			return err
-		}
-		step, completion := &programpb.Step{}, &programpb.Completion{}
-		if err := errors.Join(step.UnmarshalVT(result.Step), completion.UnmarshalVT(step.Completion)); err != nil {
-			return fmt.Errorf("the executable returned a step that does not decode: %w", err)
-		}
-		isLast := choiceCount == len(v.record.Choices)
-		switch {
-		case result.FailureCode != "":
-			v.addCheck("replay", isLast && result.FailureCode == v.file.Outcome.ErrorCode,
-				"after %d choices the program fails with %s: %s", choiceCount, result.FailureCode, result.FailureMessage)
-		case result.Rejection != "":
-			// A start by another transaction has no client to refuse, so it aborts.
-			v.addCheck("replay", isLast && v.completion == nil && v.file.Outcome.ErrorCode == abortcode.InvalidArgument,
-				"the program rejects the start: %s", result.Rejection)
-		case completion.ErrorCode == abortcode.ReplayMismatch:
-			v.addMismatch(choiceCount-1, completion)
-		case isLast:
-			v.compareEnding(step, completion)
-		default:
-			v.operations = append(v.operations, step.Operations...)
-			if len(step.Completion) == 0 {
-				task.KnownOperationCount += uint32(len(step.Operations))
-				task.KnownCancellationCount += uint32(len(step.CancelledOperations))
-			}
-			prefix = protocol.AppendElement(prefix, v.record.Choices[choiceCount])
-			continue
-		}
-		return nil
 	}
 }
 
