@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
@@ -205,6 +206,26 @@ func (im *Importer) Finish() error {
 	s.flushRecords()
 	s.buildRoutes()
 	return s.checkShardMap(s.root.ShardMap)
+}
+
+// resumeImportedWaiters acts before the entry that raises the group to format version 4. An imported read or reservation
+// may wait for a prepare of its own group, which the import has dropped. Version 3 never resumes it.
+func (s *State) resumeImportedWaiters(entryVersion uint32) {
+	if s.HasVersion4() || entryVersion < formatversion.Version4 {
+		return
+	}
+	var waiters []memory.Item
+	s.blockedWaiters.Scan(func(waiter memory.Item) bool {
+		if waiter.Rank <= s.root.LastVersion2Sequence {
+			waiters = append(waiters, waiter)
+		}
+		return true
+	})
+	for _, waiter := range waiters {
+		_, h := s.findWaiter(waiter)
+		s.deferContinuation(continuation{kind: timerBlockedWaiters, address: h.address, acceptTime: s.root.Time})
+		s.releaseRecords()
+	}
 }
 
 // chooseSelectors gives selectors to the waiters that are not the first of their address.

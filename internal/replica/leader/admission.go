@@ -196,6 +196,7 @@ func (a *admission) admitMessage(w *write) {
 		a.lastPublication = max(a.lastPublication+1, uint64(a.getTime()))
 		w.message.PublicationSequence = a.lastPublication
 	}
+	a.pinPayload(w)
 	a.messageLookups = append(a.messageLookups, w)
 }
 
@@ -221,6 +222,7 @@ func (a *admission) validateMessage(w *write) (deployment uint32) {
 		return 0
 	}
 	w.checkCount++
+	a.pinPayload(w) // The route may have changed since the look-up began.
 	task := &programpb.Task{Kind: kind, Name: w.source.Name, Input: w.message.Content.Payload}
 	a.runTask(w, deployment, task, func(result *programpb.TaskResult) {
 		if result.Rejection != "" {
