@@ -24,7 +24,7 @@ func warnAboutDeployments(ctx context.Context, command *cobra.Command, cluster *
 		if status.Id != id && (id != "" || !slices.ContainsFunc(status.Groups, runsTransactions)) {
 			continue
 		}
-		if status.State == deploy.StatePaused {
+		if deploy.IsPausedInAnyGroup(status) {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: deployment %.12s is paused, so its starts are refused and its transactions take no steps until 'reprise deployment resume %.12[1]s'.\n", status.Id)
 		}
 		var names []string

@@ -50,6 +50,7 @@ type Deployment struct {
 type DeploymentStatus struct {
 	Deployment
 	Group                                            int
+	Number                                           uint32
 	IsPaused                                         bool
 	ActivationTime                                   int64
 	OpenTransactionCount, HeldTransactionCount       uint64
@@ -103,7 +104,7 @@ func (s *DeploymentService) isEndpointConfigured(name string) bool {
 // describeDeployment omits MissingEndpoints.
 func (s *DeploymentService) describeDeployment(deployment *enginepb.Deployment) *DeploymentStatus {
 	status := &DeploymentStatus{
-		Deployment: *identifyDeployment(deployment), Group: s.self.Group,
+		Deployment: *identifyDeployment(deployment), Group: s.self.Group, Number: deployment.Number,
 		IsPaused: deployment.Paused, ActivationTime: deployment.ActivationTime,
 		OpenTransactionCount: deployment.OpenTransactionCount, HeldTransactionCount: deployment.HeldTransactionCount,
 	}

@@ -69,7 +69,7 @@ func convertDeploymentStatus(status *replica.DeploymentStatus) *reprisev1.Deploy
 	return &reprisev1.DeploymentStatus{
 		Id: status.ID, Programs: status.Programs, ActivationTimeMicros: status.ActivationTime,
 		Groups: []*reprisev1.GroupDeploymentStatus{{
-			Group: uint32(status.Group), MissingEndpoints: status.MissingEndpoints,
+			Group: uint32(status.Group), Number: status.Number, MissingEndpoints: status.MissingEndpoints,
 			OpenTransactionCount: status.OpenTransactionCount, HeldTransactionCount: status.HeldTransactionCount,
 			RoutedPrograms: status.RoutedPrograms, RoutedChannels: status.RoutedChannels,
 			State: deploy.GetState(status.IsPaused, hasRoute, status.OpenTransactionCount, status.ActivationTime),

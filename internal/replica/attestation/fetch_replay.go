@@ -157,7 +157,7 @@ func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *p
 	if len(replay.operations) < previousCount {
 		replay.prefixLengths = nil
 	} else {
-		replay.narrowSearch(t.Record[:recordLength], &step)
+		replay.narrowSearch(t.Record[:recordLength], &step, result.FailureCode != "")
 		for len(replay.prefixLengths) == 0 && len(replay.operations) > 0 {
 			p.attestNextFetch(replay, nil)
 		}
@@ -166,12 +166,13 @@ func (p *Replayer) handleResult(replay *fetchReplay, recordLength int, result *p
 }
 
 // narrowSearch follows a step on record that lacks the fetch. The record may have grown since the fetch was issued,
-// and a step lists no operations if it ends, is held or exceeds the size limit. A shorter prefix then has the fetch.
-func (r *fetchReplay) narrowSearch(record []byte, step *programpb.Step) {
+// and a step lists no operations if it ends, fails, is held or exceeds the size limit. A shorter prefix then has the
+// fetch.
+func (r *fetchReplay) narrowSearch(record []byte, step *programpb.Step, hasFailed bool) {
 	var completion programpb.Completion
 	err := completion.UnmarshalVTUnsafe(step.Completion)
 	// A prefix that is too short ends with a mismatch, because it issues fewer operations than the task states.
-	isTooLong := step.Held ||
+	isTooLong := hasFailed || step.Held ||
 		(err == nil && len(step.Completion) > 0 && completion.ErrorCode != abortcode.ReplayMismatch)
 	switch isSearching, middle := len(r.prefixLengths) > 0, len(r.prefixLengths)/2; {
 	case isSearching && isTooLong:

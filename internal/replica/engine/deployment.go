@@ -153,7 +153,8 @@ func (s *State) IsUsed(deployment *enginepb.Deployment) bool {
 }
 
 // ListExpiredDeployments returns the unused deployments that are not retained. Open transactions do not affect
-// which ones are retained for rollbacks, so all groups retain the same.
+// which ones are retained for rollbacks, so all groups retain the same. A paused deployment is retained, because its
+// removal would end the pause.
 func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 	unrouted := slices.DeleteFunc(slices.Clone(s.root.Deployments), s.hasRoute)
 	for _, deployment := range unrouted {
@@ -165,7 +166,7 @@ func (s *State) ListExpiredDeployments() (expired []*enginepb.Deployment) {
 		}
 		isRecent := deployment.Activation != 0 && newerCount < retainedDeploymentCount
 		isRecentlyStaged := s.root.Time-deployment.StagingTime < stagingRetention.Microseconds()
-		if !isRecent && !isRecentlyStaged && deployment.OpenTransactionCount == 0 {
+		if !isRecent && !isRecentlyStaged && !deployment.Paused && deployment.OpenTransactionCount == 0 {
 			expired = append(expired, deployment)
 		}
 	}

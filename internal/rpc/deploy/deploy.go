@@ -100,15 +100,33 @@ func FindByPrefix(deployments []*reprisev1.DeploymentStatus, prefix string) (*re
 }
 
 // FindPrevious returns the last deployment that was activated before the newest one and shares a program with it.
-// deployments is a result of MergeLists.
+// It refuses one that was uploaded after the newest, so that a repeated rollback does not undo the first. deployments is
+// a result of MergeLists.
 func FindPrevious(deployments []*reprisev1.DeploymentStatus) (*reprisev1.DeploymentStatus, *reprisev1.Error) {
 	isInNewest := func(program string) bool { return slices.Contains(deployments[0].Programs, program) }
 	for index, status := range deployments {
 		if index > 0 && status.ActivationTimeMicros != 0 && slices.ContainsFunc(status.Programs, isInNewest) {
+			if isUploadedAfter(status, deployments[0]) {
+				return nil, reprisev1.NewError(failedPrecondition, "deployment %.12s has already replaced the later upload %.12s; name the ID to activate either",
+					deployments[0].Id, status.Id)
+			}
 			return status, nil
 		}
 	}
 	return nil, reprisev1.NewError(failedPrecondition, "no stored deployment precedes the newest one and shares a program with it")
+}
+
+func isUploadedAfter(status, other *reprisev1.DeploymentStatus) bool {
+	return slices.ContainsFunc(status.Groups, func(group *reprisev1.GroupDeploymentStatus) bool {
+		return slices.ContainsFunc(other.Groups, func(otherGroup *reprisev1.GroupDeploymentStatus) bool {
+			return group.Group == otherGroup.Group && group.Number > otherGroup.Number
+		})
+	})
+}
+
+// IsPausedInAnyGroup reports whether a group has paused the deployment.
+func IsPausedInAnyGroup(status *reprisev1.DeploymentStatus) bool {
+	return slices.ContainsFunc(status.GetGroups(), func(group *reprisev1.GroupDeploymentStatus) bool { return group.State == StatePaused })
 }
 
 // CheckStored returns an error unless every group stores the deployment.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/rpc"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
 
 const (
@@ -53,8 +54,23 @@ func (r *Router) StageInAllGroups(ctx context.Context, executable []byte) (*repr
 	if err := uploads.Wait(); err != nil {
 		return nil, selectError(err, failures)
 	}
-
+	if err := r.extendPause(ctx, deployments[0].GetId()); err != nil {
+		return nil, err
+	}
 	return deployments[0], nil
+}
+
+// extendPause pauses a deployment in every group if any has paused it. A group that had removed the deployment before
+// the pause has just stored it as a new one.
+func (r *Router) extendPause(ctx context.Context, id string) error {
+	list, err := r.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{})
+	if err != nil {
+		return err
+	}
+	if status, _ := deploy.FindByPrefix(list.Deployments, id); status.GetState() == deploy.StatePartial && deploy.IsPausedInAnyGroup(status) {
+		_, err = r.ChangeDeployment(ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: deploy.Pause})
+	}
+	return err
 }
 
 // Deploy stages executable in every group, and only then activates it in every group. The error is

@@ -826,10 +826,13 @@ type Effect struct {
 	// MESSAGE: the TTL. START: the time until the deadline. Zero selects the default.
 	Duration int64 `protobuf:"varint,8,opt,name=duration,proto3" json:"duration,omitempty"`
 	// MESSAGE on a channel: the number of consumers. Zero means one.
-	Consumers     uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
-	Program       string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Consumers uint32 `protobuf:"varint,9,opt,name=consumers,proto3" json:"consumers,omitempty"`
+	Program   string `protobuf:"bytes,10,opt,name=program,proto3" json:"program,omitempty"`
+	// START: the digest of the parent's deployment, if that declares the program. Workers leave it empty. From format
+	// version 4 on, the home group adds it for the participant.
+	ParentDeployment []byte `protobuf:"bytes,15,opt,name=parent_deployment,json=parentDeployment,proto3" json:"parent_deployment,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -930,6 +933,13 @@ func (x *Effect) GetProgram() string {
 		return x.Program
 	}
 	return ""
+}
+
+func (x *Effect) GetParentDeployment() []byte {
+	if x != nil {
+		return x.ParentDeployment
+	}
+	return nil
 }
 
 // Completion is how an execution ended. Equal executions must encode to equal bytes.
@@ -1680,7 +1690,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\">\n" +
 	"\x06Record\x124\n" +
-	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xbd\x02\n" +
+	"\achoices\x18\x01 \x03(\v2\x1a.reprise.program.v1.ChoiceR\achoices\"\xea\x02\n" +
 	"\x06Effect\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.reprise.program.v1.EffectKindR\x04kind\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\fR\aaddress\x12\x14\n" +
@@ -1694,7 +1704,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\bduration\x18\b \x01(\x03R\bduration\x12\x1c\n" +
 	"\tconsumers\x18\t \x01(\rR\tconsumers\x12\x18\n" +
 	"\aprogram\x18\n" +
-	" \x01(\tR\aprogram\"\x9e\x01\n" +
+	" \x01(\tR\aprogram\x12+\n" +
+	"\x11parent_deployment\x18\x0f \x01(\fR\x10parentDeployment\"\x9e\x01\n" +
 	"\n" +
 	"Completion\x12\x1d\n" +
 	"\n" +
