@@ -18,20 +18,20 @@ func TestCacheEntryIsDiscardedIfAnotherDeploymentRejectsItsMessage(t *testing.T)
 		for range 20 {
 			balances.Get(tx, "a")
 		}
-		reprise.NewChannel[int]("numbers").Key("a").Receive(tx)
+		commands.Key("a").Receive(tx)
 		return newReader("accepted", "next")(tx)
 	}
 	cachingRuntime := newRuntime(program)
 	x := executiontest.Start(t, cachingRuntime, "tx-1", "test", nil)
 	answerReads(x, 20, 0)
-	x.Answer(20, &programpb.Choice{Value: executiontest.Encode(t, 1)})
+	x.Answer(20, &programpb.Choice{Value: executiontest.Encode(t, command{Action: "first"})})
 	task := x.Tasks[len(x.Tasks)-1]
 	task.Record = protocol.AppendElement(bytes.Clone(task.Record), &programpb.Choice{Rejection: &programpb.Rejection{Operation: 20}})
 	step, _ := executiontest.DecodeResult(t, newRuntime(program).Execute(task))
 	wait := step.Operations[0]
 	task.KnownOperationCount++
 	task.Record = protocol.AppendElement(task.Record,
-		&programpb.Choice{Operation: wait.Id, Kind: wait.Kind, Digest: wait.Digest, Value: executiontest.Encode(t, 2)})
+		&programpb.Choice{Operation: wait.Id, Kind: wait.Kind, Digest: wait.Digest, Value: executiontest.Encode(t, command{Action: "second"})})
 	actual := fmt.Sprint(executiontest.DecodeResult(t, cachingRuntime.Execute(task)))
 	if expected := fmt.Sprint(executiontest.DecodeResult(t, newRuntime(program).Execute(task))); actual != expected {
 		t.Errorf("the step is {%s}, expected {%s}", actual, expected)

@@ -10,9 +10,9 @@ import (
 // The tests of these calls run on real replicas.
 var errNotModeled = reprisev1.NewError(rpc.FailedPrecondition, "the test backend does not model changes to deployments")
 
-// ListDeployments implements routing.Node.
+// ListDeployments implements routing.Node. The list is always empty.
 func (n *Node) ListDeployments(context.Context, *reprisev1.ListDeploymentsRequest) (*reprisev1.ListDeploymentsResponse, error) {
-	return nil, errNotModeled
+	return &reprisev1.ListDeploymentsResponse{}, nil
 }
 
 // ChangeDeployment implements routing.Node.
