@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 	"github.com/gendry-freight/reprise/reprisetest"
 )
 
@@ -251,6 +252,20 @@ func TestProgramsStartOthersAndKeepTheirDeployment(t *testing.T) {
 	c.GetTransaction("child").RequireCommit("new")
 }
 
+func TestChildStartsOnItsParentsDeploymentIfTheNewestRejectsIt(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
+		tx.Sleep(time.Hour)
+		if tx.ID() == "parent" {
+			tx.Start(reprise.StartRequest{ID: "child", Program: "p", Input: order{}})
+		}
+		return "old", nil
+	})
+	parent := c.Start("parent", "p", nil)
+	c.Deploy(reprise.NewProgram("p", func(*reprise.Tx, int) (string, error) { return "new", nil }))
+	parent.RequireCommit("old")
+	c.GetTransaction("child").RequireCommit("old")
+}
+
 func TestSeedSelectsRandomValues(t *testing.T) {
 	drawValue := func(seed uint64) (value uint64) {
 		c := newCluster(t, func(tx *reprise.Tx, _ order) (uint64, error) { return tx.Random().Uint64(), nil })
@@ -342,4 +357,20 @@ func BenchmarkSkipOneDay(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		c.Start(fmt.Sprint(index), "p", nil).RequireCommit(nil)
 	}
+}
+
+func TestKnownIssueReleaseOfChildExecutableAbortsParent(t *testing.T) {
+	c := newCluster(t, func(tx *reprise.Tx, _ order) (string, error) {
+		tx.Sleep(time.Hour)
+		tx.Start(reprise.StartRequest{ID: "child", Program: "child", Input: "text"})
+		return "", nil
+	})
+	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, string) (int, error) { return 0, nil }))
+	parent := c.Start("parent", "p", nil)
+	c.Deploy(reprise.NewProgram("child", func(*reprise.Tx, int) (int, error) { return 0, nil }))
+	var violation error
+	if outcome := parent.Wait(); outcome.ErrorCode != "" {
+		violation = fmt.Errorf("the parent %v", outcome)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -121,6 +121,10 @@ func (c *Cluster) queueStartChecks(g *group) {
 func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
 	c.t.Helper()
 	_, refusal := c.checkStart(start)
+	if parent, _ := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
+		start.Deployment = parent
+		_, refusal = c.checkStart(start)
+	}
 	if reserved := g.state.FindIDReservation(start.Id); reserved != nil {
 		original := deduplication.Original{Program: reserved.Program, Input: reserved.Input}
 		refusal = cmp.Or(deduplication.CompareStart(start, original), refusal)

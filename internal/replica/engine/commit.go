@@ -31,6 +31,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 		return
 	}
 
+	s.addParentDeployment(t, step.effects)
 	t.addParticipant(s.group)
 	var ownerBuffer [8]int
 	owners := ownerBuffer[:0]

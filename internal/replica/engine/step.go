@@ -41,7 +41,9 @@ func (s *State) startTransaction(start *enginepb.Start, step *decodedStep) uint6
 	s.indexes.addTransaction(t)
 	if deployment := s.GetDeployment(t.Deployment); deployment != nil {
 		deployment.OpenTransactionCount++
-		if s.isPaused(deployment) && start.Step.Failure == nil {
+		// A failure of paused code must not end the transaction. InvalidArgument is the leader's refusal of the start.
+		failure := start.Step.Failure
+		if s.isPaused(deployment) && (failure == nil || s.HasVersion4() && failure.Code != abortcode.InvalidArgument) {
 			// Another transaction requested the start, or it was admitted before the pause. The step is
 			// executed again later, but a program that begins by disabling cancellation can never be cancelled.
 			t.Runnable, t.CancellationDisabled = true, step.cancellationDisabled && !step.isMalformed

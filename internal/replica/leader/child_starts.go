@@ -60,7 +60,35 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
+// proposeStartCheck aborts a parent for its child's input only if the parent's own deployment rejects it too, or lacks
+// the program. If this group has removed that deployment, the check is repeated until an operator stores it again.
 func (a *admission) proposeStartCheck(w *write) {
+	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
+		a.queueStartCheck(w)
+		return
+	}
+	type parentDeployment struct {
+		number  uint32
+		isNamed bool
+	}
+	sequence := w.checkSequence
+	queryState(a.link, func(copier *stateview.Copier) (parent parentDeployment) {
+		parent.number, parent.isNamed = copier.GetState().FindParentDeployment(sequence)
+		return parent
+	}, func(parent parentDeployment) {
+		switch {
+		case parent.isNamed && parent.number == 0:
+			a.finishWrite(w)
+		case parent.isNamed && parent.number != w.start.Deployment:
+			w.rejection, w.start.Deployment, w.start.Step = nil, parent.number, &enginepb.Step{}
+			a.executeFirstStep(w)
+		default:
+			a.queueStartCheck(w)
+		}
+	})
+}
+
+func (a *admission) queueStartCheck(w *write) {
 	check := &enginepb.StartCheck{Sequence: w.checkSequence}
 	switch {
 	case w.conflict != nil, w.rejection != nil && !w.isDuplicate:

@@ -44,11 +44,31 @@ func order(tx *reprise.Tx, kind string) (string, error) {
 	return version, nil
 }
 
+type invoice struct{ Version string }
+
+// Validate accepts only the input that the same version writes.
+func (i invoice) Validate() error {
+	if i.Version != version {
+		return errors.New("the input has another version")
+	}
+	return nil
+}
+
+// startInvoice starts an invoice after an approval. Its input is invalid if suffix is not empty.
+func startInvoice(tx *reprise.Tx, suffix string) (string, error) {
+	approvals.Key(tx.ID()).Receive(tx)
+	tx.Start(reprise.StartRequest{ID: "invoice-" + tx.ID(), Program: "invoice", Input: invoice{version + suffix}})
+	return version, nil
+}
+
+func getVersion(*reprise.Tx, invoice) (string, error) { return version, nil }
+
 func main() {
 	if version == "protocol" {
 		// The header of an empty frame of worker protocol version 99.
 		_, _ = os.NewFile(4, "responses").Write([]byte{0, 0, 0, 0, 99, 1})
 		return
 	}
-	reprise.Serve(append(settlement.Programs, reprise.NewProgram("order", order))...)
+	reprise.Serve(append(settlement.Programs, reprise.NewProgram("order", order),
+		reprise.NewProgram("parent", startInvoice), reprise.NewProgram("invoice", getVersion))...)
 }
