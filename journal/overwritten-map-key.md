@@ -34,3 +34,6 @@ unloadable. `Load` now bounds its allocation by its input instead. The root's li
 `TestValueChangesInPlaceBetweenAllHeaderSizes`, `TestMutableTableMatchesMap`, `TestStoreMatchesMapWhileValuesGrowAndShrink`
 and `TestTableLoadsEveryValueThatItStores` fail on the previous code. `TestMalformedCounterIsRefused` covers counters.
 The map values of the simulator and of the promise check now cross both boundaries in both directions.
+
+A later check of storage, by a model, found that the upgrade from format version 2 triggered the defect by replaying an
+intact log. `TestUpgradeFromVersion2KeepsRegrownMapValue` covers that.

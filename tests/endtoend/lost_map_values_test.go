@@ -97,3 +97,29 @@ func TestLostMapValuesReturnByUpgradeAndByRestore(t *testing.T) {
 	restored.requireCommand(true, "running", "restore", "resume", "--source-stopped")
 	requireState(restored)
 }
+
+// The replay of a log of format version 2 writes through the present cache.
+func TestUpgradeFromVersion2KeepsRegrownMapValue(t *testing.T) {
+	t.Parallel()
+	program := buildPreviousPackage(t, "tests/endtoend/testdata/orders")
+	h, _ := startUpgradableCluster(t, localcluster.Config{GroupCount: 1}, buildPreviousRelease(t))
+	h.requireCommand(true, "", "deploy", program)
+	nodes, lengths := h.cluster.GetTopology().ListNodeIDs(), []int{300, 5, 200, 210, 0}
+	for index, length := range lengths {
+		if index == len(lengths)-1 {
+			for _, id := range nodes {
+				h.requireNoError(h.cluster.Kill(id))
+			}
+			h.restartWith(filepath.Join(binaryDirectory, "reprise"), nodes...)
+		}
+		h.startTransaction(fmt.Sprint("access-", index), "access", orderAccess{Key: "key", Length: length})
+		h.requireOutcome(fmt.Sprint("access-", index), "")
+	}
+	for index, expected := range lengths[:len(lengths)-1] {
+		var readLength int
+		h.requireNoError(h.requireOutcome(fmt.Sprint("access-", index+1), "").Result.Decode(&readLength))
+		if readLength != expected {
+			t.Errorf("transaction %d has read %d bytes, expected %d", index+1, readLength, expected)
+		}
+	}
+}
