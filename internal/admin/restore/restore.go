@@ -125,6 +125,7 @@ func (s *Source) RestoreNode(ctx context.Context, target *topology.Topology, sel
 	parts.Go(func() error { return s.restoreExecutables(ctx, self.Group, stagingDirectory) })
 	parts.Go(func() error {
 		config := history.Config{FileSystem: disk.OS{}, Engine: pebblekv.NewEngine(nil), Directory: filepath.Join(stagingDirectory, history.Subdirectory)}
+		config.Retention = time.Duration(target.Settings.ApplyDefaults().Retention)
 		return history.Import(config, func(add func([]byte) error) error { return s.readHistory(ctx, self.Group, add) })
 	})
 	parts.Go(func() error {

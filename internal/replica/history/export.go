@@ -46,21 +46,27 @@ func Import(config Config, read func(add func(encoded []byte) error) error) (err
 	var batch []encodedBlock
 	var sequence uint64
 	var batchBytes int
+	var batchTime int64
+	// A page is deleted with its last block, and a segment with its last page, so each gets half of the allowed delay.
+	retention := cmp.Or(config.Retention, UnlimitedRetention) / 2
 	err = read(func(encoded []byte) error {
 		sequence++
-		batch, batchBytes = append(batch, newEncodedBlock(sequence, encoded)), batchBytes+len(encoded)
-		if batchBytes < maxWriteBytes {
-			return nil
+		header, err := parseBlock(sequence, encoded, blockVisitor{})
+		if err != nil {
+			return err
 		}
-		err := target.writeBlocks(batch, UnlimitedRetention)
-		batch, batchBytes = nil, 0
+		if batchBytes >= maxWriteBytes || header.time-batchTime > getMaxSegmentSpan(partReceipts, retention, 0) {
+			err = target.writeBlocks(batch, retention)
+			batch, batchBytes, batchTime = nil, 0, header.time
+		}
 		if err == nil && target.isIndexFull() {
 			err = target.commitAndMerge()
 		}
+		batch, batchBytes = append(batch, newEncodedBlock(sequence, encoded)), batchBytes+len(encoded)
 		return err
 	})
 	if err == nil {
-		err = target.writeBlocks(batch, UnlimitedRetention)
+		err = target.writeBlocks(batch, retention)
 	}
 	if err != nil {
 		return err

@@ -23,3 +23,20 @@ func TestResultsExpireWithoutFurtherBlocks(t *testing.T) {
 	r.advanceBlockTime(200)
 	r.checkContents(g.getExpiredBlocks())
 }
+
+func TestSegmentsOfLongLivedReceiptsAreFew(t *testing.T) {
+	g := newGroup(t, 1)
+	g.retention = time.Minute
+	r := g.startSyncedReplica(0)
+	for range 40 {
+		g.time += time.Minute.Microseconds()
+		g.addBlock(1).Messages[0].ExpiryTime = g.time + 100*hour
+		r.applyBlocks()
+		g.checkError(r.syncStore())
+	}
+	for p, expectedCount := range map[part]int{partReceipts: 1, partAudits: 40} {
+		if segments, err := r.store.storage.logs[p].Sync(); err != nil || len(segments) != expectedCount {
+			t.Errorf("the %s have %d segments with the error %v, expected %d", partNames[p], len(segments), err, expectedCount)
+		}
+	}
+}

@@ -198,7 +198,11 @@ func (s *storage) buildPages(blocks []encodedBlock) (*pageBuilder, []blockHeader
 func (s *storage) appendPages(built *pageBuilder, retention time.Duration) {
 	for _, pages := range built.pages {
 		for p, page := range pages {
-			s.logs[p].AppendPage(page, getMaxSegmentSpan(part(p), retention, s.latestTime-page.Time))
+			lifetime := s.latestTime - page.Time
+			if part(p) == partReceipts { // Receipts can outlive the retention by far.
+				lifetime = max(lifetime, page.ExpiryTime-page.Time)
+			}
+			s.logs[p].AppendPage(page, getMaxSegmentSpan(part(p), retention, lifetime))
 		}
 	}
 }
