@@ -10,6 +10,9 @@ was far behind, or empty, counted.
 **Fix.** A peer counts only if it has applied the learner's snapshot index. The decision to rebuild a diverged replica uses the same count. Two related gaps are closed:
 a backfilled history counts only once it is synced, which took up to 5 s, and a readiness report from before a snapshot's installation no longer requests a promotion.
 
+A later check by a model noted that a voter which loses only its history reported `follower` at once. A node now records how many blocks were durable, and is rebuilt
+if it finds fewer: `TestVoterThatHasLostItsHistoryIsRebuilt`.
+
 **Cost.** A learner can stay one for longer.
 
 **Test.** `TestLearnerIsNotPromotedForTheHistoryOfALaggingPeer`.

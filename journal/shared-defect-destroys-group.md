@@ -20,6 +20,9 @@ confirmation says nothing about the bytes in a snapshot.
 
 The simulator's tests plant a `StorageDefect` on all five nodes. For each of the first four rows, command `plant` has a bug that undoes the change, and the row's first test catches it.
 
+A later check of the operator's tools, by a model, got such a backup without any defect, from one flipped bit in a follower's table. A node whose checkpoint does not load
+now also writes a snapshot, which leads to its rebuild: `TestReplicaWhoseCheckpointAloneIsUnloadableIsRebuilt`.
+
 ## Options that were rejected without being built
 
 - **A state hash in log entries** works only from format version 4, and not during the upgrade in which a replay is most likely to differ.

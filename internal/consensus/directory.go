@@ -25,6 +25,8 @@ const (
 	snapshotDirectory        = consensusDirectory + "/snapshots"
 	pendingDeletionDirectory = consensusDirectory + "/trash"
 	damagedDirectory         = "damaged"
+	// historyManifestPath is a checksummed file that identifies the application's directories as a replica's.
+	historyManifestPath = "history/manifest"
 
 	identityVersion = 1
 )

@@ -74,6 +74,9 @@ func openOrResetDirectory(config *Config) (*durableState, error) {
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	}
+	if err := CheckForeignFiles(config.FileSystem, config.Directory); err != nil {
+		return nil, err
+	}
 	if err := quarantineReplica(config.FileSystem, config.Directory); err != nil {
 		return nil, err
 	}

@@ -4,16 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/replica/executables"
 )
 
 const (
-	backupDirectoryName = "backup"
+	backupDirectoryName = "checkpoint.tmp"
+	// Earlier releases kept their checkpoints under legacyBackupDirectoryName, where an operator may keep backups too.
+	legacyBackupDirectoryName = "backup"
 	// A checkpoint is deleted once no backup has used it for checkpointIdleTimeout, and at maxCheckpointAge.
 	checkpointIdleTimeout = time.Minute
 	maxCheckpointAge      = 24 * time.Hour
@@ -52,6 +56,8 @@ type checkpointer struct {
 	machine    *stateMachine
 	loader     *stateLoader
 	divergence *divergenceDetector
+	// requestSnapshot lets consensus find out whether a checkpoint that does not load calls for a rebuild.
+	requestSnapshot func()
 
 	// current is nil if there is none. lastFailure says why the last one was deleted.
 	current     *storedCheckpoint
@@ -76,14 +82,28 @@ func (c *storedCheckpoint) isReady() bool { return c.isWritten && c.isConfirmed 
 // newCheckpointer deletes the checkpoints that an earlier process has left in the data directory.
 func newCheckpointer(
 	env environment, fileSystem platform.FileSystem, directory string, machine *stateMachine, loader *stateLoader,
-	divergence *divergenceDetector,
+	divergence *divergenceDetector, requestSnapshot func(),
 ) *checkpointer {
 	c := &checkpointer{
 		environment: env, fileSystem: fileSystem, directory: directory, machine: machine, loader: loader,
-		divergence: divergence, lastFailure: "the node has restarted, or has installed a later snapshot",
+		divergence: divergence, requestSnapshot: requestSnapshot,
+		lastFailure: "the node has restarted, or has installed a later snapshot",
 	}
 	c.logRemoval(fileSystem.RemoveAll(filepath.Join(directory, backupDirectoryName)))
+	c.removeLegacyCheckpoints()
 	return c
+}
+
+func (c *checkpointer) removeLegacyCheckpoints() {
+	parent := filepath.Join(c.directory, legacyBackupDirectoryName)
+	entries, _ := c.fileSystem.List(parent) // It normally does not exist.
+	for _, entry := range entries {
+		_, epochErr := strconv.ParseUint(entry.Name, 10, 64)
+		hasDump, _ := disk.Exists(c.fileSystem, filepath.Join(parent, entry.Name, memoryFileName))
+		if epochErr == nil && hasDump {
+			c.logRemoval(c.fileSystem.RemoveAll(filepath.Join(parent, entry.Name)))
+		}
+	}
 }
 
 // findCheckpoint returns the checkpoint of an epoch, and records a use unless isProbe is set.
@@ -176,6 +196,9 @@ func (c *checkpointer) listFiles(target *storedCheckpoint, err error) {
 			}
 		}
 		return func() {
+			if errors.Is(err, platform.ErrCorrupt) {
+				c.requestSnapshot()
+			}
 			target.isWritten = true
 			target.description.StateFiles, target.description.Executables = append(files[0], files[1]...), files[2]
 			if c.current != target {

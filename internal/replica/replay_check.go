@@ -16,7 +16,7 @@ import (
 const (
 	confirmedStateVersion = 1
 	// The file has two records, which are overwritten alternately, so that a torn write leaves the earlier one. Each is
-	// an indexedHash in little-endian order inside disk.EncodeChecksummed, at the start of its own disk block.
+	// a confirmedState in little-endian order inside disk.EncodeChecksummed, at the start of its own disk block.
 	confirmedStateRecordCount = 2
 	confirmedStateBlockBytes  = 4 << 10
 	// recentHashCount is the number of entries by which a peer may lag and still confirm a hash.
@@ -26,8 +26,14 @@ const (
 // indexedHash is the attested state hash after the log entry at Index.
 type indexedHash struct{ Index, Hash uint64 }
 
-func (h indexedHash) encodeRecord() []byte {
-	payload := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, h.Index), h.Hash)
+// confirmedState is one record of the file. DurableBlockCount is history.Store.GetDurablePrefixLength.
+type confirmedState struct {
+	State             indexedHash
+	DurableBlockCount uint64
+}
+
+func (s confirmedState) encodeRecord() []byte {
+	payload, _ := binary.Append(nil, binary.LittleEndian, s) // It fails only for a type without a fixed size.
 	return disk.EncodeChecksummed(confirmedStateVersion, payload)
 }
 
@@ -48,6 +54,7 @@ type replayCheck struct {
 	recentHashes [recentHashCount]indexedHash
 	// confirmed is the latest hash that a peer has had too, and stored the latest one in the file.
 	confirmed, stored indexedHash
+	durableBlockCount uint64
 	// nextRecord is the record that does not hold stored.
 	nextRecord int
 	isWriting  bool
@@ -62,20 +69,31 @@ func openReplayCheck(env environment, fileSystem platform.FileSystem, directory 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	recordBytes := len(indexedHash{}.encodeRecord())
+	recordBytes := len(confirmedState{}.encodeRecord())
 	for record := range confirmedStateRecordCount {
 		encoded := content[min(record*confirmedStateBlockBytes, len(content)):]
-		var decoded indexedHash
+		var decoded confirmedState
 		payload, _, err := disk.DecodeChecksummed(encoded[:min(recordBytes, len(encoded))], confirmedStateVersion)
 		if err == nil {
 			_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
 		}
-		if err == nil && decoded.Index > c.stored.Index {
-			c.stored, c.nextRecord = decoded, (record+1)%confirmedStateRecordCount
+		if err == nil && decoded.State.Index > c.stored.Index {
+			c.stored, c.nextRecord = decoded.State, (record+1)%confirmedStateRecordCount
+			c.durableBlockCount = decoded.DurableBlockCount
 		}
 	}
 	c.expected, c.confirmed = c.stored, c.stored
 	return c, nil
+}
+
+// checkHistory returns an error if the history that was just opened has lost blocks. The replica must not go on as a
+// voter then, because it may have been one of their three copies.
+func (c *replayCheck) checkHistory(durableBlockCount uint64) error {
+	if durableBlockCount < c.durableBlockCount {
+		return fmt.Errorf("%w: the history has %d blocks, but %d were durable",
+			platform.ErrCorrupt, durableBlockCount, c.durableBlockCount)
+	}
+	return nil
 }
 
 // isPending reports whether the state may still turn out to differ. Nothing durable may be derived from it until then.
@@ -121,18 +139,19 @@ func (c *replayCheck) recordPeerHash(reported *peerpb.StateHash) {
 }
 
 // handleTick stores the confirmed hash. After an error the next tick tries again.
-func (c *replayCheck) handleTick() {
+func (c *replayCheck) handleTick(durableBlockCount uint64) {
+	c.durableBlockCount = durableBlockCount
 	if c.isWriting || c.confirmed == c.stored {
 		return
 	}
 	c.isWriting = true
-	confirmed, record := c.confirmed, c.nextRecord
+	confirmed, record := confirmedState{c.confirmed, durableBlockCount}, c.nextRecord
 	c.loop.Submit(platform.QueueMaintenance, func() func() {
 		err := c.writeRecord(record, confirmed)
 		return func() {
 			c.isWriting = false
 			if err == nil {
-				c.stored, c.nextRecord = confirmed, (record+1)%confirmedStateRecordCount
+				c.stored, c.nextRecord = confirmed.State, (record+1)%confirmedStateRecordCount
 			}
 		}
 	})
@@ -143,10 +162,10 @@ func (c *replayCheck) storeLastHash() error {
 	if c.confirmed == c.stored {
 		return nil
 	}
-	return c.writeRecord(c.nextRecord, c.confirmed)
+	return c.writeRecord(c.nextRecord, confirmedState{c.confirmed, c.durableBlockCount})
 }
 
-func (c *replayCheck) writeRecord(record int, confirmed indexedHash) error {
+func (c *replayCheck) writeRecord(record int, confirmed confirmedState) error {
 	file, err := c.fileSystem.Open(c.path)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {

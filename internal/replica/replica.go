@@ -165,8 +165,12 @@ func (r *Replica) openHistory() (err error) {
 		MayCommit: func() bool { return !r.replayCheck.isPending() },
 	}
 	r.history, err = history.Open(historyConfig)
-	if errors.Is(err, platform.ErrCorrupt) {
+	if err == nil {
+		err = r.replayCheck.checkHistory(r.history.GetDurablePrefixLength())
+	} else {
 		r.history = history.NewStopped(historyConfig, err)
+	}
+	if errors.Is(err, platform.ErrCorrupt) {
 		r.stopForReplacement(err)
 		return nil
 	}
@@ -196,7 +200,8 @@ func (r *Replica) createComponents(env environment) {
 	r.configuration.setFile(config.Endpoints, config.Settings, config.InlineSecretsHash)
 	r.handover = newHandoverPolicy(env, r.consensus, r.statuses, r.leadership)
 	r.lostState = newLostStateDetector(env, config.GroupCount, r.machine, r.peers, r.alarms, r.leadership)
-	r.checkpoints = newCheckpointer(env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence)
+	r.checkpoints = newCheckpointer(
+		env, config.FileSystem, config.Directory, r.machine, r.loader, r.divergence, r.consensus.RequestSnapshot)
 	r.readCoordinator = read.NewCoordinator(config.Loop, r.peers, shardMap.GetOwner)
 	r.createReplayer()
 }

@@ -32,7 +32,7 @@ func (r *Replica) handleTick() {
 	}
 	r.confirmation.checkConfirmation(r.consensus.GetStatus().IsReceivingSnapshot)
 	r.checkpoints.handleTick()
-	r.replayCheck.handleTick()
+	r.replayCheck.handleTick(r.history.GetDurablePrefixLength())
 	r.updateLeadership()
 	if r.IsLeading() {
 		r.leadership.leader.HandleTick()

@@ -32,7 +32,7 @@ func (h *harness) listNodesWithCheckpoint() (ids []platform.NodeID) {
 	for group := range h.cluster.GetTopology().Groups {
 		for slot := range platform.GroupSize {
 			id := platform.NodeID{Group: group, Slot: slot}
-			if entries, _ := os.ReadDir(filepath.Join(h.cluster.GetPaths(id).DataDirectory, "backup")); len(entries) > 0 {
+			if entries, _ := os.ReadDir(filepath.Join(h.cluster.GetPaths(id).DataDirectory, "checkpoint.tmp")); len(entries) > 0 {
 				ids = append(ids, id)
 			}
 		}

@@ -27,6 +27,9 @@ func (s *Store) IsDurablyComplete() bool {
 	return s.IsComplete() && s.durablePrefixLength >= s.backfill.anchorSequence
 }
 
+// GetDurablePrefixLength returns the number of blocks before the first gap that a power loss would leave.
+func (s *Store) GetDurablePrefixLength() uint64 { return s.durablePrefixLength }
+
 func (s *Store) mayCommit() bool { return s.config.MayCommit == nil || s.config.MayCommit() }
 
 // reportContradiction has no effect if err is nil.

@@ -36,7 +36,7 @@ func TestAbandonedCheckpointIsDeleted(t *testing.T) {
 		s.waitForCheckpoints(backup)
 		countCheckpoints := func() (count int) {
 			for _, node := range s.GetGroup(0) {
-				if exists, _ := disk.Exists(node.GetFileSystem(), "/node/backup/1/memory"); exists {
+				if exists, _ := disk.Exists(node.GetFileSystem(), "/node/checkpoint.tmp/1/memory"); exists {
 					count++
 				}
 			}

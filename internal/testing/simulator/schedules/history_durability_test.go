@@ -90,3 +90,16 @@ func TestLearnerIsNotPromotedForTheHistoryOfALaggingPeer(t *testing.T) {
 		s.requireDuplicateStart(id)
 	})
 }
+
+func TestVoterThatHasLostItsHistoryIsRebuilt(t *testing.T) {
+	runSchedule(t, "", rareSnapshots, func(s *scenario) {
+		s.commitAfterSnapshots()
+		s.World.RunFor(2 * time.Second)
+		node := s.listPeers(s.WaitForLeader(0))[0]
+		node.Crash()
+		node.AllowRebuild()
+		s.require(node.GetFileSystem().RemoveAll("/node/history/manifest") == nil, "the manifest cannot be removed")
+		s.runUntil("the node has a role", func() bool { return node.GetStatus().Role == "follower" || node.GetStatus().Role == "learner" })
+		s.require(node.GetStatus().Role == "learner", "the node reports its recovery without the history that it had")
+	})
+}

@@ -1,11 +1,14 @@
 package schedules
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/platform/disk"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 	"github.com/gendry-freight/reprise/internal/topology"
@@ -146,4 +149,38 @@ func TestReplicaStopsIfItsLogReplaysDifferently(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestReplicaWhoseCheckpointAloneIsUnloadableIsRebuilt(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.createAccount(0, 100)
+		var damaged *simulator.Node
+		s.Hooks.OnProposal = func(_ *simulator.Node, entry *enginepb.Entry) {
+			if entry.BackupCut != nil {
+				damaged = s.GetGroup(0)[entry.BackupCut.Slot]
+				damaged.StorageDefect.AltersCheckpoints = true
+				damaged.AllowRebuild()
+			}
+		}
+		s.BeginBackup(func(int) time.Duration { return 0 })
+		s.WaitUntil("the replica is rebuilt", func() bool { return damaged != nil && damaged.GetStartCount() > 1 })
+		damaged.StorageDefect.AltersCheckpoints = false
+	})
+}
+
+func TestRestartDeletesCheckpointsButNoBackup(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		node := s.GetGroup(0)[0]
+		for path, isKept := range map[string]bool{
+			"/node/backup/monday/manifest.json": true, "/node/backup/20270108/manifest.json": true,
+			"/node/backup/7/memory": false, "/node/checkpoint.tmp/8/memory": false,
+		} {
+			node.Crash()
+			s.require(node.GetFileSystem().MakeDirectories(filepath.Dir(path)) == nil &&
+				disk.WriteFileAtomically(node.GetFileSystem(), path, nil) == nil, "%s cannot be written", path)
+			s.WaitUntil("the node has restarted", node.IsRunning)
+			exists, err := disk.Exists(node.GetFileSystem(), path)
+			s.require(exists == isKept && err == nil, "%s exists: %t, with the error %v", path, exists, err)
+		}
+	})
 }
