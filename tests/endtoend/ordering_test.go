@@ -102,22 +102,10 @@ func TestLockReleasedAfterTheTimeoutIsNotGrantedAfterARestart(t *testing.T) {
 		waiters = append(waiters, newWaiter(fmt.Sprint(index), "lock", timeout, key))
 	}
 	h.programs.startAll(waiters...)
-	// The order holds for the requests that the owner has queued. One that arrives later gets a free lock.
-	h.waitForChunks()
 	h.restartAfterOutage(timeout + time.Second)
 	h.programs.sendAll(newProofFrom("release", holder.ID))
 	h.requireResults("locked", holder)
 	h.requireResults("lock_timeout", waiters...)
-}
-
-// waitForChunks returns once each group has applied what the other has sent so far, because streams are ordered.
-func (h orderingHarness) waitForChunks() {
-	var barriers []client.StartRequest
-	for home := range 2 {
-		barriers = append(barriers, newWaiter(h.findName("barrier", home), "lock", time.Hour, h.findName("free", 1-home)))
-	}
-	h.programs.startAll(barriers...)
-	h.requireResults("locked", barriers...)
 }
 
 func (h orderingHarness) restartAfterOutage(duration time.Duration) {

@@ -154,6 +154,11 @@ func (e *Execution) finishBranch(b *branch) {
 		parent.childError = b.err
 		e.cancelChildren(parent)
 	}
+	// This follows all cancellations, so that the remaining waiters get the returned values in order.
+	for _, channel := range e.refilledChannels {
+		channel.wakeWaiters()
+	}
+	e.refilledChannels = nil
 	if parent.waitsForChildren && !parent.hasChildren() {
 		parent.waitsForChildren = false
 		e.ready = append(e.ready, parent)
@@ -171,6 +176,10 @@ func (e *Execution) cancelBranch(b *branch) {
 	b.cancelled = true
 	e.cancelChildren(b)
 	e.stopWaiting(b)
+	if delivery := b.privateDelivery; delivery != nil && e.state == stateRunning {
+		delivery.channel.returnValue(delivery.privateValue)
+		b.privateDelivery, e.refilledChannels = nil, append(e.refilledChannels, delivery.channel)
+	}
 	if b.coroutine != nil {
 		e.resumeBranch(b)
 	}

@@ -71,8 +71,10 @@ type Execution struct {
 	main    branch
 	current *branch
 	// ready is the FIFO queue of runnable branches.
-	ready       []*branch
-	branchCount int
+	ready []*branch
+	// refilledChannels lists the private channels to which cancelled branches have just returned a value.
+	refilledChannels []*PrivateChannel
+	branchCount      int
 	// coroutine is the stack of main if the execution outlives its task in the cache, otherwise nil.
 	coroutine *coroutine
 

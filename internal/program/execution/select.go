@@ -3,6 +3,8 @@ package execution
 import (
 	"container/list"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
@@ -35,8 +37,9 @@ type Case struct {
 // Invariant: values is empty or waiters is.
 type PrivateChannel struct {
 	// owner is the handle of the execution that created the channel.
-	owner  **Execution
-	values []any
+	owner     **Execution
+	values    []privateValue
+	sentCount uint64
 	// waiters holds privateWaiter values in order of arrival.
 	waiters list.List
 }
@@ -52,9 +55,16 @@ type privateWait struct {
 	element *list.Element
 }
 
+// privateValue is a value with its position among those that were sent to its channel.
+type privateValue struct {
+	value    any
+	sequence uint64
+}
+
 type privateDelivery struct {
+	privateValue
+	channel   *PrivateChannel
 	caseIndex int
-	value     any
 }
 
 // NewPrivateChannel returns an empty channel.
@@ -66,13 +76,32 @@ func (c *PrivateChannel) Send(value any) {
 	e.requireActive()
 	if c.waiters.Len() == 0 {
 		e.RequireNoError(CheckLimit("number of values in a private channel", len(c.values)+1, "MaxOperations", limits.MaxOperations))
-		c.values = append(c.values, value)
-		return
 	}
-	waiter := c.waiters.Front().Value.(privateWaiter)
-	waiter.branch.privateDelivery = &privateDelivery{waiter.caseIndex, value}
-	e.stopWaiting(waiter.branch)
-	e.ready = append(e.ready, waiter.branch)
+	c.sentCount++
+	c.values = append(c.values, privateValue{value, c.sentCount})
+	c.wakeWaiters()
+}
+
+func (c *PrivateChannel) takeValue() privateValue {
+	first := c.values[0]
+	c.values[0], c.values = privateValue{}, c.values[1:]
+	return first
+}
+
+// wakeWaiters assigns the buffered values to the branches that have waited longest.
+func (c *PrivateChannel) wakeWaiters() {
+	for e := *c.owner; len(c.values) > 0 && c.waiters.Len() > 0; {
+		waiter := c.waiters.Front().Value.(privateWaiter)
+		waiter.branch.privateDelivery = &privateDelivery{c.takeValue(), c, waiter.caseIndex}
+		e.stopWaiting(waiter.branch)
+		e.ready = append(e.ready, waiter.branch)
+	}
+}
+
+// returnValue buffers a value again whose branch was cancelled before it could receive it.
+func (c *PrivateChannel) returnValue(returned privateValue) {
+	index := sort.Search(len(c.values), func(i int) bool { return c.values[i].sequence > returned.sequence })
+	c.values = slices.Insert(c.values, index, returned)
 }
 
 // Select blocks until one of cases is ready and returns its index.
@@ -133,9 +162,7 @@ func (e *Execution) checkCases(cases []Case) {
 func takeBufferedValue(cases []Case) (index int, found bool) {
 	for index := range cases {
 		if channel := cases[index].Private; channel != nil && len(channel.values) > 0 {
-			cases[index].storeValue(channel.values[0])
-			channel.values[0] = nil
-			channel.values = channel.values[1:]
+			cases[index].storeValue(channel.takeValue().value)
 			return index, true
 		}
 	}

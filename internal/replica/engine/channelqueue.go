@@ -12,7 +12,7 @@ import (
 // Invariants:
 //
 //  1. A queued message is listed and has Waking set.
-//  2. State.wakeUps has a turn for the first message of each queue.
+//  2. State.wakeUps has a turn for the first message of each queue, unless that is behind a fence.
 //  3. A waiter takes no message at or behind the first of the queue by itself, because earlier waiters may not have
 //     been offered it. It is deferred instead, and the wake-up passes from each listed message to the next for as
 //     long as a deferred waiter remains.
@@ -26,7 +26,7 @@ func (s *State) findFirstWaking(addressHash uint64) (first memory.Item, exists b
 
 func (s *State) startChannelWakeUp(m *storedMessage) {
 	addressHash := s.hashAddress(m.Content.Address)
-	if _, hasQueue := s.findFirstWaking(addressHash); hasQueue {
+	if _, hasQueue := s.findFirstWaking(addressHash); hasQueue || s.isBehindFence(m) {
 		// Each message pays for one turn, so that a queue drains however fast messages arrive.
 		s.queueMessage(m, 0)
 		s.runChannelTurn(addressHash)
@@ -65,8 +65,11 @@ func (s *State) runChannelTurn(addressHash uint64) (visitCount int) {
 			s.queueTurn(first.Rank, 0)
 			return visitCount
 		}
-		s.wakingMessages.Delete(first)
 		m := s.messages.modifyRecord(first.Rank)
+		if s.isBehindFence(m) {
+			return visitCount
+		}
+		s.wakingMessages.Delete(first)
 		position, waiterCount, isComplete := s.visitWaiters(m, first.Value, wakeUpQuantum-visitCount)
 		visitCount += waiterCount + 1
 		if isComplete {

@@ -56,6 +56,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 		}
 	}
 	s.retainAccounts(&t.local)
+	s.markUndecided(t)
 	s.adoptMisreadValues(t)
 	awaitsStartChecks := s.prepareStarts(&t.local)
 	if !awaitsStartChecks {
@@ -136,6 +137,7 @@ func (s *State) commitIfReady(t *Transaction) {
 	s.sendOutcome(t, commit)
 	s.applyEffects(&t.local, commit.timestamp, commit.mayHaveRunInSource)
 	s.releaseHolds(&t.local, true)
+	s.unmarkUndecided(t)
 	s.deleteDeadline(t)
 	outcome := s.scratch.outcomes.allocateElement()
 	outcome.Timestamp, outcome.Result = commit.timestamp, findResult(t.Ending.Completion)
@@ -176,6 +178,7 @@ func (s *State) releaseAborted(t *Transaction) {
 	}
 	s.discardEffects(&t.local)
 	s.releaseHolds(&t.local, false)
+	s.unmarkUndecided(t)
 	t.local.effects, t.local.holds, t.local.index = nil, nil, nil
 	s.handleAborted(s.group, t.Number)
 }

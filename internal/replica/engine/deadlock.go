@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -17,8 +18,8 @@ import (
 //
 // A probe is one random walk along the wait-for graph: from a transaction to one lock that it waits for, and on to one
 // holder of that lock. Its cost is thus bounded by maxProbeLength however many transactions share a lock. A walk
-// that returns to a transaction has found a cycle, and the wait in it that would time out first does so at once. The
-// wait with the latest timeout is never chosen, so one transaction of every deadlock continues.
+// that returns to a transaction has found a cycle, and the transaction in it with the earliest lock timeout gets
+// the timeout at once. The last transaction in that order is never chosen, so one of every deadlock continues.
 
 const (
 	firstProbeInterval = 100 * time.Millisecond
@@ -81,11 +82,12 @@ func (t *Transaction) findLockWait(index int) *enginepb.PendingOperation {
 func (s *State) startDeadlockProbe(t *Transaction) {
 	t.DeadlockCheck.DueTime = 0
 	s.scheduleDeadlockProbe(t, 2*time.Duration(t.DeadlockCheck.Interval)*time.Microsecond)
-	s.handleHolderProbe(t.Number, &enginepb.DeadlockProbe{})
+	s.handleHolderProbe(t.Number, 0, &enginepb.DeadlockProbe{})
 }
 
-// handleHolderProbe continues a probe that has reached a transaction of this group.
-func (s *State) handleHolderProbe(number uint64, probe *enginepb.DeadlockProbe) {
+// handleHolderProbe continues a probe that has reached a transaction of this group. nextWait is zero, or 1 plus the
+// operation that the probe must follow.
+func (s *State) handleHolderProbe(number uint64, nextWait uint32, probe *enginepb.DeadlockProbe) {
 	t := s.transactions.findRecord(number)
 	if t == nil {
 		return
@@ -96,7 +98,12 @@ func (s *State) handleHolderProbe(number uint64, probe *enginepb.DeadlockProbe) 
 	if start >= 0 {
 		if t.FindPending(probe.Waits[start].Operation) != nil {
 			victim := slices.MinFunc(probe.Waits[start:], compareLockWaits)
-			s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
+			if cycle := probe.Waits[start:]; s.HasVersion4() {
+				cycle[slices.Index(cycle, victim)], cycle[0] = cycle[0], victim
+				s.checkCycle(&enginepb.DeadlockProbe{Waits: cycle})
+			} else {
+				s.sendOperationMessage(int(victim.Home), kindDeadlock, victim.Transaction, victim.Operation)
+			}
 		}
 		return
 	}
@@ -104,14 +111,47 @@ func (s *State) handleHolderProbe(number uint64, probe *enginepb.DeadlockProbe) 
 		return
 	}
 	pending := t.findLockWait(int(hashNumbers(s.hashProbe(probe), number) % uint64(len(t.Pending))))
-	if pending == nil {
+	if nextWait != 0 {
+		pending = t.FindPending(nextWait - 1)
+	}
+	if pending == nil || !isLockWait(pending) {
 		return
 	}
 	probe.Waits = append(probe.Waits, &enginepb.LockWait{
-		Home: uint32(s.group), Transaction: number, Operation: pending.Id, TimeoutTime: pending.TimeoutTime,
+		Home: uint32(s.group), Transaction: number, Operation: pending.Id, TimeoutTime: s.getVictimRank(t, pending),
 	})
 	s.sendMessage(int(pending.Groups[0]),
 		&groupMessage{kind: kindProbeLock, transaction: number, operationID: pending.Id, probe: probe})
+}
+
+// getVictimRank is equal for all waits of t, so that the probes through different branches choose the same victim.
+func (s *State) getVictimRank(t *Transaction, wait *enginepb.PendingOperation) (timeoutTime int64) {
+	timeoutTime = wait.TimeoutTime
+	for _, pending := range t.Pending {
+		if s.HasVersion4() && isLockWait(pending) {
+			timeoutTime = min(timeoutTime, pending.TimeoutTime)
+		}
+	}
+	return timeoutTime
+}
+
+// checkCycle visits the waits of a cycle again, and finally ends the first. A delayed probe may have joined waits that
+// never existed together. If each is still pending, they all were when the probe returned.
+func (s *State) checkCycle(cycle *enginepb.DeadlockProbe) {
+	victim := cycle.Waits[0]
+	for ; len(cycle.Waits) > 0; cycle.Waits = cycle.Waits[:len(cycle.Waits)-1] {
+		wait := cycle.Waits[len(cycle.Waits)-1]
+		if int(wait.Home) != s.group {
+			s.sendMessage(int(wait.Home), &groupMessage{kind: kindCheckCycle, probe: cycle})
+			return
+		}
+		// The next step of an earlier victim may end this cycle too.
+		t := s.transactions.findRecord(wait.Transaction)
+		if t == nil || t.FindPending(wait.Operation) == nil || t.DeadlockCheck.GetIsVictim() {
+			return
+		}
+	}
+	s.handleDeadlock(victim.Transaction, victim.Operation)
 }
 
 func compareLockWaits(a, b *enginepb.LockWait) int {
@@ -119,10 +159,21 @@ func compareLockWaits(a, b *enginepb.LockWait) int {
 		cmp.Compare(a.Transaction, b.Transaction))
 }
 
-// handleLockProbe passes a probe from a waiter to a random other holder of its lock.
+// handleLockProbe passes a probe from a waiter to a random other holder of its lock. A waiter that is compatible with
+// the holders waits for the first of the queue instead.
 func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *enginepb.DeadlockProbe) {
 	h := s.findParticipation(waiter).findHold(operationID)
 	if h == nil || h.position == 0 {
+		return
+	}
+	var lock enginepb.LockState
+	loadRecord(&s.locks, h.address, &lock)
+	if lock.HasContinuation {
+		return // h may be waiting only for the work budget.
+	}
+	if p, first := s.findBlockingWaiter(&lock, h); first != nil && p.getReference() != waiter {
+		s.sendMessage(p.home,
+			&groupMessage{kind: kindProbeHolder, transaction: p.number, operationID: first.id + 1, probe: probe})
 		return
 	}
 	holder, exists := s.findOtherHolder(h.address, s.hashProbe(probe), waiter)
@@ -133,6 +184,20 @@ func (s *State) handleLockProbe(waiter reference, operationID uint32, probe *eng
 		home, number := splitReference(holder)
 		s.sendMessage(home, &groupMessage{kind: kindProbeHolder, transaction: number, probe: probe})
 	}
+}
+
+// findBlockingWaiter returns the first waiter of the lock if both h and the holders are shared, and otherwise nil.
+func (s *State) findBlockingWaiter(lock *enginepb.LockState, h *hold) (*participation, *hold) {
+	if !s.HasVersion4() || h.exclusive || lock.ExclusiveHoldCount > 0 {
+		return nil, nil
+	}
+	item, exists := s.lockWaiters.SeekKey(s.hashAddress(h.address), 0)
+	for ; exists; item, exists = s.lockWaiters.SeekKey(item.Key, item.Rank+1) {
+		if p, first := s.findWaiter(item); bytes.Equal(first.address, h.address) {
+			return p, first
+		}
+	}
+	return nil, nil
 }
 
 func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter reference) (holder reference, exists bool) {
@@ -149,6 +214,10 @@ func (s *State) findOtherHolder(address []byte, minimumRank uint64, waiter refer
 func (s *State) handleDeadlock(number uint64, operationID uint32) {
 	t, pending := s.expireOrModifyPending(number, operationID)
 	if pending != nil {
+		if s.HasVersion4() {
+			t.DeadlockCheck = cmp.Or(t.DeadlockCheck, &enginepb.DeadlockCheck{})
+			t.DeadlockCheck.IsVictim = true
+		}
 		s.recordTimeout(t, pending, deadlockDetail)
 	}
 }

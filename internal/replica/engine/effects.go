@@ -86,6 +86,7 @@ func (p *participation) getPreparedCredit(e *effect) int64 {
 // applyEffects commits the effects of p, which checkEffects has accepted.
 func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSource bool) {
 	s.root.Clock = max(s.root.Clock, timestamp)
+	hasPreparedMessages := s.endPreparedMessages(p, true)
 	hasCheckedStarts := s.endPreparedStarts(p.getReference(), true, mayHaveRunInSource)
 	for i := range p.effects {
 		e := &p.effects[i]
@@ -100,11 +101,9 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 			s.releaseAccount(p, e).value = change.Value
 			s.result.Changes = append(s.result.Changes, change)
 		case effectMessage:
-			details := e.decodeDetails()
-			s.acceptMessage(&enginepb.MessageContent{
-				Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
-				Attributes: details.Attributes,
-			}, details.Duration, details.Consumers, 0)
+			if !hasPreparedMessages {
+				s.acceptEffectMessage(e, s.takeMessagePosition(e.address, 0))
+			}
 		case effectStart:
 			if !hasCheckedStarts {
 				s.scheduleStart(decodeStart(e.encoded), mayHaveRunInSource)
@@ -113,7 +112,16 @@ func (s *State) applyEffects(p *participation, timestamp int64, mayHaveRunInSour
 	}
 }
 
+func (s *State) acceptEffectMessage(e *effect, position messagePosition) {
+	details := e.decodeDetails()
+	s.acceptMessage(&enginepb.MessageContent{
+		Address: e.address, Id: details.Id, Sender: details.Sender, Payload: details.Value,
+		Attributes: details.Attributes,
+	}, details.Duration, details.Consumers, position)
+}
+
 func (s *State) discardEffects(p *participation) {
+	s.endPreparedMessages(p, false)
 	s.endPreparedStarts(p.getReference(), false, false)
 	for i := range p.effects {
 		if e := &p.effects[i]; e.changesAccount() {

@@ -87,27 +87,16 @@ func TestNoCommitWithoutDecisionAndDeadlineReleasesFunds(t *testing.T) {
 		c.runUntilIdle()
 		c.requireOutcome("unattested", "")
 
-		// This reservation would fail, so it waits for the prepared transaction. The home group does not prepare, and
-		// knows that the transaction is undecided.
+		// This reservation would fail, so it waits for the prepared transaction.
 		c.withholdDecisions = false
 		c.startContract("next", "shipper", "", 0)
 		c.sendProof("next", "carrier")
 		c.runUntilIdle()
-		nextID := "next"
-		if len(c.states) == 1 {
-			c.requireOutcome("next", "insufficient_funds")
-			nextID = "retry"
-		}
-		c.requireOutcome(nextID, "")
+		c.requireOutcome("next", "")
 		c.time += second
 		c.runUntilIdle()
 		c.requireOutcome("unattested", "deadline")
-		if nextID == "retry" {
-			c.startContract(nextID, "shipper", "", 0)
-			c.sendProof(nextID, "carrier")
-			c.runUntilIdle()
-		}
-		c.requireOutcome(nextID, "committed")
+		c.requireOutcome("next", "committed")
 		c.requireBalance("shipper", 40)
 	})
 }

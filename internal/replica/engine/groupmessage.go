@@ -20,6 +20,7 @@ const (
 	messageProbeTag       = 10*wire.TagStride + wire.BytesTag
 	messageRecipientTag   = 11*wire.TagStride + wire.BytesTag
 	messageSourceRunTag   = 12*wire.TagStride + wire.VarintTag
+	messageStartTimeTag   = 13*wire.TagStride + wire.VarintTag
 )
 
 // The kinds of group messages.
@@ -44,6 +45,9 @@ const (
 	kindQueryRecipient  = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_QUERY_RECIPIENT
 	kindReportRecipient = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT
 	kindReject          = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_REJECT
+
+	kindConfirmGrant = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT
+	kindCheckCycle   = enginepb.GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE
 )
 
 // groupMessage is a view of an enginepb.GroupMessage. A handler copies the request and the effects if it keeps
@@ -53,6 +57,7 @@ type groupMessage struct {
 	operationID uint32
 	transaction uint64
 	timestamp   int64
+	startTime   int64
 	request     *request
 	effects     []effect
 	choice      *programpb.Choice
@@ -94,6 +99,7 @@ func (m *groupMessage) appendField(buffer []byte, tag uint64) []byte {
 	if m.mayHaveRunInSource {
 		buffer = wire.AppendNumber(buffer, messageSourceRunTag, 1)
 	}
+	buffer = wire.AppendNumber(buffer, messageStartTimeTag, uint64(m.startTime))
 	return wire.EndField(buffer, offset)
 }
 
@@ -131,6 +137,8 @@ func (m *groupMessage) decodeFields(encoded []byte, memory *scratch) {
 		case messageRecipientTag:
 			m.recipient = &enginepb.RecipientQuery{}
 			decodeMessage(reader.Bytes, m.recipient)
+		case messageStartTimeTag:
+			m.startTime = int64(reader.Number)
 		case messageSourceRunTag:
 			m.mayHaveRunInSource = reader.Number != 0
 		}

@@ -45,6 +45,8 @@ type cluster struct {
 	// isCutOff holds groups whose chunks are not delivered. withholdDecisions stops certification.
 	isCutOff          map[int]bool
 	withholdDecisions bool
+	// formatVersions holds the version of each group's next entries.
+	formatVersions []uint32
 	// checksInvariants calls CheckInvariants after each entry.
 	checksInvariants bool
 	// executeStep returns the next encoded step of a transaction.
@@ -60,6 +62,7 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 	}
 	c.executeStep = func(t *Transaction) []byte { return c.runtime.Execute(t.NewTask(t.Record)).Step }
 	c.applyEntry = applyEncoded
+	c.setFormatVersion(formatversion.Latest)
 	for group := range groupCount {
 		c.states = append(c.states, New(group, groupCount))
 		c.states[group].AttachData(mapData{})
@@ -68,6 +71,10 @@ func newCluster(t testing.TB, groupCount int) *cluster {
 		}})
 	}
 	return c
+}
+
+func (c *cluster) setFormatVersion(version uint32) {
+	c.formatVersions = slices.Repeat([]uint32{version}, len(c.logs))
 }
 
 func (c *cluster) startTransaction(id, program string, input any, duration int64) {
@@ -152,7 +159,7 @@ func applyEncoded(state *State, encoded []byte) *Result {
 func (c *cluster) applyNext(group int) {
 	entry, next := c.next[group], &enginepb.Entry{}
 	entry.Time, entry.TimerBudget, entry.WakeBudget = c.time, 100, 100
-	entry.FormatVersion = formatversion.Latest
+	entry.FormatVersion = c.formatVersions[group]
 	c.next[group], c.logs[group] = next, append(c.logs[group], wire.Encode(entry))
 	result := c.applyEntry(c.states[group], c.logs[group][len(c.logs[group])-1])
 	for _, t := range result.Runnable {
@@ -219,8 +226,8 @@ func (c *cluster) requireBalance(account string, expected int64) {
 // requireNoLeak lets every TTL pass and expects empty containers.
 func (c *cluster) requireNoLeak() {
 	c.Helper()
-	// The first interval ends the transactions, and the second their idle subscriptions.
-	for range 2 {
+	// The first interval ends the transactions, the second their idle subscriptions, and the third what is retained.
+	for range 3 {
 		c.time += 30 * 24 * 3600 * 1_000_000
 		c.runUntilIdle()
 	}

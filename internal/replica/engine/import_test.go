@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -117,12 +118,15 @@ func TestRandomStepsContinueAfterImports(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 1))}
-			runRandomSteps(t, generator, defaultWorkBudget, func(c *cluster) {
+			// An import leads to format version 3. Its groups raise that version before their transactions end.
+			generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 1)), initialVersion: formatversion.MinActive}
+			c := runRandomSteps(t, generator, defaultWorkBudget, func(c *cluster) {
 				if group := generator.IntN(len(c.states)); c.states[group].startReservations.GetCount() == 0 {
 					c.importAsVersion2(group)
 				}
-			}).requireNoLeak()
+			})
+			c.setFormatVersion(formatversion.Latest)
+			c.requireNoLeak()
 		})
 	}
 }

@@ -29,7 +29,8 @@ type invariantChecker struct {
 func (s *State) CheckInvariants() error {
 	s.flushRecords()
 	c := &invariantChecker{
-		actual: s, expected: &State{}, heldCounts: map[uint64]uint32{}, topicWaiterCounts: map[string]uint64{},
+		actual: s, expected: &State{root: s.root},
+		heldCounts: map[uint64]uint32{}, topicWaiterCounts: map[string]uint64{},
 	}
 	c.expected.addressHasher = s.addressHasher
 	c.expected.accounts.attachData(nil)
@@ -101,6 +102,9 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 		slices.Contains(t.Ending.Awaited, uint32(t.local.home)),
 		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.holds))
 	c.expected.retainAccounts(&t.local)
+	if t.Ending.GetSequence() != 0 {
+		c.expected.updateUndecidedItems(t, (*memory.Set).Insert)
+	}
 	c.checkParticipation(&t.local)
 }
 
@@ -180,21 +184,24 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 			}
 			s.scans = scanState{remainingSeekCount: math.MaxInt}
 			m, _, _ := s.findMessage(p, h, &selected, 0)
-			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || m == nil,
+			if m == nil || (m.Number < h.position && s.hasExpired(m)) {
+				continue // A monotonic timer may have ended the TTL before the wait began.
+			}
+			c.requireCondition(s.wakeUps.GetCount() > 0 || h.isScanning() || s.findPrecedingWakeUp(m) != nil,
 				"reference %#x waits although %s has a message for it", p.getReference(),
 				describeAddress(selected.address))
 		}
 	default:
 		c.expected.addKeyWaiter(p, h)
 		_, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp)
-		c.requireCondition(isBlocked || s.hasContinuations(),
+		c.requireCondition(isBlocked || s.awaitsUndecided(h) || s.hasContinuations(),
 			"reference %#x waits on %s, which has no prepare at or below %d",
 			p.getReference(), describeAddress(h.address), h.blockingTimestamp)
 	}
 }
 
 func (c *invariantChecker) checkMessages() {
-	s, heldMessageCount, queuedCount := c.actual, 0, 0
+	s, heldMessageCount, queuedCount, runnableCount := c.actual, 0, 0, 0
 	s.messages.scanRecords(func(m *storedMessage) {
 		c.requireCondition(m.HeldCount == c.heldCounts[m.Number],
 			"message %d counts %d grants, expected %d", m.Number, m.HeldCount, c.heldCounts[m.Number])
@@ -205,15 +212,19 @@ func (c *invariantChecker) checkMessages() {
 		}
 		if m.Waking && !m.isCopy() {
 			queuedCount++
+			first, _ := s.findFirstWaking(s.hashAddress(m.Content.Address))
+			if first.Rank == m.Number && !s.isBehindFence(m) {
+				runnableCount++
+			}
 		}
-		isRetained := s.hasExpired(m) && s.root.RetentionTimerTime != 0
+		isRetained := s.hasExpired(m) && s.retained.GetCount() > 0
 		if m.Listed && !m.Waking && !isRetained && (!m.HasDefaultTtl || m.ExpiryTime > s.root.Time) {
 			c.requireTimer(newTimer(m.ExpiryTime, timerMessage, 0, m.Number))
 		}
 	})
 	c.requireCondition(heldMessageCount == len(c.heldCounts),
 		"%d messages are granted, but %d of them exist", len(c.heldCounts), heldMessageCount)
-	c.requireCondition(queuedCount == s.wakingMessages.GetCount() && (queuedCount == 0 || s.HasWakeUps()),
+	c.requireCondition(queuedCount == s.wakingMessages.GetCount() && (runnableCount == 0 || s.wakeUps.GetCount() > 0),
 		"%d channel messages are waking, but %d are queued, with %d turns", queuedCount, s.wakingMessages.GetCount(),
 		s.wakeUps.GetCount())
 }
@@ -273,6 +284,7 @@ func (c *invariantChecker) compareContainers() {
 	compare("lockWaiters", &a.lockWaiters, &e.lockWaiters)
 	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
 	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)
+	compare("undecidedAccounts", &a.undecidedAccounts, &e.undecidedAccounts)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)
 	for i, index := range a.indexes.listHashed() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // nonHolderPosition is added to the queue position of a transaction that does not yet hold the lock.
@@ -31,10 +32,12 @@ func conflictsWithHolders(lock *enginepb.LockState, p *participation, h *hold) b
 }
 
 // getFreeTime returns the time from which a lock without conflicting holders has been free for h.
-func (s *State) getFreeTime(lock *enginepb.LockState, h *hold) int64 {
+func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold) int64 {
 	switch {
 	case !s.HasVersion4():
 		return s.getAcceptTime()
+	case lock.LastHolder == p.getReference():
+		return 0
 	case h.exclusive:
 		return lock.ReleaseTime
 	default:
@@ -44,19 +47,20 @@ func (s *State) getFreeTime(lock *enginepb.LockState, h *hold) int64 {
 
 // isLockTooLate reports whether the timeout of h has passed before the lock became free for it.
 func (s *State) isLockTooLate(lock *enginepb.LockState, p *participation, h *hold) bool {
-	return h.isTooLate(s.getAcceptTime()) && (conflictsWithHolders(lock, p, h) || h.isTooLate(s.getFreeTime(lock, h)))
+	return h.isTooLate(s.getAcceptTime()) &&
+		(conflictsWithHolders(lock, p, h) || h.isTooLate(s.getFreeTime(lock, p, h)))
 }
 
 // tryLock grants a new or waiting hold if it is compatible with the holds of other transactions.
 func (s *State) tryLock(p *participation, h *hold) bool {
 	var lock enginepb.LockState
 	loadRecord(&s.locks, h.address, &lock)
-	if conflictsWithHolders(&lock, p, h) {
+	if conflictsWithHolders(&lock, p, h) || (s.HasVersion4() && s.isLockTooLate(&lock, p, h)) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()
 	choice.Value = s.accounts.getAccount(h.address).value
-	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, h)))
+	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)))
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
 	s.addLockHold(p, h)
@@ -75,7 +79,7 @@ func (s *State) addLockHold(p *participation, h *hold) {
 }
 
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.
-// It drops the waiters for which it is too late, except newHold: a request gets a free lock however late it arrives.
+// It drops the waiters for which it is too late. Before format version 4, newHold gets a free lock however late it is.
 //
 // From format version 4 on, all waiters but the first are paid from the work budget. The release times tell a
 // continuation for which waiters the lock was free before their timeout.
@@ -92,7 +96,7 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		if !bytes.Equal(h.address, c.address) {
 			continue
 		}
-		isTooLate := h != newHold && s.isLockTooLate(&lock, p, h)
+		isTooLate := (h != newHold || s.HasVersion4()) && s.isLockTooLate(&lock, p, h)
 		if !isTooLate && conflictsWithHolders(&lock, p, h) {
 			break
 		}
@@ -106,6 +110,9 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 			p.removeHold(h)
 		} else {
 			s.tryLock(p, h)
+			if s.promoteLockWaiters(p, c.address) {
+				item.Rank = 0
+			}
 		}
 		servedCount++
 		lock = enginepb.LockState{}
@@ -115,10 +122,38 @@ func (s *State) serveLockWaiters(c continuation, newHold *hold) {
 		return
 	}
 	if lock.HoldCount == 0 && hasBudget {
-		s.locks.Delete(c.address)
+		s.retainFreeLock(c.address, &lock)
 	} else if lock.HasContinuation == hasBudget {
 		lock.HasContinuation = !hasBudget
 		s.storeRecord(&s.locks, c.address, &lock)
+	}
+}
+
+// promoteLockWaiters gives the other waiters of a new holder the positions of upgrades, and reports whether it has any.
+func (s *State) promoteLockWaiters(p *participation, address []byte) (hasPromoted bool) {
+	if !s.HasVersion4() || p.sumGrants(address).lockCount != 1 {
+		return false
+	}
+	for _, h := range p.listLockWaiters(address) {
+		s.lockWaiters.Delete(s.newWaiterItem(p, h))
+		p.moveWaiter(h, h.position&^nonHolderPosition)
+		s.lockWaiters.Insert(s.newWaiterItem(p, h))
+		s.usedWork, hasPromoted = s.usedWork+1, true
+	}
+	return hasPromoted
+}
+
+// updateLockWaitTimer inserts or deletes the timer that ends the wait of another group's transaction. Without it, an
+// unreachable group would block the waiters behind h.
+func (s *State) updateLockWaitTimer(p *participation, h *hold, update func(*memory.Set, memory.Item)) {
+	if h.kind == operationLock && h.timeoutTime != 0 && p.transaction == nil && s.HasVersion4() {
+		update(&s.timers, newTimer(h.timeoutTime, timerLockWait, h.id, p.getReference()))
+	}
+}
+
+func (s *State) expireLockWait(p *participation, operationID uint32) {
+	if h := p.findHold(operationID); h != nil && h.position != 0 {
+		s.handleRelease(p, operationID)
 	}
 }
 
@@ -136,7 +171,7 @@ func (s *State) releaseLock(p *participation, h *hold, isGranted bool) {
 			lock.ExclusiveHoldCount--
 		}
 		if s.HasVersion4() {
-			lock.ReleaseTime = s.getAcceptTime()
+			lock.ReleaseTime, lock.LastHolder = s.getAcceptTime(), p.getReference()
 			if h.exclusive {
 				lock.ExclusiveReleaseTime = lock.ReleaseTime
 			}

@@ -49,22 +49,23 @@ func (s *State) newMessageChoice(content *enginepb.MessageContent, c *selectCase
 
 func (s *State) acceptClientMessage(message *enginepb.Message) {
 	receipt := s.scratch.receipts.allocateElement()
+	position := s.takeMessagePosition(message.Content.Address, message.PublicationSequence)
 	receipt.Digest, receipt.ExpiryTime = message.Digest,
-		s.acceptMessage(message.Content, message.Ttl, message.Consumers, message.PublicationSequence)
+		s.acceptMessage(message.Content, message.Ttl, message.Consumers, position)
 	receipt.ContentDigest = message.ContentDigest
 	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
 	s.blockBuilder.addReceipt(receipt)
 }
 
-// acceptMessage stores a message for a key that this group owns, and returns its expiry time. A publication gets
-// at least minSequence.
-func (s *State) acceptMessage(content *enginepb.MessageContent, ttl int64, consumers uint32, minSequence uint64) int64 {
-	m := s.messages.createRecord(s.takeSequence())
+// acceptMessage stores a message for a key that this group owns, and returns its expiry time.
+func (s *State) acceptMessage(
+	content *enginepb.MessageContent, ttl int64, consumers uint32, position messagePosition,
+) int64 {
+	m := s.messages.createRecord(position.number)
 	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
-	m.Content, m.AcceptTime, m.HasDefaultTtl = content, s.getAcceptTime(), ttl <= 0
+	m.Content, m.AcceptTime, m.HasDefaultTtl = content, position.acceptTime, ttl <= 0
 	if isTopic(content.Address) {
-		s.root.PublicationSequence = max(s.root.PublicationSequence+1, m.Number, minSequence)
-		m.SequenceOffset = s.root.PublicationSequence - m.Number
+		m.SequenceOffset = position.rank - m.Number
 		s.setListed(m, true)
 		s.forwardPublication(m)
 	} else {
@@ -111,8 +112,15 @@ func (s *State) deleteMessage(m *storedMessage) {
 // isWithinTTL reports whether the wait of h began before m expired.
 func (s *State) isWithinTTL(h *hold, m *storedMessage) bool {
 	precededMessage := h.position != 0 && h.position < m.Number
-	return precededMessage || !s.hasExpired(m) ||
-		(h.startTime != 0 && h.startTime < m.ExpiryTime && !s.isMonotonicTimerDue(timerMessage, m.Number))
+	if m.isCopy() && s.hasExpired(m) && h.startTime >= m.ExpiryTime {
+		// The copy may have been delayed beyond its expiry.
+		return precededMessage && h.startTime < m.ExpiryTime+maxClockSkew.Microseconds()
+	}
+	return precededMessage || !s.hasExpired(m) || (h.startTime != 0 && s.precedesExpiry(h.startTime, m))
+}
+
+func (s *State) precedesExpiry(startTime int64, m *storedMessage) bool {
+	return startTime < m.ExpiryTime && !s.isMonotonicTimerDue(timerMessage, m.Number)
 }
 
 func (s *State) canReceive(p *participation, h *hold, c *selectCase, m *storedMessage) bool {
@@ -143,6 +151,9 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 		if m == nil {
 			continue
 		}
+		if s.isBehindFence(m) {
+			s.queueMessage(m, cmp.Or(h.position, s.root.Sequence+1))
+		}
 		if waking := s.findPrecedingWakeUp(m); waking != nil {
 			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
 			result = receiveDeferred
@@ -156,8 +167,14 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 }
 
 func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
-	result := receiveIncomplete
+	result, skewedStartTime := receiveIncomplete, h.skewedStartTime
+	h.skewedStartTime = 0
 	if !s.hasScanningWaiter(cases) {
+		result = s.tryReceive(p, h, cases)
+	}
+	// The home group may refuse such a grant, so it must not displace a message that is certainly in time.
+	if result == receiveNothing && skewedStartTime != 0 && h.isTooLate(s.getAcceptTime()) && !s.hasFence(cases) {
+		h.skewedStartTime = skewedStartTime
 		result = s.tryReceive(p, h, cases)
 	}
 	if result == receiveGranted {
@@ -197,6 +214,7 @@ func (s *State) removeMessageWaiter(p *participation, h *hold, cases []selectCas
 // grantMessage is the match. A channel message is consumed tentatively, until the outcome.
 func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, caseIndex int, m *storedMessage) {
 	answerTime := s.getAnswerTime(h, m.AcceptTime)
+	h.exclusive = h.exclusive || h.isPermittedBySkew(m.AcceptTime) // See needsConfirmation.
 	if h.position != 0 {
 		s.removeMessageWaiter(p, h, cases)
 	}
@@ -210,6 +228,7 @@ func (s *State) grantMessage(p *participation, h *hold, cases []selectCase, case
 				describeAddress(m.Content.Address))
 		}
 		p.grantHold(h, m.Number)
+		s.addTentativeGrant(p, h, m)
 		s.holdMessage(h, m)
 	}
 	s.answerHold(p, h, choice, answerTime)
@@ -226,7 +245,10 @@ func (s *State) holdMessage(h *hold, m *storedMessage) {
 	}
 }
 
-func (s *State) releaseMessage(h *hold, consumed bool) {
+// releaseMessage ends the grant of h. A tentative grant must not cost the waiters their message, even if it has expired.
+func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
+	tentativeAddress := s.removeTentativeGrant(p, h)
+	defer s.resumeKey(tentativeAddress)
 	if owned := h.owned; owned.content != nil {
 		if consumed {
 			return
@@ -244,7 +266,7 @@ func (s *State) releaseMessage(h *hold, consumed bool) {
 	if !consumed {
 		m.RemainingCount++
 		s.scans.invalidateRanges(m.Number)
-		if !m.Waking && !s.hasExpired(m) {
+		if !m.Waking && (!s.hasExpired(m) || tentativeAddress != nil) {
 			s.setListed(m, false)
 			s.startWakeUp(m)
 			return

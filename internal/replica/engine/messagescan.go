@@ -25,8 +25,9 @@ type rankRange struct{ begin, end uint64 }
 
 // skipKey identifies the keys of a search. holder is zero, or the reference of the transaction that searches.
 type skipKey struct {
-	keys   termStorage
-	holder reference
+	keys      termStorage
+	termCount int
+	holder    reference
 }
 
 // scanState is reset for each entry, and is therefore equal on all replicas.
@@ -85,7 +86,7 @@ func (s *State) findMessage(
 	}
 	var storage termStorage
 	keys := s.appendCaseTerms(storage[:0], addressHash, c)
-	hasTerms := len(keys) > 0
+	termCount, hasTerms := len(keys), len(keys) > 0
 	if hasTerms {
 		index = &s.indexes.messages.byTerm
 	} else {
@@ -112,10 +113,10 @@ func (s *State) findMessage(
 		if seekCount >= uncachedSeekCount && isCacheable {
 			rank := next.Rank
 			if hasTerms {
-				rank = x.skipRange(skipKey{keys: storage}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, 0}, rank)
 			}
 			if mayHold {
-				rank = x.skipRange(skipKey{storage, p.getReference()}, rank)
+				rank = x.skipRange(skipKey{storage, termCount, p.getReference()}, rank)
 			}
 			if rank != next.Rank {
 				next = memory.Item{Rank: rank}
@@ -146,10 +147,10 @@ func (s *State) findMessage(
 		return found, nextRank, isComplete
 	}
 	if seekCount >= uncachedSeekCount && isCacheable && hasTerms {
-		x.recordRange(skipKey{keys: storage}, rankRange{gapBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, 0}, rankRange{gapBegin, pivot.Rank})
 	}
 	if seekCount >= uncachedSeekCount && mayHold && len(p.holds) > 0 {
-		x.recordRange(skipKey{storage, p.getReference()}, rankRange{heldBegin, pivot.Rank})
+		x.recordRange(skipKey{storage, termCount, p.getReference()}, rankRange{heldBegin, pivot.Rank})
 	}
 	if s.isOwnRank(c, pivot.Rank) {
 		nextRank = pivot.Rank

@@ -136,7 +136,8 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	switch message.kind {
 	case kindRequest:
 		cases := s.scratch.decodeCases(message.request)
-		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp)
+		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
+			message.startTime)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:
@@ -156,13 +157,17 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindPublication:
 		s.handlePublication(source, message.topic)
 	case kindExpire:
-		s.handleExpire(transaction, message.operationID)
+		s.handleExpire(transaction, message)
 	case kindExpired:
 		s.handleExpired(source, message.transaction, message.operationID)
 	case kindProbeLock:
 		s.handleLockProbe(transaction, message.operationID, message.probe)
 	case kindProbeHolder:
-		s.handleHolderProbe(message.transaction, message.probe)
+		s.handleHolderProbe(message.transaction, message.operationID, message.probe)
+	case kindCheckCycle:
+		s.checkCycle(message.probe)
+	case kindConfirmGrant:
+		s.confirmGrant(s.findParticipation(transaction), message.operationID)
 	case kindDeadlock:
 		s.handleDeadlock(message.transaction, message.operationID)
 	case kindQueryRecipient:

@@ -76,9 +76,12 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 
 // handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
 // functions for messages, cases are the decoded ones of the request.
-func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeoutTime int64) {
+func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeoutTime, startTime int64) {
 	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
+	if startTime != 0 && s.HasVersion4() {
+		h.skewedStartTime = startTime + maxClockSkew.Microseconds()
+	}
 	switch h.kind {
 	case operationReserve, operationRead:
 		s.requestCommittedValue(p, h)
@@ -120,6 +123,7 @@ func (s *State) getKeyWaiters(h *hold) *memory.Set {
 // retained.
 func (s *State) addKeyWaiter(p *participation, h *hold) {
 	s.getKeyWaiters(h).Insert(s.newWaiterItem(p, h))
+	s.updateLockWaitTimer(p, h, (*memory.Set).Insert)
 	s.accounts.getAccount(h.address).retain()
 }
 
@@ -131,6 +135,7 @@ func (s *State) removeWaiter(p *participation, h *hold) {
 		s.removeMessageWaiter(p, h, s.scratch.decodeCases(&h.request))
 	default:
 		s.getKeyWaiters(h).Delete(s.newWaiterItem(p, h))
+		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
 		s.accounts.getAccount(h.address).release()
 	}
 }
@@ -144,7 +149,7 @@ func (s *State) releaseHold(p *participation, h *hold, committed bool) {
 	case h.isReservation():
 		s.accounts.getAccount(h.address).reserved -= h.amount
 	case h.kind == operationSelect && isGranted && !h.isRejected:
-		s.releaseMessage(h, committed)
+		s.releaseMessage(p, h, committed)
 	}
 }
 

@@ -33,7 +33,7 @@ type participation struct {
 }
 
 // hold is a request that is granted or waiting. enginepb.Hold documents the fields. While a hold is part of a
-// participation, position and message change only through participation.grantHold.
+// participation, position and message change only through participation.grantHold and moveWaiter.
 type hold struct {
 	request
 	position, message uint64
@@ -45,6 +45,9 @@ type hold struct {
 	owned      ownedMessage
 	// startTime is when a SELECT began to wait in this group. It is zero before format version 4.
 	startTime int64
+	// skewedStartTime is zero, or the latest time of this group at which the wait of a new hold may have begun. It is
+	// not stored.
+	skewedStartTime int64
 	// scanRanks is nil, or has for each case of a scanning waiter the rank at which its search continues.
 	scanRanks []uint64
 	// isLastScan is set in a scanning waiter whose timeout has passed.
@@ -129,6 +132,28 @@ func (p *participation) grantHold(h *hold, message uint64) {
 	p.index.updateTotals(h, 1)
 }
 
+// moveWaiter changes the position of a waiting hold.
+func (p *participation) moveWaiter(h *hold, position uint64) {
+	if p.index != nil {
+		delete(p.index.waiters, h.position)
+		p.index.waiters[position] = h
+	}
+	h.position = position
+}
+
+// listLockWaiters returns the waiting LOCK holds on address, in an order that must not affect a result.
+func (p *participation) listLockWaiters(address []byte) (waiters []*hold) {
+	if index := p.getIndex(); index != nil {
+		return index.lockWaiters[string(address)]
+	}
+	for _, h := range p.holds {
+		if h.kind == operationLock && h.position != 0 && bytes.Equal(h.address, address) {
+			waiters = append(waiters, h)
+		}
+	}
+	return waiters
+}
+
 // dropHold removes h if it is waiting. Otherwise h is new, and was never inserted.
 func (p *participation) dropHold(h *hold) {
 	if h.position != 0 {
@@ -161,10 +186,19 @@ type holdIndex struct {
 	waiters       map[uint64]*hold
 	grants        map[string]grantTotals
 	messageCounts map[uint64]int
+	// lockWaiters is keyed by address.
+	lockWaiters map[string][]*hold
 }
 
 // updateTotals takes sign as grantTotals.addHold does. x may be nil.
 func (x *holdIndex) updateTotals(h *hold, sign int) {
+	if x != nil && h.kind == operationLock && h.position != 0 {
+		if waiters := x.lockWaiters[string(h.address)]; sign > 0 {
+			x.lockWaiters[string(h.address)] = append(waiters, h)
+		} else {
+			x.lockWaiters[string(h.address)] = deleteElement(waiters, slices.Index(waiters, h))
+		}
+	}
 	switch {
 	case x == nil:
 	case h.position != 0 && sign > 0:
@@ -181,7 +215,7 @@ func (x *holdIndex) updateTotals(h *hold, sign int) {
 // getIndex returns nil if the holds are few.
 func (p *participation) getIndex() *holdIndex {
 	if p.index == nil && len(p.holds) > maxScannedHolds {
-		p.index = &holdIndex{map[uint64]*hold{}, map[string]grantTotals{}, map[uint64]int{}}
+		p.index = &holdIndex{map[uint64]*hold{}, map[string]grantTotals{}, map[uint64]int{}, map[string][]*hold{}}
 		for _, h := range p.holds {
 			p.index.updateTotals(h, 1)
 		}

@@ -78,11 +78,14 @@ func (s *State) sendRequest(
 	pending.Groups = append(pending.Groups, uint32(group))
 	timeoutTime := s.getRequestTimeoutTime(pending, group)
 	if group == s.group {
-		s.handleRequest(&t.local, requested, cases, timeoutTime)
+		s.handleRequest(&t.local, requested, cases, timeoutTime, 0)
 		return
 	}
 	message := s.newGroupMessage(kindRequest, t.Number)
 	message.request, message.timestamp = requested, timeoutTime
+	if timeoutTime != 0 && timeoutTime < s.root.Time+maxClockSkew.Microseconds() && s.HasVersion4() {
+		message.startTime = s.root.Time
+	}
 	s.sendMessage(group, message)
 }
 
@@ -105,7 +108,7 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 		if slices.Contains(pending.Groups, uint32(group)) {
 			continue
 		}
-		share := &request{id: pending.Id, kind: operationSelect}
+		share := &request{id: pending.Id, kind: operationSelect, exclusive: s.HasVersion4()} // See needsConfirmation.
 		for i, cases := 0, wire.NewReader(whole.cases); cases.Next(); i++ {
 			if owners[i] == group {
 				share.cases = append(share.cases, whole.cases[cases.Start:cases.End]...)
@@ -113,6 +116,30 @@ func (s *State) sendSelectRequests(t *Transaction, pending *enginepb.PendingOper
 		}
 		s.sendRequest(t, pending, group, share, s.scratch.decodeCases(share))
 	}
+}
+
+// cancelKnownOperations cancels the operations of earlier steps among ids, so that their grants do not affect the new
+// requests of the step. It returns the IDs to cancel after those requests, which before format version 4 are all.
+func (s *State) cancelKnownOperations(t *Transaction, ids []uint32) (remainingIDs []uint32) {
+	if !s.HasVersion4() {
+		return ids
+	}
+	for _, id := range ids {
+		if id >= t.OperationCount {
+			remainingIDs = append(remainingIDs, id)
+		} else if t.Phase == phaseRunning {
+			s.cancelOperation(t, id)
+		}
+	}
+	slices.Sort(remainingIDs)
+	return remainingIDs
+}
+
+// isWithdrawnRequest reports whether issued asks for a grant, but is among the cancelledIDs of its own step.
+func (s *State) isWithdrawnRequest(issued *operation, cancelledIDs []uint32) bool {
+	_, isCancelled := slices.BinarySearch(cancelledIDs, issued.id)
+	return s.HasVersion4() && isCancelled &&
+		(issued.kind == operationReserve || issued.kind == operationLock || issued.kind == operationSelect)
 }
 
 // cancelOperation releases whatever an operation was granted or still waits for.
@@ -161,6 +188,9 @@ func (s *State) recordAnswer(source int, t *Transaction, choice *programpb.Choic
 	}
 	if pending := t.FindPending(choice.Operation); pending != nil {
 		s.sendReleases(t, pending.Id, pending.Groups, source)
+		if len(pending.Groups) > 1 && source != noGroup && s.HasVersion4() {
+			s.sendOperationMessage(source, kindConfirmGrant, t.Number, pending.Id)
+		}
 		s.recordChoice(t, pending, choice)
 	}
 }

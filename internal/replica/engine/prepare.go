@@ -20,6 +20,7 @@ func (s *State) handlePrepare(transaction reference, effects []effect) {
 	s.root.Clock++
 	p.prepareTimestamp, p.effects = s.root.Clock, append(p.effects[:0], effects...)
 	s.markPrepared(p)
+	s.prepareMessages(p)
 	awaitsStartChecks := s.prepareStarts(p)
 	if !awaitsStartChecks {
 		s.confirmPrepare(p)
@@ -37,9 +38,13 @@ func (s *State) markPrepared(p *participation) {
 // visitPreparedAddresses is an iterator over the addresses whose value or free amount the outcome of a prepared
 // participation can change. An address may occur more than once.
 func (p *participation) visitPreparedAddresses(yield func([]byte) bool) {
-	if p.prepareTimestamp == 0 {
-		return
+	if p.prepareTimestamp != 0 {
+		p.visitAffectedAddresses(yield)
 	}
+}
+
+// visitAffectedAddresses is visitPreparedAddresses for any participation.
+func (p *participation) visitAffectedAddresses(yield func([]byte) bool) {
 	for i := range p.effects {
 		if e := &p.effects[i]; e.changesAccount() && !yield(e.address) {
 			return

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
@@ -23,6 +24,8 @@ type stepGenerator struct {
 	// breaksRules adds output that decodes, but that the SDK never produces: repeated operation IDs, addresses of the
 	// wrong kind, and numbers out of range.
 	breaksRules bool
+	// initialVersion is the format version of the first round.
+	initialVersion uint32
 }
 
 func (g stepGenerator) drawViolation() bool { return g.breaksRules && g.IntN(8) == 0 }
@@ -152,6 +155,7 @@ func runRandomSteps(t *testing.T, generator stepGenerator, workBudget int, finis
 	const roundCount = 40
 	c := newCluster(t, 1+generator.IntN(5))
 	c.checksInvariants = !generator.breaksRules
+	c.setFormatVersion(cmp.Or(generator.initialVersion, formatversion.Latest))
 	var marginRounds []int
 	hashBitCount := []int{2, 64}[generator.IntN(2)]
 	for _, state := range c.states {
@@ -234,7 +238,7 @@ func (c *cluster) requireCacheIndependence(t *testing.T, random *rand.Rand) {
 
 func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 	for seed := range uint64(90) {
-		generator := stepGenerator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}
+		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), breaksRules: seed%2 == 1}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c := runRandomSteps(t, generator, []int{defaultWorkBudget, 1}[seed/60], func(*cluster) {})
@@ -242,6 +246,23 @@ func TestRandomStepsDoNotDependOnCaches(t *testing.T) {
 			if !generator.breaksRules {
 				c.requireNoLeak()
 			}
+		})
+	}
+}
+
+// The groups raise their versions at different times, and some never do.
+func TestRandomStepsContinueAcrossTheRaiseToVersion4(t *testing.T) {
+	for seed := range uint64(40) {
+		generator := stepGenerator{Rand: rand.New(rand.NewPCG(seed, 2)), initialVersion: formatversion.MinActive}
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := runRandomSteps(t, generator, []int{defaultWorkBudget, 1}[seed%2], func(c *cluster) {
+				if generator.IntN(6) == 0 {
+					c.formatVersions[generator.IntN(len(c.states))] = formatversion.Version4
+				}
+			})
+			c.requireCacheIndependence(t, generator.Rand)
+			c.requireNoLeak()
 		})
 	}
 }

@@ -37,7 +37,7 @@ func (s *State) handleReject(p *participation, operationID uint32) {
 	h := p.findHold(operationID)
 	if h != nil && h.message != 0 && !h.isRejected {
 		h.isRejected = true
-		s.releaseMessage(h, false)
+		s.releaseMessage(p, h, false)
 	}
 }
 

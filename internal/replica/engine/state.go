@@ -74,8 +74,21 @@ type State struct {
 	// scanningWaiters holds (0, position, reference) for each scanning waiter, and scannedAddresses
 	// (address hash, position, 0) for each of its cases.
 	scanningWaiters, scannedAddresses memory.Set
-	// retained holds (time, kind, subject); see retention.go.
+	// retained holds (kind, time, subject); see retention.go.
 	retained memory.Set
+	// retainedLocks maps the subject of a retained lock to its address.
+	retainedLocks memory.Table
+	// fence.go describes fences. tentativeGrants holds (message sequence, reference, operation ID), and preparedMessages maps
+	// a reference to the positions of its messages.
+	fences, tentativeGrants memory.Set
+	preparedMessages        memory.Table
+	// fenceWaiters holds (fence key, timeout time, sequence), and suspendedExpiries maps that sequence to an EXPIRE
+	// whose transaction is a reference.
+	fenceWaiters      memory.Set
+	suspendedExpiries memory.Table
+	// undecidedAccounts holds (fence key, Ending.sequence, 0) for each counter that the outcome of a finished
+	// transaction of this group can change.
+	undecidedAccounts memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes      map[route]uint32
@@ -135,7 +148,7 @@ func (s *State) listTables() []*memory.Table {
 	tables := []*memory.Table{
 		&s.locks, &s.subscriptions, &s.subscribers, &s.idleSubscriptions, &s.outbox, &s.scheduledStarts,
 		&s.startReservations, &s.continuations,
-		&s.answers.messages, &s.answers.values,
+		&s.answers.messages, &s.answers.values, &s.retainedLocks, &s.preparedMessages, &s.suspendedExpiries,
 	}
 	if !s.HasVersion4() {
 		return tables[:version3Count]
@@ -149,7 +162,7 @@ func (s *State) listSets() []*memory.Set {
 	sets := []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
-		&s.retained,
+		&s.retained, &s.fences, &s.tentativeGrants, &s.fenceWaiters, &s.undecidedAccounts,
 	}
 	if !s.HasVersion4() {
 		return sets[:version3Count]

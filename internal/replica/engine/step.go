@@ -106,6 +106,9 @@ func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, step *decodedStep) {
 	t.Runnable = false
 	s.acceptedStepCount++
+	if t.DeadlockCheck != nil {
+		t.DeadlockCheck.IsVictim = false
+	}
 	if s.isReportedRunnable(t) {
 		s.result.Runnable[t.runnableIndex] = nil // endEntry closes the gap.
 	}
@@ -133,8 +136,9 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	}
 	// An owner must learn of a rejection before the request that continues the wait.
 	s.rejectMessages(t, step.rejections)
+	lateCancellations := s.cancelKnownOperations(t, step.cancelledOperations)
 	for i := range step.operations {
-		if t.Phase == phaseRunning {
+		if t.Phase == phaseRunning && !s.isWithdrawnRequest(&step.operations[i], lateCancellations) {
 			s.issueOperation(t, &step.operations[i])
 		}
 	}
@@ -142,7 +146,7 @@ func (s *State) advanceTransaction(t *Transaction, failure *enginepb.Failure, st
 	if t.Phase != phaseRunning {
 		return
 	}
-	for _, id := range step.cancelledOperations {
+	for _, id := range lateCancellations {
 		s.cancelOperation(t, id)
 	}
 	if len(step.completion) > 0 {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -89,10 +90,11 @@ func (s *State) hasCopy(address []byte, sequence uint64) bool {
 }
 
 func (s *State) sendSubscriptionChange(kind enginepb.GroupMessageKind, address []byte, generation uint64) {
-	s.sendMessage(s.getOwner(address), &groupMessage{
-		kind:  kind,
-		topic: &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}},
-	})
+	topic := &enginepb.TopicMessage{Generation: generation, Content: &enginepb.MessageContent{Address: address}}
+	if kind == kindSubscribe && s.HasVersion4() {
+		topic.AcceptTime = s.getExpiryTime() + s.timerMargin
+	}
+	s.sendMessage(s.getOwner(address), &groupMessage{kind: kind, topic: topic})
 }
 
 func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
@@ -101,6 +103,9 @@ func (s *State) handleSubscribe(source int, request *enginepb.TopicMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, c.address, &list)
 	added := &enginepb.Subscriber{Group: c.group, Generation: request.Generation, NextSequence: 1}
+	if s.HasVersion4() {
+		added.StartTime = min(cmp.Or(request.AcceptTime, math.MaxInt64), s.getExpiryTime())
+	}
 	list.Subscribers = append(list.Subscribers, added)
 	s.storeRecord(&s.subscribers, c.address, &list)
 	s.sendRetainedPublications(c)
@@ -118,17 +123,35 @@ func (s *State) sendRetainedPublications(c continuation) {
 	}
 }
 
+// resumeSubscribers lets the subscribers catch up that a fence has stopped.
+func (s *State) resumeSubscribers(address []byte) {
+	var list enginepb.Subscribers
+	loadRecord(&s.subscribers, address, &list)
+	for _, subscriber := range list.Subscribers {
+		if subscriber.NextSequence != 0 {
+			c := s.newContinuation(timerPublications, address)
+			c.group = subscriber.Group
+			s.sendRetainedPublications(c)
+		}
+	}
+}
+
 func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscriber) (nextSequence uint64) {
 	originals := &s.indexes.messages.originals
 	item, exists := originals.SeekKey(s.hashAddress(c.address), subscriber.NextSequence)
+	fence, hasFence := s.findFirstFence(c.address)
 	for ; exists; item, exists = originals.Seek(getSuccessor(item)) {
+		if hasFence && item.Rank > fence.Rank {
+			return fence.Rank
+		}
 		if !s.takeWork(1) {
 			s.deferContinuation(c)
 			return item.Rank
 		}
 		m := s.messages.findRecord(item.Value)
 		// The TTL counts as of the subscription. The publication's timer follows the continuation.
-		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime)
+		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime) ||
+			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m))
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
@@ -150,20 +173,31 @@ func (s *State) handleUnsubscribe(source int, request *enginepb.TopicMessage) {
 func (s *State) forwardPublication(m *storedMessage) {
 	var list enginepb.Subscribers
 	loadRecord(&s.subscribers, m.Content.Address, &list)
+	isBehindFence := s.isBehindFence(m)
 	for _, subscriber := range list.Subscribers {
-		if subscriber.NextSequence == 0 {
+		switch {
+		case subscriber.NextSequence != 0:
+		case isBehindFence:
+			fence, _ := s.findFirstFence(m.Content.Address)
+			subscriber.NextSequence = fence.Rank
+			s.storeRecord(&s.subscribers, m.Content.Address, &list)
+		default:
 			s.sendPublication(subscriber, m)
 		}
 	}
 }
 
 func (s *State) sendPublication(subscriber *enginepb.Subscriber, m *storedMessage) {
+	var sendTime int64
+	if s.HasVersion4() {
+		sendTime = s.getExpiryTime()
+	}
 	s.sendMessage(int(subscriber.Group), &groupMessage{
 		kind: kindPublication,
 		topic: &enginepb.TopicMessage{
 			Generation: subscriber.Generation, Content: m.Content, Sequence: m.getSequence(),
 			ExpiryTime: m.ExpiryTime, RemainingTtl: s.getRemainingTTL(m),
-			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl,
+			AcceptTime: m.AcceptTime, HasDefaultTtl: m.HasDefaultTtl, SendTime: sendTime,
 		},
 	})
 }
@@ -179,9 +213,17 @@ func (s *State) handlePublication(source int, publication *enginepb.TopicMessage
 	}
 	m := s.messages.createRecord(s.takeSequence())
 	m.Content, m.ExpiryTime, m.OriginSequence = publication.Content, publication.ExpiryTime, publication.Sequence
-	m.AcceptTime = max(0, publication.AcceptTime-s.getClockSkewMargin(source))
+	acceptTime, remainingTTL := publication.AcceptTime, publication.RemainingTtl
+	if s.HasVersion4() {
+		// The owner's clock may be ahead, and this group's log time may lag.
+		acceptTime = min(acceptTime, s.root.Time+s.timerMargin)
+		if remainingTTL == 0 && s.timerMargin > 0 && publication.SendTime != 0 && source != s.group {
+			remainingTTL = max(1, publication.ExpiryTime-publication.SendTime)
+		}
+	}
+	m.AcceptTime = max(0, acceptTime-s.getClockSkewMargin(source))
 	m.HasDefaultTtl = publication.HasDefaultTtl
-	s.limitCopyTTL(m, publication.RemainingTtl)
+	s.limitCopyTTL(m, remainingTTL)
 	s.setListed(m, true)
 	s.startWakeUp(m)
 }

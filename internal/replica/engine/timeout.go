@@ -8,6 +8,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // A message wins against a timeout if and only if the owner of its key has accepted it first, and a lock if it has
@@ -24,6 +25,8 @@ const (
 	// message could lose against a short timeout because its owner's clock is ahead. EXPIRE usually ends the wait
 	// first.
 	clockSkewMargin = 250 * time.Millisecond
+	// maxClockSkew is the largest difference between the log times of two groups with correct clocks.
+	maxClockSkew = 1200 * time.Millisecond
 	// confirmationRetryInterval is the time between attempts to confirm a timeout while a wake-up may reach the waiter.
 	confirmationRetryInterval = 10 * time.Millisecond
 )
@@ -52,14 +55,24 @@ func (s *State) getRequestTimeoutTime(pending *enginepb.PendingOperation, group 
 	return pending.TimeoutTime + s.getClockSkewMargin(group)
 }
 
+// isTooLate lets a new hold take what may have preceded its wait, if this group's clock is ahead. The home group then
+// applies rule 1 by its own clock.
 func (h *hold) isTooLate(acceptTime int64) bool {
-	return h.timeoutTime != 0 && acceptTime >= h.timeoutTime
+	return h.timeoutTime != 0 && acceptTime >= h.timeoutTime && (h.position != 0 || acceptTime >= h.skewedStartTime)
 }
 
-// getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and zero for any other.
-// recordTimedAnswer then applies rule 1 instead. The timeout time is missing if the home group had format version 2
+func (h *hold) isPermittedBySkew(acceptTime int64) bool {
+	return h.position == 0 && h.skewedStartTime != 0 && acceptTime >= h.timeoutTime
+}
+
+// getAnswerTime returns acceptTime for a waiting hold that may not know its timeout time, and for a grant that only
+// skewedStartTime permits. It returns zero for any other. recordTimedAnswer then applies rule 1 instead.
+// The timeout time is missing if the home group had format version 2
 // when it sent the request, which may be after this group's raise.
 func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
+	if h.isPermittedBySkew(acceptTime) {
+		return acceptTime
+	}
 	knowsTimeoutTime := h.timeoutTime != 0 && h.position&^nonHolderPosition > s.root.LastVersion2Sequence
 	if h.position == 0 || knowsTimeoutTime {
 		return 0
@@ -71,8 +84,19 @@ func (s *State) getAnswerTime(h *hold, acceptTime int64) int64 {
 func (s *State) recordTimedAnswer(source int, t *Transaction, choice *programpb.Choice, answerTime int64) {
 	if t != nil && answerTime != 0 {
 		timeoutTime := t.FindPending(choice.Operation).GetTimeoutTime()
+		// The event has certainly preceded the arrival of its answer, whatever the owner's clock says.
+		isChecked := timeoutTime != 0 && s.HasVersion4()
+		if isChecked {
+			answerTime = min(answerTime, s.root.Time+s.timerMargin)
+		}
 		if timeoutTime != 0 && answerTime >= timeoutTime+s.getClockSkewMargin(source) {
-			return // The timeout releases the grant.
+			if isChecked {
+				s.sendReleases(t, choice.Operation, []uint32{uint32(source)}, noGroup)
+			}
+			return // The timeout releases the grant at the latest.
+		}
+		if isChecked {
+			s.sendOperationMessage(source, kindConfirmGrant, t.Number, choice.Operation)
 		}
 	}
 	s.recordAnswer(source, t, choice)
@@ -131,9 +155,15 @@ func (s *State) expireOperation(number uint64, operationID uint32) {
 		// A monotonic timer fires before the margin has passed. The log time alone may lag behind the owners' clocks.
 		pending.TimeoutTime = min(pending.TimeoutTime, s.root.Time+s.timerMargin)
 		pending.UnconfirmedGroups = s.listKeyOwners(t, pending)
+		expiry := s.newGroupMessage(kindExpire, t.Number)
+		expiry.operationID = pending.Id
+		if h := t.local.findHold(pending.Id); h != nil && h.cases != nil && s.HasVersion4() {
+			// The owner of a topic has no hold that names the key.
+			expiry.request, expiry.timestamp = &h.request, pending.TimeoutTime+clockSkewMargin.Microseconds()
+		}
 		for _, group := range pending.UnconfirmedGroups {
 			if int(group) != s.group {
-				s.sendOperationMessage(int(group), kindExpire, t.Number, pending.Id)
+				s.sendMessage(int(group), expiry)
 			}
 		}
 		s.continueExpiry(t, pending)
@@ -153,10 +183,15 @@ func (s *State) listKeyOwners(t *Transaction, pending *enginepb.PendingOperation
 }
 
 // handleExpire is the owner's side of rule 2.
-func (s *State) handleExpire(transaction reference, operationID uint32) {
-	if h := s.modifyParticipation(transaction).findHold(operationID); h != nil && h.position != 0 {
+func (s *State) handleExpire(transaction reference, expiry *groupMessage) {
+	p, operationID := s.modifyParticipation(transaction), expiry.operationID
+	if h := p.findHold(operationID); h != nil && h.position != 0 {
+		s.updateLockWaitTimer(p, h, (*memory.Set).Delete)
 		// No later message may prolong the attempts to confirm.
 		h.timeoutTime = min(cmp.Or(h.timeoutTime, math.MaxInt64), s.root.Time+1)
+	}
+	if s.suspendExpiry(transaction, expiry.request, min(expiry.timestamp, s.root.Time+1)) {
+		return
 	}
 	if s.hasContinuations() {
 		// One of them may have an earlier grant or publication. This timer follows them all.
@@ -168,9 +203,16 @@ func (s *State) handleExpire(transaction reference, operationID uint32) {
 
 func (s *State) confirmExpiry(transaction reference, operationID uint32) {
 	p := s.modifyParticipation(transaction)
+	if h := p.findHold(operationID); h != nil && h.kind == operationLock && s.HasVersion4() {
+		// The timer of an expired waiter before h may not have fired yet.
+		s.serveLockWaiters(s.newContinuation(timerLockWaiters, h.address), nil)
+	}
 	if h := p.findHold(operationID); h != nil && h.position != 0 {
 		// The wake-up of an earlier message may not have reached the waiter yet.
 		result := s.tryLastReceive(p, h)
+		if result != receiveGranted && s.suspendExpiry(transaction, &h.request, h.timeoutTime) {
+			return
+		}
 		if result == receiveDeferred || result == receiveIncomplete {
 			retryTime := s.root.Time + confirmationRetryInterval.Microseconds()
 			s.timers.Insert(newTimer(retryTime, timerConfirmation, operationID, transaction))
@@ -205,6 +247,10 @@ func (s *State) tryLastReceive(p *participation, h *hold) receiveResult {
 }
 
 func (s *State) handleExpired(source int, number uint64, operationID uint32) {
+	if number == barrierTransaction {
+		s.handleBarrier(source)
+		return
+	}
 	t, pending := s.expireOrModifyPending(number, operationID)
 	if index := slices.Index(pending.GetUnconfirmedGroups(), uint32(source)); index >= 0 {
 		pending.UnconfirmedGroups = slices.Delete(pending.UnconfirmedGroups, index, index+1)

@@ -19,6 +19,7 @@ const (
 	timerConfirmation timerKind = 5  // The next attempt to confirm a timeout, by reference.
 	timerDeadlock     timerKind = 6  // A transaction's next deadlock probe.
 	timerRetention    timerKind = 22 // The next visit of the retention queue.
+	timerLockWait     timerKind = 23 // The timeout of another group's wait for a lock, by reference.
 
 	// The remaining kinds are continuations.
 	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
@@ -27,6 +28,7 @@ const (
 	timerCopies         timerKind = 10 // The deletion of an ended subscription's copies.
 	timerLockWaiters    timerKind = 20 // The grants of a released lock.
 	timerRemoteOutcome  timerKind = 21 // The commit or abort of another group's transaction.
+	timerExpiries       timerKind = 24 // The confirmations of the timeouts that a fence has delayed.
 )
 
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
@@ -135,6 +137,10 @@ func (s *State) fireTimer(timer memory.Item) {
 	case timerRemoteOutcome:
 		c := s.takeContinuation(timer)
 		s.handleOutcome(int(c.group), s.decodeStoredGroupMessage(c.address))
+	case timerLockWait:
+		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
+	case timerExpiries:
+		s.resumeExpiries(s.takeContinuation(timer))
 	case timerRetention:
 		s.visitRetained()
 	case timerCopies:

@@ -47,7 +47,7 @@ func (s *State) FindPrepared(address []byte, timestamp int64) (home int, exists 
 
 // requestCommittedValue serves a reservation or an unlocked read. A transaction that is prepared on the
 // address may already be acknowledged as committed, so a read, or a reservation that would fail, first
-// waits for those transactions. An undecided transaction of this group is certainly not acknowledged.
+// waits for those transactions. undecided.go covers the transactions of this group.
 func (s *State) requestCommittedValue(p *participation, h *hold) {
 	if !s.tryCommittedValue(p, h, s.root.Clock) {
 		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
@@ -67,7 +67,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)
 		return true
 	}
-	if _, isBlocked := a.findPrepared(blockingTimestamp); isBlocked {
+	if _, isBlocked := a.findPrepared(blockingTimestamp); isBlocked || s.awaitsUndecided(h) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()

@@ -109,6 +109,11 @@ const (
 	GroupMessageKind_GROUP_MESSAGE_KIND_REPORT_RECIPIENT GroupMessageKind = 18
 	// Like RELEASE, but the transaction is not granted the same message again until a RELEASE follows.
 	GroupMessageKind_GROUP_MESSAGE_KIND_REJECT GroupMessageKind = 19
+	// The remaining kinds are sent from format version 4 on.
+	// To the owner whose answer has won a SELECT with cases in several groups.
+	GroupMessageKind_GROUP_MESSAGE_KIND_CONFIRM_GRANT GroupMessageKind = 30
+	// To the home group of the last wait of probe: it checks that the cycle still exists.
+	GroupMessageKind_GROUP_MESSAGE_KIND_CHECK_CYCLE GroupMessageKind = 31
 )
 
 // Enum value maps for GroupMessageKind.
@@ -134,6 +139,8 @@ var (
 		17: "GROUP_MESSAGE_KIND_QUERY_RECIPIENT",
 		18: "GROUP_MESSAGE_KIND_REPORT_RECIPIENT",
 		19: "GROUP_MESSAGE_KIND_REJECT",
+		30: "GROUP_MESSAGE_KIND_CONFIRM_GRANT",
+		31: "GROUP_MESSAGE_KIND_CHECK_CYCLE",
 	}
 	GroupMessageKind_value = map[string]int32{
 		"GROUP_MESSAGE_KIND_UNSPECIFIED":      0,
@@ -156,6 +163,8 @@ var (
 		"GROUP_MESSAGE_KIND_QUERY_RECIPIENT":  17,
 		"GROUP_MESSAGE_KIND_REPORT_RECIPIENT": 18,
 		"GROUP_MESSAGE_KIND_REJECT":           19,
+		"GROUP_MESSAGE_KIND_CONFIRM_GRANT":    30,
+		"GROUP_MESSAGE_KIND_CHECK_CYCLE":      31,
 	}
 )
 
@@ -1264,9 +1273,11 @@ type GroupMessage struct {
 	Kind  GroupMessageKind       `protobuf:"varint,1,opt,name=kind,proto3,enum=reprise.engine.v1.GroupMessageKind" json:"kind,omitempty"`
 	// The transaction's number in its home group.
 	Transaction uint64 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// REQUEST.
+	// REQUEST. From format version 4 on, exclusive marks a SELECT that has further cases in another group, and the
+	// EXPIRE of a wait on topics has its cases, with Hold.timeout_time as timestamp.
 	Operation *programpb.Operation `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// RELEASE, REJECT, EXPIRE, EXPIRED, PROBE_LOCK and DEADLOCK.
+	// RELEASE, REJECT, EXPIRE, EXPIRED, CONFIRM_GRANT, PROBE_LOCK and DEADLOCK. PROBE_HOLDER: zero, or 1 plus the wait
+	// that the probe must follow.
 	OperationId uint32 `protobuf:"varint,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// PREPARE.
 	Effects []*programpb.Effect `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
@@ -1285,8 +1296,10 @@ type GroupMessage struct {
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a REQUEST with a short timeout, from format version 4 on: when the wait began.
+	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupMessage) Reset() {
@@ -1403,6 +1416,13 @@ func (x *GroupMessage) GetMayHaveRunInSource() bool {
 	return false
 }
 
+func (x *GroupMessage) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 type DeadlockProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each waits for a lock that the transaction of the next one holds.
@@ -1449,11 +1469,12 @@ func (x *DeadlockProbe) GetWaits() []*LockWait {
 }
 
 type LockWait struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Home          uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
-	Transaction   uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Operation     uint32                 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	TimeoutTime   int64                  `protobuf:"varint,4,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Home        uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Operation   uint32                 `protobuf:"varint,3,opt,name=operation,proto3" json:"operation,omitempty"`
+	// From format version 4 on, the earliest among the lock waits of the transaction.
+	TimeoutTime   int64 `protobuf:"varint,4,opt,name=timeout_time,json=timeoutTime,proto3" json:"timeout_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,11 +1615,13 @@ type TopicMessage struct {
 	Content    *MessageContent `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	Sequence   uint64          `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	ExpiryTime int64           `protobuf:"varint,4,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	// As in StoredMessage.
+	// As in StoredMessage. In a SUBSCRIBE, accept_time is Subscriber.start_time.
 	AcceptTime    int64 `protobuf:"varint,5,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
 	HasDefaultTtl bool  `protobuf:"varint,6,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
 	// Set if expiry_time includes a margin: the microseconds that remain of the TTL.
-	RemainingTtl  int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
+	RemainingTtl int64 `protobuf:"varint,40,opt,name=remaining_ttl,json=remainingTtl,proto3" json:"remaining_ttl,omitempty"`
+	// The owner's log time when it sent a PUBLICATION, from format version 4 on.
+	SendTime      int64 `protobuf:"varint,41,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,6 +1701,13 @@ func (x *TopicMessage) GetHasDefaultTtl() bool {
 func (x *TopicMessage) GetRemainingTtl() int64 {
 	if x != nil {
 		return x.RemainingTtl
+	}
+	return 0
+}
+
+func (x *TopicMessage) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
 	}
 	return 0
 }
@@ -2120,7 +2150,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\"a\n" +
 	"\fChunkContent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12;\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\xeb\x04\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1f.reprise.engine.v1.GroupMessageR\bmessages\"\x8a\x05\n" +
 	"\fGroupMessage\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.reprise.engine.v1.GroupMessageKindR\x04kind\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12;\n" +
@@ -2134,7 +2164,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x05probe\x18\n" +
 	" \x01(\v2 .reprise.engine.v1.DeadlockProbeR\x05probe\x12?\n" +
 	"\trecipient\x18\v \x01(\v2!.reprise.engine.v1.RecipientQueryR\trecipient\x122\n" +
-	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\"B\n" +
+	"\x16may_have_run_in_source\x18\f \x01(\bR\x12mayHaveRunInSource\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\r \x01(\x03R\tstartTime\"B\n" +
 	"\rDeadlockProbe\x121\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1b.reprise.engine.v1.LockWaitR\x05waits\"\x81\x01\n" +
 	"\bLockWait\x12\x12\n" +
@@ -2146,7 +2178,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\amessage\x18\x01 \x01(\x04R\amessage\x12$\n" +
 	"\x0ekey_part_index\x18\x02 \x01(\rR\fkeyPartIndex\x12\x19\n" +
 	"\bkey_part\x18\x03 \x01(\tR\akeyPart\x12\x17\n" +
-	"\ais_open\x18\x04 \x01(\bR\x06isOpen\"\x96\x02\n" +
+	"\ais_open\x18\x04 \x01(\bR\x06isOpen\"\xb3\x02\n" +
 	"\fTopicMessage\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2158,7 +2190,8 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\vaccept_time\x18\x05 \x01(\x03R\n" +
 	"acceptTime\x12&\n" +
 	"\x0fhas_default_ttl\x18\x06 \x01(\bR\rhasDefaultTtl\x12#\n" +
-	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\"7\n" +
+	"\rremaining_ttl\x18( \x01(\x03R\fremainingTtl\x12\x1b\n" +
+	"\tsend_time\x18) \x01(\x03R\bsendTime\"7\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
@@ -2192,7 +2225,7 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1aDEPLOYMENT_ACTION_ACTIVATE\x10\x00\x12\x1b\n" +
 	"\x17DEPLOYMENT_ACTION_PAUSE\x10\x01\x12\x1c\n" +
 	"\x18DEPLOYMENT_ACTION_RESUME\x10\x02\x12\x1c\n" +
-	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xb5\x05\n" +
+	"\x18DEPLOYMENT_ACTION_REMOVE\x10\x03*\xff\x05\n" +
 	"\x10GroupMessageKind\x12\"\n" +
 	"\x1eGROUP_MESSAGE_KIND_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aGROUP_MESSAGE_KIND_REQUEST\x10\x01\x12\x1e\n" +
@@ -2214,7 +2247,9 @@ const file_reprise_engine_v1_log_proto_rawDesc = "" +
 	"\x1bGROUP_MESSAGE_KIND_DEADLOCK\x10\x10\x12&\n" +
 	"\"GROUP_MESSAGE_KIND_QUERY_RECIPIENT\x10\x11\x12'\n" +
 	"#GROUP_MESSAGE_KIND_REPORT_RECIPIENT\x10\x12\x12\x1d\n" +
-	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13B?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
+	"\x19GROUP_MESSAGE_KIND_REJECT\x10\x13\x12$\n" +
+	" GROUP_MESSAGE_KIND_CONFIRM_GRANT\x10\x1e\x12\"\n" +
+	"\x1eGROUP_MESSAGE_KIND_CHECK_CYCLE\x10\x1fB?Z=github.com/gendry-freight/reprise/internal/format/pb/enginepbb\x06proto3"
 
 var (
 	file_reprise_engine_v1_log_proto_rawDescOnce sync.Once

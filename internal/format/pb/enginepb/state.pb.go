@@ -932,8 +932,10 @@ func (x *StoppedTimer) GetMonotonicTime() int64 {
 type DeadlockCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the next probe starts, or zero.
-	DueTime       int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
-	Interval      int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	DueTime  int64 `protobuf:"varint,1,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// A wait has ended as a deadlock since the last step. Set from format version 4 on.
+	IsVictim      bool `protobuf:"varint,3,opt,name=is_victim,json=isVictim,proto3" json:"is_victim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +982,13 @@ func (x *DeadlockCheck) GetInterval() int64 {
 		return x.Interval
 	}
 	return 0
+}
+
+func (x *DeadlockCheck) GetIsVictim() bool {
+	if x != nil {
+		return x.IsVictim
+	}
+	return false
 }
 
 type Ending struct {
@@ -1882,10 +1891,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
-	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"F\n" +
+	"\x0emonotonic_time\x18\x03 \x01(\x03R\rmonotonicTime\"c\n" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\x03R\binterval\"\xba\x02\n" +
+	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
+	"\tis_victim\x18\x03 \x01(\bR\bisVictim\"\xba\x02\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +

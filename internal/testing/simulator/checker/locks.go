@@ -116,7 +116,9 @@ func (c *Checker) listBlockingWaits(wait *issuedOperation, firstEntry int) (bloc
 			continue
 		}
 		for _, next := range holder.locks {
-			if next != held && (next.choice == nil || next.answerEntry >= firstEntry) {
+			// A shared request also waits for an exclusive one that is queued before it.
+			mayBlock := next != held || (held.Exclusive && !wait.Exclusive)
+			if mayBlock && (next.choice == nil || next.answerEntry >= firstEntry) {
 				blocking = append(blocking, next)
 			}
 		}

@@ -297,7 +297,9 @@ func (c *Checker) applyEntry(g *groupLog, entry *enginepb.Entry) {
 	}
 	for _, stored := range result.Replays {
 		c.extendRecord(c.transactions[stored.Id], stored.Record, now) // The last step may have rejected a message.
-		c.transactions[stored.Id].isFinished = true
+		if t := c.transactions[stored.Id]; !t.isFinished {
+			t.isFinished, t.finishTimes = true, c.listGroupTimes()
+		}
 	}
 	for _, t := range g.outcomes[outcomeCount:] {
 		c.checkOutcome(t, g.time)

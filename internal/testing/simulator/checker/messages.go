@@ -30,6 +30,9 @@ type message struct {
 	index         int
 	groupTimes    []logTime
 	consumerCount int
+	// earliestTimes equals groupTimes, unless another group accepts the message at the prepare of its transaction.
+	// It then holds the times at the end of the program.
+	earliestTimes []logTime
 	// ttl is zero for a message of a program, whose TTL starts later, in the group of its key.
 	ttl        int64
 	timerStart timerStart
@@ -63,7 +66,7 @@ func (c *Checker) addMessage(content *enginepb.MessageContent, ttl int64, consum
 	added := m.byKey[key]
 	if added == nil {
 		added = &message{content: content, index: len(m.all), groupTimes: c.listGroupTimes()}
-		added.consumerCount = int(max(consumerCount, 1))
+		added.consumerCount, added.earliestTimes = int(max(consumerCount, 1)), added.groupTimes
 		m.byAddress[key.address] = append(m.byAddress[key.address], added)
 		m.byKey[key], m.all = added, append(m.all, added)
 	}
@@ -86,12 +89,15 @@ func (c *Checker) applyClientMessage(accepted *enginepb.Message, now int64, time
 }
 
 // addEmittedMessages makes the messages of a committed transaction available.
-func (c *Checker) addEmittedMessages(completion *programpb.Completion) {
-	for _, effect := range completion.Effects {
+func (c *Checker) addEmittedMessages(t *transaction) {
+	for _, effect := range t.decodeCompletion().Effects {
 		if effect.Kind == programpb.EffectKind_EFFECT_KIND_MESSAGE {
-			c.addMessage(&enginepb.MessageContent{
+			added := c.addMessage(&enginepb.MessageContent{
 				Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
 			}, effect.Duration, effect.Consumers)
+			if c.getOwner(effect.Address) != t.home && t.finishTimes != nil {
+				added.earliestTimes = t.finishTimes
+			}
 		}
 	}
 }

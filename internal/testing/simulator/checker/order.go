@@ -38,7 +38,7 @@ func (c *Checker) findReceived(operation *issuedOperation) *message {
 func (c *Checker) checkMessageOrder(operation *issuedOperation) {
 	t, received := operation.transaction, c.findReceived(operation)
 	owner := c.getOwner(received.content.Address)
-	delay := received.groupTimes[owner].wall - operation.latestStartTime - operation.getOwnerTimeout(owner)
+	delay := received.earliestTimes[owner].wall - operation.latestStartTime - operation.getOwnerTimeout(owner)
 	if operation.Timeout != 0 && delay >= 0 {
 		Fail(CheckOrder, "transaction %q receives message %q, which was accepted %d µs after the timeout of operation %d",
 			t.id, received.content.Id, delay, operation.Id)

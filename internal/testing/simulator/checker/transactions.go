@@ -52,6 +52,8 @@ type transaction struct {
 	isFinished bool
 	outcome    *historypb.Outcome
 	audit      *historypb.Audit
+	// finishTimes holds the time of each group when the program ended.
+	finishTimes []logTime
 	// outcomeEntry is a value of Checker.entryCount.
 	outcomeEntry int
 
@@ -227,7 +229,7 @@ func (c *Checker) recordOutcomes(g *groupLog, encodedBlock []byte) {
 		decodeMessage(block.Audits[i], t.audit)
 		g.outcomes = append(g.outcomes, t)
 		if outcome.ErrorCode == "" {
-			c.addEmittedMessages(t.decodeCompletion())
+			c.addEmittedMessages(t)
 		}
 	}
 	g.blockEnds = append(g.blockEnds, len(g.outcomes))

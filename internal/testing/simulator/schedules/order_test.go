@@ -117,8 +117,8 @@ func TestRejectionKeepsTimeoutTimeWithMargin(t *testing.T) {
 	})
 }
 
-// The owner keeps no record of a free lock, so it cannot tell whether that was held at the timeout of a late request.
-func TestOnlyTheFirstLateRequestGetsAFreeLock(t *testing.T) {
+// The lock is free when the late requests arrive, but was held at their timeouts.
+func TestLateRequestsGetNoLockThatWasReleasedAfterTheirTimeout(t *testing.T) {
 	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
 		update := script.Instruction{Kind: script.KindUpdate, Key: s.newName("entry", 1), Duration: waitTimeout}
 		holder, queued := s.startSuspended(1, update, newSelect(2*waitTimeout)), s.startSuspended(0, update)
@@ -130,8 +130,7 @@ func TestOnlyTheFirstLateRequestGetsAFreeLock(t *testing.T) {
 		restartNodes(s.GetGroup(0)...)
 
 		for _, id := range []string{queued, firstLate, secondLate} {
-			hasLocked := len(s.requireReport(id).LockedReads) > 0
-			s.require(hasLocked == (id == firstLate), "hasLocked is %t for %s", hasLocked, id)
+			s.require(len(s.requireReport(id).LockedReads) == 0, "%s has got the lock", id)
 		}
 	})
 }

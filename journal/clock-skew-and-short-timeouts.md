@@ -1,0 +1,19 @@
+# A fast clock let a timeout win against an acknowledged message
+
+**Found by** an independent test with wrong clocks, by a model.
+
+**Symptom.** With the owner's leader 450 ms ahead, `After(0)` won in 80 of 80 trials against a message that was acknowledged before the
+receiver started.
+
+**Cause.** The comparison allowed for 250 ms between the clocks, but two correct log times can differ by 1.2 s.
+
+**Fix.** Under format version 4, the owner tentatively grants what it has when a request arrives, if that may have preceded the wait. The
+home group accepts an answer or a publication that arrives within the timeout plus 250 ms by its own clock, which needs no other clock.
+
+**Failed attempt.** At first the owner's grant was final. Six simulator seeds then showed delayed requests that got a message of up to 0.6 s after the
+allowed time. The owner cannot tell a delay from its own fast clock, but the home group can.
+
+**Still open.** If the owner's clock is ahead by more than 250 ms and the answer also takes more than 250 ms, the timeout wins
+(`TestKnownIssueFastClockAndDelayHideAnEarlierMessage`).
+
+**Tests.** `TestFastClockOfAnOwnerHidesNoEarlierMessageOrRelease`.
