@@ -201,10 +201,31 @@ func verifyWorkerSide(w *workspace, recorded *transcript) {
 			result.Step = convertStepToProtocol1(w, result.Step)
 		}
 	}
+	if !slices.ContainsFunc(expected.results, func(result *programpb.TaskResult) bool { return decodeStep(w, result).HasFetchIds }) {
+		removeFetchIDs(w, actual.results)
+	}
 	requireEqualResults(w, actual.results, expected.results)
 }
 
-// convertStepToProtocol1 removes the readings and fetch IDs, and reduces each payload to its CBOR part.
+func decodeStep(w *workspace, result *programpb.TaskResult) *programpb.Step {
+	step := &programpb.Step{}
+	w.requireNoError(proto.Unmarshal(result.Step, step))
+	return step
+}
+
+// removeFetchIDs reduces results to those of an SDK that predates Step.HasFetchIds.
+func removeFetchIDs(w *workspace, results []*programpb.TaskResult) {
+	for _, result := range results {
+		step := decodeStep(w, result)
+		step.HasFetchIds = false
+		for _, operation := range step.Operations {
+			operation.FetchId = 0
+		}
+		result.Step = wire.Encode(step)
+	}
+}
+
+// convertStepToProtocol1 removes the readings, and reduces each payload to its CBOR part.
 func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
 	var step programpb.Step
 	var completion programpb.Completion
@@ -214,10 +235,7 @@ func convertStepToProtocol1(w *workspace, encoded []byte) []byte {
 	for _, effect := range completion.Effects {
 		effect.Value = payload.Split(effect.Value).CBOR
 	}
-	for _, operation := range step.Operations {
-		operation.FetchId = 0
-	}
-	step.HasFetchIds, step.Readings, step.Completion = false, nil, wire.Encode(&completion)
+	step.Readings, step.Completion = nil, wire.Encode(&completion)
 	return wire.Encode(&step)
 }
 
