@@ -34,6 +34,9 @@ func (s *State) applyBackupCommands(entry *enginepb.Entry) {
 		now := max(s.root.Time, entry.Time)
 		restoration.InheritanceEndTime = now + max(now-restoration.BackupTime, minInheritancePeriod.Microseconds())
 		restoration.LastClock = s.root.Clock
+		if !restoration.HoldsTimers && s.HasVersion4() {
+			restoration.ResumptionTime = now
+		}
 	}
 }
 
@@ -86,4 +89,9 @@ func (s *State) limitExpiryTime(entryTime int64) int64 {
 
 // GetDeduplicationTimeLimit returns the latest time by which message IDs may be expired. While a restore holds the
 // timers, messages outlast their TTL and clients repeat them, so their IDs must stay known.
-func (s *State) GetDeduplicationTimeLimit() int64 { return s.limitExpiryTime(math.MaxInt64) }
+func (s *State) GetDeduplicationTimeLimit() int64 {
+	if s.isInGracePeriod() {
+		return s.root.Restoration.BackupTime
+	}
+	return s.limitExpiryTime(math.MaxInt64)
+}

@@ -181,7 +181,7 @@ func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 		return
 	}
 	if s.HasVersion4() {
-		h.startTime = s.getExpiryTime()
+		h.startTime = cmp.Or(h.startTime, s.getExpiryTime())
 	}
 	h.position = s.takeSequence()
 	p.insertHold(h)

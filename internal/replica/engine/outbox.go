@@ -137,7 +137,7 @@ func (s *State) handleGroupMessage(source int, message *groupMessage) {
 	case kindRequest:
 		cases := s.scratch.decodeCases(message.request)
 		s.handleRequest(s.modifyOrCreateParticipation(transaction), message.request, cases, message.timestamp,
-			message.startTime)
+			message.startTime, message.mayHaveRunInSource)
 	case kindRelease:
 		s.handleRelease(s.modifyParticipation(transaction), message.operationID)
 	case kindPrepare:

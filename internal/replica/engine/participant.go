@@ -76,9 +76,14 @@ func (s *State) answerHold(p *participation, h *hold, choice *programpb.Choice, 
 
 // handleRequest creates a hold. It becomes part of p when it starts to wait or is granted. Here and in the
 // functions for messages, cases are the decoded ones of the request.
-func (s *State) handleRequest(p *participation, requested *request, cases []selectCase, timeoutTime, startTime int64) {
+func (s *State) handleRequest(
+	p *participation, requested *request, cases []selectCase, timeoutTime, startTime int64, isBackdated bool,
+) {
 	h := p.allocateHold()
 	h.request, h.timeoutTime = *requested, timeoutTime
+	if isBackdated && s.HasVersion4() {
+		h.startTime = s.root.Restoration.GetBackupTime()
+	}
 	if startTime != 0 && s.HasVersion4() {
 		h.skewedStartTime = startTime + maxClockSkew.Microseconds()
 	}

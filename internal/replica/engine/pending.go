@@ -78,11 +78,12 @@ func (s *State) sendRequest(
 	pending.Groups = append(pending.Groups, uint32(group))
 	timeoutTime := s.getRequestTimeoutTime(pending, group)
 	if group == s.group {
-		s.handleRequest(&t.local, requested, cases, timeoutTime, 0)
+		s.handleRequest(&t.local, requested, cases, timeoutTime, 0, s.isBackdatedWait(t, requested))
 		return
 	}
 	message := s.newGroupMessage(kindRequest, t.Number)
 	message.request, message.timestamp = requested, timeoutTime
+	message.mayHaveRunInSource = s.isBackdatedWait(t, requested)
 	if timeoutTime != 0 && timeoutTime < s.root.Time+maxClockSkew.Microseconds() && s.HasVersion4() {
 		message.startTime = s.root.Time
 	}

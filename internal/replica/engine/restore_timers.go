@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -43,4 +44,25 @@ func (s *State) seekHeldProbe() (timer memory.Item, dueTime int64) {
 		}
 	}
 	return memory.Item{}, math.MaxInt64
+}
+
+// resumptionGracePeriod is how long after a restore's last resumption its transactions can still receive the messages
+// whose TTL has passed since the backup. Their sleeps and timeouts end only at that resumption, together with the TTLs.
+const resumptionGracePeriod = time.Minute
+
+// isInGracePeriod is false below format version 4, which has no ResumptionTime.
+func (s *State) isInGracePeriod() bool {
+	resumptionTime := s.root.Restoration.GetResumptionTime()
+	return resumptionTime != 0 && s.root.Time < resumptionTime+resumptionGracePeriod.Microseconds()
+}
+
+// isKeptForGracePeriod reports whether an expired message stays available to the waits for which isBackdatedWait holds.
+func (s *State) isKeptForGracePeriod(m *storedMessage) bool {
+	return s.isInGracePeriod() && m.ExpiryTime > s.root.Restoration.BackupTime
+}
+
+// isBackdatedWait reports whether a new request of t is compared with TTLs as if it had begun at the backup.
+func (s *State) isBackdatedWait(t *Transaction, requested *request) bool {
+	return requested.kind == operationSelect && s.isInGracePeriod() &&
+		(s.precedesResumption(t.Number) || t.MayHaveRunInSource)
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 var (
 	restoredEntries = reprise.NewMap[string, int]("restored-entries")
 	restoredChannel = reprise.NewChannel[struct{}]("restored-messages")
+	restoredTopic   = reprise.NewTopic[struct{}]("restored-messages")
 )
 
 // restoreAndHoldTimers restores every group an hour after the present time.
@@ -63,6 +65,45 @@ func TestDeadlockIsDetectedWhileTheTimersAreHeld(t *testing.T) {
 		c.requireOutcome("a", "lock_timeout")
 		c.requireOutcome("b", "committed")
 		c.resumeAllGroups(false)
+		c.requireNoLeak()
+	}
+}
+
+func TestTransactionThatSleepsAtTheBackupGetsItsOverdueMessage(t *testing.T) {
+	const groupCount, keyCount, ttl = 2, 8, 20 * time.Second
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		c := newCluster(t, groupCount)
+		c.checksInvariants = true
+		c.runtime = execution.NewRuntime(reprise.NewProgram("receive", func(tx *reprise.Tx, key string) (int, error) {
+			tx.Sleep(8 * time.Second)
+			tx.Sleep(time.Second)
+			if kind == keyspace.Topic {
+				restoredTopic.Key(key).Receive(tx)
+			} else {
+				restoredChannel.Key(key).Receive(tx)
+			}
+			return 0, nil
+		}))
+		for index := range keyCount {
+			c.startTransaction(fmt.Sprint("restored-", index), "receive", fmt.Sprint("awaited-", index), 0)
+			for _, prefix := range []string{"awaited-", "unused-"} {
+				address := keyspace.NewAddress(kind, restoredTopic.GetName(), fmt.Sprint(prefix, index))
+				c.sendMessage(address, "", ttl.Microseconds())
+			}
+		}
+		c.restoreAndHoldTimers()
+		c.resumeAllGroups(false)
+		for index := range keyCount {
+			c.startTransaction(fmt.Sprint("new-", index), "receive", fmt.Sprint("unused-", index), 0)
+		}
+		for range 12 {
+			c.runUntilIdle()
+			c.time += time.Second.Microseconds()
+		}
+		for index := range keyCount {
+			c.requireOutcome(fmt.Sprint("restored-", index), "committed")
+			c.requireOutcome(fmt.Sprint("new-", index), "")
+		}
 		c.requireNoLeak()
 	}
 }

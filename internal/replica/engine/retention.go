@@ -52,7 +52,7 @@ func (s *State) awaitsBarrier(endTime int64, byteCount int) bool {
 // retainMessage reports whether an expired message must stay listed, and then schedules the next check.
 func (s *State) retainMessage(m *storedMessage) bool {
 	switch {
-	case hasKey(&s.scannedAddresses, s.hashAddress(m.Content.Address)) || s.isBehindFence(m):
+	case hasKey(&s.scannedAddresses, s.hashAddress(m.Content.Address)) || s.isBehindFence(m) || s.isKeptForGracePeriod(m):
 		s.addRetained(retainedMessage, m.Number)
 	case isTopic(m.Content.Address) && !m.isCopy() &&
 		s.awaitsBarrier(min(m.ExpiryTime, s.root.Time), m.Content.SizeVT()):

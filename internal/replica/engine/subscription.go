@@ -151,7 +151,7 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 		m := s.messages.findRecord(item.Value)
 		// The TTL counts as of the subscription. The publication's timer follows the continuation.
 		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime) ||
-			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m))
+			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m)
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)

@@ -1294,7 +1294,8 @@ type GroupMessage struct {
 	Probe *DeadlockProbe `protobuf:"bytes,10,opt,name=probe,proto3" json:"probe,omitempty"`
 	// QUERY_RECIPIENT and REPORT_RECIPIENT.
 	Recipient *RecipientQuery `protobuf:"bytes,11,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts.
+	// For COMMIT: Transaction.may_have_run_in_source of the prepared starts. For the REQUEST of a SELECT, from format
+	// version 4: the wait counts as begun at the time of the backup.
 	MayHaveRunInSource bool `protobuf:"varint,12,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// For a REQUEST with a short timeout, from format version 4 on: when the wait began.
 	StartTime     int64 `protobuf:"varint,13,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
