@@ -22,10 +22,11 @@ and one queue for isolated workers. Each answer to a branch queued another execu
   as not replayed. Ending the chunk at the third failure was rejected, because a few faulty transactions would then keep
   all later ones from migrating.
 
-**Limits.** A sound transaction with a step above 50 ms still waits behind the loops of its own program. The first steps
-of child starts are not withdrawn.
+**Limits.** A sound transaction with a step above 50 ms still waits behind the loops of its own program. Steps below 50 ms
+are executed in the order of their arrival, up to 8,192 per program, so a burst of them delays other programs of its deployment.
 
 **Cost.** A closure and a map look-up per task; not measured.
 
 **Tests.** `TestLoopingProgramBlocksNoOtherAndIsWithdrawn`, `TestQueuedStartsAreRefusedAfterAPauseOrATimeout`,
+`TestLoopingFirstStepsOfChildrenBlockNoOtherProgram`,
 `TestTransactionHasOneStepInProgress`, `TestDryRunOfAFaultyReleaseEnds`, `TestLoopsDelayNoOtherProgramAndCanBeWithdrawn`.

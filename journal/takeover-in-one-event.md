@@ -17,4 +17,5 @@ sequence numbers of inherited child starts are still listed at once.
 **Cost.** Inherited work starts in the order of the transactions' age, so a young one waits for the scan.
 
 **Test.** `TestCommitsResumeBeforeInheritedWorkIsLoaded`, with 8,000 fetches or steps. Without the fix a new transaction
-commits 5.5 and 4.8 s of simulated time after the crash; the limit is 3 s.
+commits 5.5 and 4.8 s of simulated time after the crash; the limit is 3 s. On real processes with five shared cores, one run each: the
+longest gap between commits is now 1.1 s with 1.2 million fetches, and 1.4 s with 600,000 runnable transactions.

@@ -85,6 +85,8 @@ type admission struct {
 	lastPublication uint64
 	// writeCount and byteCount cover the unfinished writes.
 	writeCount, byteCount int
+	// congestedCount is the number of their tasks that wait for a congested program. They refuse no other write.
+	congestedCount int
 	// transactionLookups and messageLookups wait for the next call of flushLookups.
 	transactionLookups, messageLookups []*write
 	// batches has one element for each unapplied entry with writes, in the order of the log. lastBatch is the newest.
@@ -104,7 +106,8 @@ func newAdmission(config admissionConfig) *admission {
 }
 
 func (a *admission) getBacklog() writeBacklog {
-	return writeBacklog{writeCount: a.writeCount, byteCount: a.byteCount, startCount: a.starts.Len()}
+	writeCount := max(0, a.writeCount-a.congestedCount)
+	return writeBacklog{writeCount: writeCount, byteCount: a.byteCount, startCount: a.starts.Len()}
 }
 
 // Stage 1: ownership and load check.

@@ -9,29 +9,32 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/taskqueue"
 )
 
-// writeTaskTimeout is how long the task of a client's write may wait for a worker.
+// writeTaskTimeout is how long the task of a write may wait for a worker.
 const writeTaskTimeout = 30 * time.Second
 
-// runTask runs task as a part of one check of w, and passes the result to done. It refuses the write of a client
-// instead, and completes that check, if the program is congested, or if the task still waits after writeTaskTimeout,
-// a pause or a change of its route.
+// runTask runs task as a part of one check of w, and passes the result to done. It refuses w instead, and completes that
+// check, if the program is congested, or if the task still waits after writeTaskTimeout, a pause or a change of its
+// route. A refused child start is admitted again while it is still requested.
 func (a *admission) runTask(w *write, deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
-	if w.request == nil {
-		a.tasks.Add(deployment, task, done)
-		return
-	}
 	kind, name := task.Kind, task.Name
 	if a.tasks.GetProgramLoad(deployment, kind, name).IsCongested() {
 		// The callers expect no result before they have returned.
 		a.term.scheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
 		return
 	}
-	route := a.state.FindRoute(kind, name)
+	route, isCongested := a.state.FindRoute(kind, name), false
 	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
-		isPaused := w.start != nil && a.state.GetDeployment(deployment).IsPaused
+		if !isCongested && a.tasks.GetProgramLoad(deployment, kind, name).IsCongested() {
+			isCongested = true
+			a.congestedCount++
+		}
+		isPaused := w.start != nil && w.request != nil && a.state.GetDeployment(deployment).IsPaused
 		return age < writeTaskTimeout && !w.isDuplicate && !isPaused && a.state.FindRoute(kind, name) == route
 	}}
 	a.tasks.AddWithOptions(deployment, task, options, func(result *programpb.TaskResult) {
+		if isCongested {
+			a.congestedCount--
+		}
 		if result.FailureCode == taskqueue.CodeWithdrawn {
 			a.refuseSlowWrite(w, name)
 		} else {

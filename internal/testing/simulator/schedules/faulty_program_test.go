@@ -57,6 +57,29 @@ func TestQueuedStartsAreRefusedAfterAPauseOrATimeout(t *testing.T) {
 	}
 }
 
+func TestLoopingFirstStepsOfChildrenBlockNoOtherProgram(t *testing.T) {
+	runSchedule(t, "", simulator.Options{Settings: topology.Settings{MaxBacklog: 100}}, func(s *scenario) {
+		var starts []script.Instruction
+		for range 300 {
+			starts = append(starts, script.Instruction{Kind: script.KindStart, Key: s.newName("burst", 0), Child: &script.Script{}})
+		}
+		var lastQueuedTime time.Duration
+		s.WorkerFaults.IsQueuedForever = func(node *simulator.Node, task *programpb.Task) bool {
+			if isBurstTask(node, task) {
+				lastQueuedTime = s.World.Now()
+			}
+			return isBurstTask(node, task)
+		}
+		parent := s.startScript(0, starts...)
+		s.World.RunFor(time.Second)
+		s.createAccount(0, 1)
+		s.require(s.World.Now() < 10*time.Second, "the other program has waited for the timeout of the tasks")
+		s.Cancel(parent)
+		s.requireOutcome(parent, abortcode.Cancelled)
+		s.runUntil("no task is left", func() bool { return s.World.Now()-lastQueuedTime > 5*time.Second })
+	})
+}
+
 func TestDryRunOfAFaultyReleaseEnds(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		ids := s.startBurst(10, burstSubscription)
