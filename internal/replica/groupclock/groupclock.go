@@ -49,6 +49,9 @@ type Clock struct {
 	// confirmed is the last time that the clocks determined within tolerance, here or on a peer. It only lowers the
 	// result of GetLatestTime, so a wrong value cannot advance the log's time.
 	confirmed sample
+	// lowerBound is the time that a majority of the clocks had reached when they last agreed on this node. It keeps
+	// the time from converging to a slow clock while too few clocks are sampled to outvote it.
+	lowerBound sample
 }
 
 // sample is a reading of a clock, and the local monotonic time at which it was known.
@@ -162,7 +165,15 @@ func (c *Clock) GetTime() int64 {
 	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
 		estimate = ownTime - c.getOffset(now)
 	}
-	return max(estimate, c.getFloor(now))
+	return max(estimate, c.getFloor(now), c.getLowerBound(now))
+}
+
+// getLowerBound returns zero if the clocks have never agreed. It leaves room for the offset of BeginTerm.
+func (c *Clock) getLowerBound(now time.Duration) int64 {
+	if c.lowerBound.time == 0 {
+		return 0
+	}
+	return c.lowerBound.time + GetMinimumElapsedTime(now-c.lowerBound.localTime) - maxOffset.Microseconds()
 }
 
 // GetQuality reports whether a majority of the clocks is sampled, and whether a majority agrees.

@@ -53,6 +53,7 @@ func (c *Clock) updateConfirmedTime(now time.Duration, peerTime int64, maxDelay 
 	if count := len(earliest); count >= platform.Majority &&
 		latest[platform.Majority-1]-earliest[count-platform.Majority] <= tolerance.Microseconds() {
 		c.confirmed = sample{earliest[platform.Majority-1], now}
+		c.lowerBound = sample{earliest[count-platform.Majority], now}
 	} else if c.confirmed.time == 0 && peerTime != 0 && maxDelay <= maxDelayCorrection {
 		c.confirmed = sample{peerTime + maxDelay.Microseconds(), now}
 	}
