@@ -124,7 +124,8 @@ func newStartCommand(flags *clusterFlags) *cobra.Command {
 		},
 	}
 	input.registerFlags(command, "input")
-	command.Flags().DurationVar(&request.Deadline, "deadline", limits.DefaultDeadline, "the time after which the transaction aborts")
+	command.Flags().DurationVar(&request.Deadline, "deadline", 0,
+		"the time after which the transaction aborts (default 7 days, which a longer wait extends)")
 	command.Flags().BoolVar(&waits, "wait", false, "wait for the outcome, like 'tx wait'")
 	return command
 }

@@ -5,6 +5,7 @@
 package deduplication
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -72,6 +73,15 @@ func HashMessage(message *enginepb.Message) uint64 {
 		buffer = append(buffer, canonical...)
 	}
 	return max(xxh3.Hash(buffer), 1)
+}
+
+// HashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.
+func HashMessageID(content *enginepb.MessageContent) [16]byte {
+	var storage [256]byte
+	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(content.Address))), content.Address...)
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(content.Sender))), content.Sender...)
+	hash := sha256.Sum256(append(buffer, content.Id...))
+	return [16]byte(hash[:])
 }
 
 // CompareMessage returns the conflict between two content digests under one message ID, or nil. originalDigest is

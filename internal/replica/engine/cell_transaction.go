@@ -14,6 +14,7 @@ const (
 	// transactionHasExtension announces an enginepb.Transaction with the fields that are usually absent.
 	transactionHasExtension
 	transactionUsesFetchIDs
+	transactionHasDefaultDeadline
 )
 
 // The flags of a pending operation.
@@ -31,6 +32,7 @@ func (t *Transaction) appendCell(buffer []byte) []byte {
 		encodeFlag(transactionHasCancellationDisabled, t.CancellationDisabled) |
 		encodeFlag(transactionMayHaveRunInSource, t.MayHaveRunInSource) |
 		encodeFlag(transactionUsesFetchIDs, t.UsesFetchIds) |
+		encodeFlag(transactionHasDefaultDeadline, t.HasDefaultDeadline) |
 		encodeFlag(transactionHasEnding, t.Ending != nil) |
 		encodeFlag(transactionHasExtension, hasExtension)
 	buffer = appendWord(appendWord(append(buffer, flags, byte(t.Phase)), t.StartTime), t.Duration)
@@ -60,6 +62,7 @@ func (t *Transaction) decodeCell(content []byte) {
 	t.CancellationDisabled = flags&transactionHasCancellationDisabled != 0
 	t.MayHaveRunInSource = flags&transactionMayHaveRunInSource != 0
 	t.UsesFetchIds = flags&transactionUsesFetchIDs != 0
+	t.HasDefaultDeadline = flags&transactionHasDefaultDeadline != 0
 	t.Phase, t.StartTime, t.Duration = enginepb.Phase(r.readByte()), int64(r.readWord()), int64(r.readWord())
 	t.Id, t.Program, t.Input, t.Record = r.readString(), r.readString(), r.readBytes(), r.readBytes()
 	t.Deployment, t.OperationCount = r.readUint32(), r.readUint32()

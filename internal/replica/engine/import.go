@@ -112,6 +112,7 @@ func copyTransactionFields(t, source *enginepb.Transaction) {
 	t.Participants, t.MayHaveRunInSource = source.Participants, source.MayHaveRunInSource
 	t.StoppedTimers, t.RejectedOperations = source.StoppedTimers, source.RejectedOperations
 	t.DeadlockCheck, t.UsesFetchIds = source.DeadlockCheck, source.UsesFetchIds
+	t.HasDefaultDeadline = source.HasDefaultDeadline
 }
 
 // AddParticipation adds the encoded participation of a transaction of another group.

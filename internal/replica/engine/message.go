@@ -64,6 +64,9 @@ func (s *State) acceptMessage(
 	m := s.messages.createRecord(position.number)
 	m.ExpiryTime = s.root.Time + s.addMargin(getDuration(ttl, limits.DefaultMessageTTL), timerMessage, 0, m.Number)
 	m.Content, m.AcceptTime, m.HasDefaultTtl = content, position.acceptTime, ttl <= 0
+	if consumers > 1 && m.HasDefaultTtl && s.HasVersion4() {
+		m.ConsumerCount = consumers
+	}
 	if isTopic(content.Address) {
 		m.SequenceOffset = position.rank - m.Number
 		s.setListed(m, true)

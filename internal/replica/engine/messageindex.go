@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/gendry-freight/reprise/internal/replica/memory"
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/gendry-freight/reprise/internal/replica/memory"
+)
 
 // messageIndex finds the listed messages of an address in their order. Its items are (key, sequence at the owner,
 // sequence in this group). The copies from two owners can have equal ranks.
@@ -10,11 +14,31 @@ type messageIndex struct {
 	originals, copies memory.Multimap
 	// byTerm has the channel messages and the copies under each of their terms.
 	byTerm memory.Multimap
+	// bytesBySender holds the size of the messages by the hash of their sender. Only admission reads it.
+	bytesBySender map[uint64]int
 }
 
-func (x *messageIndex) addMessage(m *storedMessage) { x.updateItems(m, (*memory.Multimap).Insert) }
+func (x *messageIndex) addMessage(m *storedMessage) {
+	x.updateItems(m, (*memory.Multimap).Insert)
+	x.addSenderBytes(m.Content.Sender, m.Content.SizeVT())
+}
 
-func (x *messageIndex) removeMessage(m *storedMessage) { x.updateItems(m, (*memory.Multimap).Delete) }
+func (x *messageIndex) removeMessage(m *storedMessage) {
+	x.updateItems(m, (*memory.Multimap).Delete)
+	x.addSenderBytes(m.Content.Sender, -m.Content.SizeVT())
+}
+
+func (x *messageIndex) addSenderBytes(sender string, byteCount int) {
+	if x.bytesBySender == nil {
+		x.bytesBySender = map[uint64]int{}
+	}
+	senderHash := xxh3.HashString(sender)
+	if total := x.bytesBySender[senderHash] + byteCount; total > 0 {
+		x.bytesBySender[senderHash] = total
+	} else {
+		delete(x.bytesBySender, senderHash)
+	}
+}
 
 func (x *messageIndex) updateItems(m *storedMessage, update func(*memory.Multimap, memory.Item)) {
 	addressHash := x.hasher.hashAddress(m.Content.Address)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/historypb"
+	"github.com/gendry-freight/reprise/internal/replica/deduplication"
 )
 
 // A message without an explicit TTL must not expire while its recipient is open and may still receive it.
@@ -47,7 +49,21 @@ func (s *State) handleRecipientReport(report *enginepb.RecipientQuery) {
 		s.setListed(m, false)
 		m.ExpiryTime = s.root.Time + recipientQueryInterval.Microseconds()
 		s.setListed(m, isListed)
+		if s.HasVersion4() && !m.isCopy() {
+			s.renewReceipt(m)
+		}
 	default:
 		s.queryRecipient(m, report.KeyPartIndex+1)
 	}
+}
+
+// renewReceipt lets the deduplication of the ID of m last as long as its extended TTL.
+func (s *State) renewReceipt(m *storedMessage) {
+	digest := deduplication.HashMessageID(m.Content)
+	receipt := &historypb.MessageReceipt{
+		Digest: digest[:], ExpiryTime: m.ExpiryTime,
+		ContentDigest: deduplication.HashMessage(&enginepb.Message{Content: m.Content, Consumers: m.ConsumerCount}),
+	}
+	s.result.Block.Messages = append(s.result.Block.Messages, receipt)
+	s.blockBuilder.addReceipt(receipt)
 }

@@ -686,9 +686,11 @@ type Transaction struct {
 	MayHaveRunInSource bool `protobuf:"varint,24,opt,name=may_have_run_in_source,json=mayHaveRunInSource,proto3" json:"may_have_run_in_source,omitempty"`
 	// Its idempotency keys derive from Operation.fetch_id. The first step decides this, so that no later migration or
 	// upgrade changes the keys between a backup and its restore. From format version 4.
-	UsesFetchIds  bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsesFetchIds bool `protobuf:"varint,35,opt,name=uses_fetch_ids,json=usesFetchIds,proto3" json:"uses_fetch_ids,omitempty"`
+	// The start named no deadline, so a longer wait extends duration. From format version 4.
+	HasDefaultDeadline bool `protobuf:"varint,40,opt,name=has_default_deadline,json=hasDefaultDeadline,proto3" json:"has_default_deadline,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -864,6 +866,13 @@ func (x *Transaction) GetMayHaveRunInSource() bool {
 func (x *Transaction) GetUsesFetchIds() bool {
 	if x != nil {
 		return x.UsesFetchIds
+	}
+	return false
+}
+
+func (x *Transaction) GetHasDefaultDeadline() bool {
+	if x != nil {
+		return x.HasDefaultDeadline
 	}
 	return false
 }
@@ -1502,6 +1511,8 @@ type StoredMessage struct {
 	AcceptTime int64 `protobuf:"varint,8,opt,name=accept_time,json=acceptTime,proto3" json:"accept_time,omitempty"`
 	// The message outlasts expiry_time while a part of its key is the ID of an open transaction.
 	HasDefaultTtl bool `protobuf:"varint,9,opt,name=has_default_ttl,json=hasDefaultTtl,proto3" json:"has_default_ttl,omitempty"`
+	// The original number of consumers if it exceeds 1 and has_default_ttl is set. From format version 4.
+	ConsumerCount uint32 `protobuf:"varint,40,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
 	// The lowest position of a waiter that has not taken a message of this key because of this
 	// message's wake-up, or zero.
 	FirstDeferredPosition uint64 `protobuf:"varint,10,opt,name=first_deferred_position,json=firstDeferredPosition,proto3" json:"first_deferred_position,omitempty"`
@@ -1602,6 +1613,13 @@ func (x *StoredMessage) GetHasDefaultTtl() bool {
 		return x.HasDefaultTtl
 	}
 	return false
+}
+
+func (x *StoredMessage) GetConsumerCount() uint32 {
+	if x != nil {
+		return x.ConsumerCount
+	}
+	return 0
 }
 
 func (x *StoredMessage) GetFirstDeferredPosition() uint64 {
@@ -1861,7 +1879,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x0factivation_time\x18\b \x01(\x03R\x0eactivationTime\x12!\n" +
 	"\fstaging_time\x18\t \x01(\x03R\vstagingTime\x12\x1a\n" +
 	"\brevision\x18\n" +
-	" \x01(\x04R\brevision\"\xf8\x06\n" +
+	" \x01(\x04R\brevision\"\xaa\a\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x1e\n" +
@@ -1887,7 +1905,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x13rejected_operations\x18\x16 \x03(\rR\x12rejectedOperations\x12G\n" +
 	"\x0edeadlock_check\x18\x17 \x01(\v2 .reprise.engine.v1.DeadlockCheckR\rdeadlockCheck\x122\n" +
 	"\x16may_have_run_in_source\x18\x18 \x01(\bR\x12mayHaveRunInSource\x12$\n" +
-	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\"v\n" +
+	"\x0euses_fetch_ids\x18# \x01(\bR\fusesFetchIds\x120\n" +
+	"\x14has_default_deadline\x18( \x01(\bR\x12hasDefaultDeadline\"v\n" +
 	"\fStoppedTimer\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12!\n" +
 	"\ftimeout_time\x18\x02 \x01(\x03R\vtimeoutTime\x12%\n" +
@@ -1945,7 +1964,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"lastHolder\x12)\n" +
 	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1f\n" +
 	"\vis_retained\x18\a \x01(\bR\n" +
-	"isRetained\"\xb8\x03\n" +
+	"isRetained\"\xdf\x03\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -1958,7 +1977,8 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\x06listed\x18\a \x01(\bR\x06listed\x12\x1f\n" +
 	"\vaccept_time\x18\b \x01(\x03R\n" +
 	"acceptTime\x12&\n" +
-	"\x0fhas_default_ttl\x18\t \x01(\bR\rhasDefaultTtl\x126\n" +
+	"\x0fhas_default_ttl\x18\t \x01(\bR\rhasDefaultTtl\x12%\n" +
+	"\x0econsumer_count\x18( \x01(\rR\rconsumerCount\x126\n" +
 	"\x17first_deferred_position\x18\n" +
 	" \x01(\x04R\x15firstDeferredPosition\x12'\n" +
 	"\x0fsequence_offset\x18\v \x01(\x04R\x0esequenceOffset\"}\n" +
