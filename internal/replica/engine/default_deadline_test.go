@@ -54,7 +54,7 @@ func TestKnownIssueDefaultTTLIgnoresOtherKeys(t *testing.T) {
 	c.sendOrder(keyspace.Channel, "bill-of-lading", "sender")
 	c.advanceTime(29 * day)
 	var violation error
-	if code := c.outcomes["contract"].ErrorCode; code != "sender" {
+	if code := c.outcomes["contract"]; code != "sender" {
 		violation = fmt.Errorf("the wait ends with %q, expected the message", code)
 	}
 	testkit.ExpectFailure(t, violation)

@@ -160,20 +160,20 @@ func (c *Clock) GetTime() int64 {
 	if slowCount < platform.Majority {
 		position = max(position, slowCount)
 	}
-	estimate := readings[position]
+	estimate := max(readings[position], c.getLowerBound(now))
 	// The local clock has no message delay in it.
 	if max(ownTime-estimate, estimate-ownTime) <= tolerance.Microseconds() {
 		estimate = ownTime - c.getOffset(now)
 	}
-	return max(estimate, c.getFloor(now), c.getLowerBound(now))
+	return max(estimate, c.getFloor(now))
 }
 
-// getLowerBound returns zero if the clocks have never agreed. It leaves room for the offset of BeginTerm.
+// getLowerBound returns zero if the clocks have never agreed.
 func (c *Clock) getLowerBound(now time.Duration) int64 {
 	if c.lowerBound.time == 0 {
 		return 0
 	}
-	return c.lowerBound.time + GetMinimumElapsedTime(now-c.lowerBound.localTime) - maxOffset.Microseconds()
+	return c.lowerBound.time + GetMinimumElapsedTime(now-c.lowerBound.localTime)
 }
 
 // GetQuality reports whether a majority of the clocks is sampled, and whether a majority agrees.
