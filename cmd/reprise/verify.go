@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -59,6 +60,9 @@ func parseVerifiers(texts []string) (map[string]*signing.Verifier, error) {
 }
 
 func (o *verifyOptions) verifyFile(command *cobra.Command, arguments []string) (err error) {
+	if o.trust.Hash != "" && o.trust.Outcome == "" {
+		return errors.New("--hash does not cover the outcome; also pass --outcome committed or --outcome aborted:CODE")
+	}
 	o.trust.Verifiers, err = parseVerifiers(o.publicKeys)
 	if err != nil {
 		return err

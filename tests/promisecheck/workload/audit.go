@@ -50,7 +50,11 @@ func (w *Workload) verifyAudit(transaction client.Transaction, path string) erro
 	verify := func(subject string, expected record.Expectation, flags ...string) {
 		arguments := []string{"verify", path, "--executable", w.executablePaths[audit.GetDeployment()]}
 		if audit.GetHash() != "" {
-			arguments = append(arguments, "--hash", audit.GetHash())
+			outcome := string(transaction.Status)
+			if transaction.ErrorCode != "" {
+				outcome += ":" + transaction.ErrorCode
+			}
+			arguments = append(arguments, "--hash", audit.GetHash(), "--outcome", outcome)
 		}
 		_ = w.writer.RecordCommand(record.VerifyAudit, subject+" "+id, expected, func() error {
 			return getError(operator.RunExecutable(w.operator.Binary, append(arguments, flags...)...))
