@@ -36,6 +36,11 @@ const (
 // scheduleDeadlockProbe makes sure that a probe starts within interval, if t holds a lock and waits for one. Every
 // new edge of the wait-for graph comes from a request or a grant, so a step of a transaction on that edge follows.
 func (s *State) scheduleDeadlockProbe(t *Transaction, interval time.Duration) {
+	// Format version 2 did not note whether a transaction holds a lock.
+	if t.DeadlockCheck == nil && t.Number <= s.root.LastVersion2Sequence && s.HasVersion4() &&
+		slices.ContainsFunc(t.Pending, isLockWait) {
+		t.DeadlockCheck = &enginepb.DeadlockCheck{}
+	}
 	check := t.DeadlockCheck
 	if check == nil {
 		return

@@ -65,13 +65,22 @@ func TestKnownIssueInvalidCounterStopsConversion(t *testing.T) {
 	testkit.RequireNoError(t, c.importTransactions(mapData{}))
 }
 
-func TestKnownIssueDeadlockOfConvertedLocksIsNotDetected(t *testing.T) {
+func TestDeadlockOfConvertedLocksIsDetected(t *testing.T) {
+	testkit.RequireNoError(t, checkConvertedDeadlock(t, 0))
+}
+
+func TestKnownIssueDeadlockFromBeforeConversionIsNotDetected(t *testing.T) {
+	testkit.ExpectFailure(t, checkConvertedDeadlock(t, time.Second))
+}
+
+// checkConvertedDeadlock converts two transactions after conversionDelay. They deadlock after one second.
+func checkConvertedDeadlock(t *testing.T, conversionDelay time.Duration) error {
 	c := newOrderingCluster(t, 1)
 	for index, keys := range [][]string{{"x", "y"}, {"y", "x"}} {
 		c.startTransaction(fmt.Sprint(index), "lock", waitInput{Keys: keys, Timeout: time.Hour, Sleep: time.Second}, 0)
 	}
 	c.runUntilIdle()
-	c.advanceTime(time.Second)
+	c.advanceTime(conversionDelay)
 	// Version 2 has no deadlock checks.
 	state := c.states[0]
 	for _, id := range []string{"0", "1"} {
@@ -84,9 +93,8 @@ func TestKnownIssueDeadlockOfConvertedLocksIsNotDetected(t *testing.T) {
 	for range 4 {
 		c.advanceTime(20 * time.Second)
 	}
-	var violation error
 	if len(c.outcomes) != 2 {
-		violation = fmt.Errorf("the outcomes are %v after 80 s, expected 2", c.outcomes)
+		return fmt.Errorf("the outcomes are %v after 80 s, expected 2", c.outcomes)
 	}
-	testkit.ExpectFailure(t, violation)
+	return nil
 }
