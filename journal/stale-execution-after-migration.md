@@ -8,3 +8,5 @@ an execution that had used the rejected message.
 The cost is a second scan of that part.
 
 **Test:** `TestCacheEntryIsDiscardedIfAnotherDeploymentRejectsItsMessage`.
+Its first version passed without the fix: a stale execution that makes another request is discarded as a mismatch. The defect needs
+an equal request, such as a second `Receive` on the key.

@@ -19,6 +19,7 @@ func TestCacheEntryIsDiscardedIfAnotherDeploymentRejectsItsMessage(t *testing.T)
 			balances.Get(tx, "a")
 		}
 		commands.Key("a").Receive(tx)
+		commands.Key("a").Receive(tx)
 		return newReader("accepted", "next")(tx)
 	}
 	cachingRuntime := newRuntime(program)
