@@ -342,7 +342,9 @@ type ExchangeEntriesResponse struct {
 	// The node has every entry that it has ever reported as stored.
 	Intact bool `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`
 	// The entries are on the node's disk.
-	Stored        bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored bool `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	// The node's own clock, in microseconds since the Unix epoch.
+	TimeMicros    int64 `protobuf:"varint,5,opt,name=time_micros,json=timeMicros,proto3" json:"time_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,13 @@ func (x *ExchangeEntriesResponse) GetStored() bool {
 		return x.Stored
 	}
 	return false
+}
+
+func (x *ExchangeEntriesResponse) GetTimeMicros() int64 {
+	if x != nil {
+		return x.TimeMicros
+	}
+	return 0
 }
 
 // RegistryFile is the payload of a stored or exported registry.
@@ -489,12 +498,14 @@ const file_reprise_v1_registry_proto_rawDesc = "" +
 	"\x16ExchangeEntriesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x123\n" +
-	"\aentries\x18\x03 \x03(\v2\x19.reprise.v1.RegistryEntryR\aentries\"\x96\x01\n" +
+	"\aentries\x18\x03 \x03(\v2\x19.reprise.v1.RegistryEntryR\aentries\"\xb7\x01\n" +
 	"\x17ExchangeEntriesResponse\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x123\n" +
 	"\aentries\x18\x02 \x03(\v2\x19.reprise.v1.RegistryEntryR\aentries\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\bR\x06stored\"{\n" +
+	"\x06stored\x18\x04 \x01(\bR\x06stored\x12\x1f\n" +
+	"\vtime_micros\x18\x05 \x01(\x03R\n" +
+	"timeMicros\"{\n" +
 	"\fRegistryFile\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +

@@ -335,6 +335,11 @@ func (m *ExchangeEntriesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Stored {
 		i--
 		if m.Stored {
@@ -566,6 +571,9 @@ func (m *ExchangeEntriesResponse) SizeVT() (n int) {
 	}
 	if m.Stored {
 		n += 2
+	}
+	if m.TimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1359,6 +1367,25 @@ func (m *ExchangeEntriesResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stored = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMicros", wireType)
+			}
+			m.TimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2304,6 +2331,25 @@ func (m *ExchangeEntriesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stored = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMicros", wireType)
+			}
+			m.TimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

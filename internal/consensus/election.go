@@ -40,6 +40,8 @@ type electionState struct {
 	noCampaignUntilTick int
 	isTransferring      bool
 	nextTransferTick    int
+	// offerCompletionTick is when completeOffer is due, or zero if the last transfer was no offer.
+	offerCompletionTick int
 	// recentCommits holds the commit index at the last two heartbeats, the older one first.
 	recentCommits [2]uint64
 }
@@ -150,6 +152,9 @@ func (n *Node) tickLeader() {
 		r.Tick()
 		e.isTransferring = r.BasicStatus().LeadTransferee != raft.None
 	})
+	if e.isTransferring && n.tickCount == e.offerCompletionTick {
+		n.completeOffer()
+	}
 	// A backlog alone is no reason to transfer, because the followers have to apply the same entries.
 	if !e.canLead && n.tickCount >= e.nextTransferTick && (!n.hasBacklog() || n.hasStalledStage()) {
 		n.transferLeadership(n.getStallReason(mandatoryStallTimeouts) != "", platform.NoSlot)
@@ -208,5 +213,25 @@ func (n *Node) transferLeadership(isMandatory bool, requiredSlot int) {
 	n.logger.Info("transferring leadership", "to_slot", getSlot(best.raftID))
 	// Raft refuses proposals until a failed transfer times out, so leave time for them between attempts.
 	n.election.isTransferring, n.election.nextTransferTick = true, n.tickCount+3*n.electionTicks
+	n.election.offerCompletionTick = 0
+	if requiredSlot != platform.NoSlot {
+		n.election.offerCompletionTick = n.tickCount + n.electionTicks*2/3
+	}
 	n.callRaft(func(r *raft.RawNode) { r.TransferLeader(best.raftID) })
+}
+
+// completeOffer lets the transferee campaign once all entries are on their way to it. Raft waits for their
+// acknowledgment, and abandons the transfer if the round trip exceeds the election timeout. A transferee that lacks a
+// committed entry gets no majority, as in any election.
+func (n *Node) completeOffer() {
+	if n.raft == nil {
+		return
+	}
+	status := n.raft.Status()
+	transferee, exists := status.Progress[status.LeadTransferee]
+	if exists && n.isActive(status.LeadTransferee) && transferee.State == tracker.StateReplicate &&
+		transferee.Next > status.Progress[status.ID].Match {
+		message := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(status.ID), Term: new(n.hardState.term)}
+		n.sendRaftMessage(message, []uint64{status.LeadTransferee})
+	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// leaseContextPrefix begins the context of a read index that renews the lease. The time of the request follows.
-	// It is longer than the context of a readBatch.
+	// leaseContextPrefix begins the context of a read index that renews the lease. The monotonic time and the wall
+	// time of the request follow. It is longer than the context of a readBatch.
 	leaseContextPrefix = "lease at "
 	allSlotBits        = 1<<platform.GroupSize - 1
 )
@@ -84,7 +84,7 @@ func (n *Node) trackLeases(slot int, message *consensuspb.RaftMessage) {
 func (n *Node) replaceLease() {
 	l := &n.lease
 	if l.own != nil {
-		l.own.SetExpiryTime(0)
+		l.own.SetExpiryTime(0, time.Time{})
 	}
 	if !n.isLeader() {
 		l.own, l.holderSlots = nil, 0
@@ -117,7 +117,8 @@ func (n *Node) maintainLease() {
 	}
 	if now >= l.nextRenewalTime {
 		l.nextRenewalTime = now + n.config.getLeaseDuration()/4
-		n.sendReadIndex(binary.LittleEndian.AppendUint64([]byte(leaseContextPrefix), uint64(now)))
+		context := binary.LittleEndian.AppendUint64([]byte(leaseContextPrefix), uint64(now))
+		n.sendReadIndex(binary.LittleEndian.AppendUint64(context, uint64(n.stage.WallTime().UnixMicro())))
 	}
 }
 
@@ -126,7 +127,9 @@ func (n *Node) confirmLease(states []raft.ReadState) {
 		encodedTime, isRenewal := bytes.CutPrefix(state.RequestCtx, []byte(leaseContextPrefix))
 		if isRenewal && n.lease.own != nil {
 			requestTime := time.Duration(binary.LittleEndian.Uint64(encodedTime))
-			n.lease.own.SetExpiryTime(requestTime + n.config.getLeaseDuration())
+			wallTime := time.UnixMicro(int64(binary.LittleEndian.Uint64(encodedTime[8:])))
+			duration := n.config.getLeaseDuration()
+			n.lease.own.SetExpiryTime(requestTime+duration, wallTime.Add(duration))
 		}
 	}
 }

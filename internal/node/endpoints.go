@@ -110,7 +110,9 @@ func (n *node) followConfiguration(
 		scheduling := target.loop.GetStage(platform.StageScheduling)
 		scheduling.Post(func() {
 			activate()
+			secrets := fetcher.ListSecrets()
 			scheduling.PostTo(platform.StageState, func() {
+				target.replica.SetFileSecrets(secrets)
 				target.replica.SetFileConfiguration(next.endpoints, next.settings)
 			})
 		})

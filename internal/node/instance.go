@@ -91,6 +91,7 @@ func (n *node) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	opened.SetFileSecrets(fetcher.ListSecrets())
 	running := &instance{loop, opened}
 	watchers.Go(func() { n.followConfiguration(ctx, configured, fetcher, running) })
 	n.instance.Store(running)

@@ -10,9 +10,11 @@ import (
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
-// With the server's own limit, these stay below the TimeoutStopSec of the systemd unit.
+// With the server's own limit, these stay below the TimeoutStopSec of the systemd unit, unless an endpoint that is not
+// idempotent has a longer timeout than the default.
 const (
-	fetchDrainTimeout = topology.DefaultEndpointTimeout + 2*time.Second
+	// fetchDrainMargin is the time for a claim and its reply to enter the log.
+	fetchDrainMargin  = 2 * time.Second
 	writeDrainTimeout = time.Second
 	// handoverTimeout bounds the wait for a successor.
 	handoverTimeout      = time.Second
@@ -40,7 +42,7 @@ func (g *writeGate) endWrite() { g.requestCount.Add(-1) }
 
 // handOverLeadership finishes what a change of leader would leave with an unknown outcome, and then steps down.
 func (n *node) handOverLeadership(ctx context.Context) {
-	n.waitForReplica(ctx, "the replies of endpoints that are not idempotent", fetchDrainTimeout, (*replica.Replica).DrainFetches)
+	n.waitForReplica(ctx, "the replies of endpoints that are not idempotent", n.getFetchDrainTimeout(), (*replica.Replica).PrepareShutdown)
 	reopened := make(chan struct{})
 	defer close(reopened)
 	n.writes.reopened.Store(&reopened)
@@ -53,6 +55,17 @@ func (n *node) handOverLeadership(ctx context.Context) {
 		}
 		return r.GetReport().Consensus.Role != consensus.RoleLeader
 	})
+}
+
+// getFetchDrainTimeout outlasts each request to an endpoint that is not idempotent.
+func (n *node) getFetchDrainTimeout() time.Duration {
+	timeout := topology.DefaultEndpointTimeout
+	for _, endpoint := range n.configuration.Load().endpoints {
+		if !endpoint.Idempotent {
+			timeout = max(timeout, time.Duration(endpoint.Timeout))
+		}
+	}
+	return timeout + fetchDrainMargin
 }
 
 // waitForReplica calls isFinished on the loop until it returns true, the replica stops, or timeout has passed.

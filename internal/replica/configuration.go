@@ -67,8 +67,11 @@ func (c *configurationManager) setFile(
 // updateConfiguration counts the votes. It runs at each tick, and before a new leader's first entry.
 func (c *configurationManager) updateConfiguration() {
 	c.votes.countVotes(c.statuses.listStatuses())
-	if serving := c.leadership.leader; serving != nil && c.votes.agreed.content != nil {
-		serving.SetConfiguration(c.votes.agreed.content)
+	if serving := c.leadership.leader; serving != nil {
+		serving.SetSecretVotes(c.votes.secrets, c.votes.outvotedEndpoints)
+		if c.votes.agreed.content != nil {
+			serving.SetConfiguration(c.votes.agreed.content)
+		}
 	}
 	c.propagateSettings()
 	c.prepareHandover()

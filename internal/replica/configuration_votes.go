@@ -40,6 +40,9 @@ type configurationVotes struct {
 	// inlineSecretsHash is that of this node's file. hasMinoritySecrets is set if a majority shares another.
 	inlineSecretsHash  uint32
 	hasMinoritySecrets bool
+	// secrets are this node's. outvotedEndpoints names those for which more nodes share others. Both are immutable.
+	secrets           []*peerpb.EndpointSecrets
+	outvotedEndpoints []string
 }
 
 func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
@@ -50,6 +53,7 @@ func (v *configurationVotes) setReplicated(content *enginepb.Configuration) {
 
 func (v *configurationVotes) fillStatus(status *peerpb.Status) {
 	status.FileConfigurationDigest, status.InlineSecretsHash = v.file.digest, v.inlineSecretsHash
+	status.EndpointSecrets = v.secrets
 	if v.file.digest != v.replicated.digest {
 		status.FileConfiguration = v.file.content
 	}
@@ -69,9 +73,10 @@ func (v *configurationVotes) countVotes(statuses []*peerpb.Status) {
 	for _, candidate := range candidates {
 		if candidate.content != nil && voteCounts[candidate.digest] >= platform.Majority {
 			v.agreed = candidate
-			return
+			break
 		}
 	}
+	v.compareSecrets(statuses)
 }
 
 func (v *configurationVotes) compareInlineSecrets(statuses []*peerpb.Status) {
@@ -93,7 +98,7 @@ func (v *configurationVotes) checkFileInEffect() error {
 		return errors.New("no majority of the group has the same endpoints and settings in its topology files; " +
 			"until then, fetches wait and no result expires")
 	case effective.digest == v.file.digest:
-		return nil
+		return v.checkSecrets()
 	}
 	return fmt.Errorf("the topology file differs from the group's configuration in %s; "+
 		"a change takes effect once a majority of the group has loaded it",
@@ -120,7 +125,7 @@ func listDifferences(file, effective *enginepb.Configuration) (differences []str
 }
 
 func findDeclaration(configuration *enginepb.Configuration, name string) *enginepb.EndpointDeclaration {
-	index, exists := slices.BinarySearchFunc(configuration.Endpoints, name,
+	index, exists := slices.BinarySearchFunc(configuration.GetEndpoints(), name,
 		func(declaration *enginepb.EndpointDeclaration, name string) int {
 			return strings.Compare(declaration.Name, name)
 		})
@@ -134,6 +139,9 @@ func findDeclaration(configuration *enginepb.Configuration, name string) *engine
 func (v *configurationVotes) checkEligibility() error {
 	if v.hasMinoritySecrets {
 		return errors.New("its topology file has other queries or headers than the majority's")
+	}
+	if err := v.checkSecrets(); err != nil {
+		return err
 	}
 	effective := v.replicated
 	isFileAccepted := v.file.digest == effective.digest || v.file.digest == v.agreed.digest
@@ -150,6 +158,9 @@ func (v *configurationVotes) checkEligibility() error {
 
 // hasSecrets reports whether local, which may be nil, has each secret that declaration needs, for the same server.
 func hasSecrets(local, declaration *enginepb.EndpointDeclaration) bool {
+	if topology.UsesTLS(declaration.Url) && !topology.HasSameOrigin(local.GetUrl(), declaration.Url) {
+		return false // The server may need a ca_file.
+	}
 	return !slices.ContainsFunc(declaration.SecretNames, func(name string) bool {
 		return !slices.Contains(local.GetSecretNames(), name) || !topology.HasSameOrigin(local.Url, declaration.Url)
 	})

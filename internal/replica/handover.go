@@ -15,6 +15,8 @@ const (
 	minStealPercent  = 10
 	minWriteDuration = 20 * time.Millisecond
 	delayFactor      = 3
+	// minMajorityRoundTrip is below the round trip at which a lease expires before its renewal arrives.
+	minMajorityRoundTrip = 500 * time.Millisecond
 	// minSlowerPeriod exceeds the age of a peer's values. Replicas on one machine measure the same delays at
 	// different times, and must not hand over to each other.
 	minSlowerPeriod = 2 * time.Second
@@ -29,11 +31,14 @@ type machineDelays struct {
 	// A disk is slower only if its fastest recent write is slower than the other's latest writes. Equal statistics
 	// would often differ by chance, because an idle group writes once per second. Both are zero until measured.
 	shortestWriteDuration, latestWriteDuration time.Duration
+	// majorityRoundTrip is zero until measured.
+	majorityRoundTrip time.Duration
 }
 
 func newMachineDelays(status *peerpb.Status) machineDelays {
 	return machineDelays{
 		status.StealPercent, time.Duration(status.ShortestWriteDuration), time.Duration(status.LatestWriteDuration),
+		time.Duration(status.MajorityRoundTrip),
 	}
 }
 
@@ -46,8 +51,12 @@ func (d machineDelays) hasSlowerDisk(other machineDelays) bool {
 		d.shortestWriteDuration >= max(minWriteDuration, delayFactor*other.latestWriteDuration)
 }
 
+func (d machineDelays) hasSlowerNetwork(other machineDelays) bool {
+	return other.majorityRoundTrip > 0 && d.majorityRoundTrip >= max(minMajorityRoundTrip, other.majorityRoundTrip*3/2)
+}
+
 func (d machineDelays) isSlower(other machineDelays) bool {
-	return d.hasMoreStealTime(other) || d.hasSlowerDisk(other)
+	return d.hasMoreStealTime(other) || d.hasSlowerDisk(other) || d.hasSlowerNetwork(other)
 }
 
 // handoverPolicy moves leadership away from a slow machine. Such a leader delays every transaction that involves
@@ -57,6 +66,7 @@ type handoverPolicy struct {
 	consensus  handoverConsensus
 	statuses   *peerStatuses
 	leadership *leadership
+	shutdown   shutdownCoordinator
 
 	stealPercent uint32
 	// isStealMeasured is false until the first SetStealPercent, a few seconds after the start.
@@ -74,7 +84,10 @@ type handoverConsensus interface {
 func newHandoverPolicy(
 	env environment, node handoverConsensus, statuses *peerStatuses, leadership *leadership,
 ) *handoverPolicy {
-	return &handoverPolicy{environment: env, consensus: node, statuses: statuses, leadership: leadership}
+	return &handoverPolicy{
+		environment: env, consensus: node, statuses: statuses, leadership: leadership,
+		shutdown: shutdownCoordinator{statuses: statuses, leadership: leadership},
+	}
 }
 
 func (h *handoverPolicy) setStealPercent(percent uint32) {
@@ -83,7 +96,7 @@ func (h *handoverPolicy) setStealPercent(percent uint32) {
 
 func (h *handoverPolicy) getOwnDelays() machineDelays {
 	shortest, latest := h.consensus.GetWriteDurations()
-	return machineDelays{h.stealPercent, shortest, latest}
+	return machineDelays{h.stealPercent, shortest, latest, h.statuses.getMajorityRoundTrip()}
 }
 
 // fillStatus reports a steal time of 100% before the first measurement, so that a replica that has just restarted
@@ -93,6 +106,7 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	status.StealPercent = own.stealPercent
 	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
 	status.LatestWriteDuration = int64(own.latestWriteDuration)
+	status.MajorityRoundTrip = int64(own.majorityRoundTrip)
 	if !h.isStealMeasured {
 		status.StealPercent = 100
 	}
@@ -135,7 +149,9 @@ func (h *handoverPolicy) listFasterPeers(own machineDelays) (peers []peerDelays)
 		if status == nil || !status.Voter || !status.HistoryComplete {
 			continue
 		}
-		if delays := newMachineDelays(status); own.isSlower(delays) && !delays.isSlower(own) {
+		// A slow network outweighs the other delays, because a leader without a lease sends no request at all.
+		delays := newMachineDelays(status)
+		if own.hasSlowerNetwork(delays) || own.isSlower(delays) && !delays.isSlower(own) {
 			peers = append(peers, peerDelays{slot, delays})
 		}
 	}

@@ -123,6 +123,21 @@ func (s *peerStatuses) selectBackupSlot(storedDeployments []uint32) int {
 	return s.self.Slot
 }
 
+// getMajorityRoundTrip returns the time within which a majority answers this replica, or zero if it is not known.
+func (s *peerStatuses) getMajorityRoundTrip() time.Duration {
+	roundTrips := []time.Duration{0} // This replica is part of the majority.
+	for slot := range s.peers {
+		if estimate := &s.peers[slot].roundTrip; s.getStatus(slot) != nil && len(estimate.samples) > 0 {
+			roundTrips = append(roundTrips, max(1, estimate.minimum))
+		}
+	}
+	if len(roundTrips) < platform.Majority {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[platform.Majority-1]
+}
+
 // roundTripEstimate is the minimum of the latest samples, so that the stalls of a process are not taken for distance.
 type roundTripEstimate struct {
 	samples               []time.Duration

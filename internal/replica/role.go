@@ -78,6 +78,7 @@ func (r *Replica) startLeading(term uint64) {
 	})
 	// The Leader needs the agreed configuration before it proposes its first entry.
 	r.configuration.updateConfiguration()
+	r.handover.shutdown.updatePause()
 	config.Logger.Info("serving as leader", "term", term)
 }
 
@@ -109,7 +110,7 @@ func (r *Replica) checkEligibility() error {
 	case !r.replicator.hasActiveExecutables():
 		return errors.New("it lacks an executable")
 	}
-	return cmp.Or(r.configuration.checkEligibility(), r.alarms.getCause(alarmExecutor))
+	return cmp.Or(r.configuration.checkEligibility(), r.alarms.getCause(alarmExecutor), r.handover.shutdown.checkEligibility())
 }
 
 // CanVote implements consensus.Application. It lets a rebuilt replica vote before its history is complete, as long as

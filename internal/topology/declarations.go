@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/pem"
 	"fmt"
 	"maps"
 	"net/http"
@@ -55,8 +56,27 @@ func (d Duration) GetMicroseconds() int64 {
 	return max(time.Duration(d).Microseconds(), min(int64(d), 1))
 }
 
-// HashInlineSecrets covers the queries and the header values in the file, which declarations omit. Header files and
-// variables may differ between nodes, and are not covered. The result is never zero.
+// HashSecrets covers what a node adds to the declaration of e. headers and authorities are the results of
+// ResolveHeaders and ReadAuthorities. The result is zero only if there is nothing to add.
+func (e Endpoint) HashSecrets(headers map[string]string, authorities []byte) uint32 {
+	_, query := e.splitURL()
+	if len(query)+len(headers)+len(authorities) == 0 {
+		return 0
+	}
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(headers)) {
+		lines = append(lines, http.CanonicalHeaderKey(name)+": "+headers[name])
+	}
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		lines = append(lines, string(block.Bytes))
+	}
+	slices.Sort(lines)
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", query, lines))
+	return max(1, binary.BigEndian.Uint32(hash[:]))
+}
+
+// HashInlineSecrets covers the queries and the header values in the file. Nodes that support only format version 3
+// report it in place of HashSecrets. The result is never zero.
 func HashInlineSecrets(endpoints map[string]Endpoint) uint32 {
 	hash := sha256.New()
 	for _, name := range slices.Sorted(maps.Keys(endpoints)) {
@@ -86,3 +106,6 @@ func HasSameOrigin(firstURL, secondURL string) bool {
 	return strings.EqualFold(first.Hostname(), second.Hostname()) &&
 		cmp.Or(first.Port(), defaultPort) == cmp.Or(second.Port(), defaultPort)
 }
+
+// UsesTLS reports whether location has the scheme https.
+func UsesTLS(location string) bool { return strings.HasPrefix(strings.ToLower(location), "https:") }

@@ -77,7 +77,7 @@ func (e Endpoint) validateCAFile(field string) error {
 	case e.CAFile == "":
 	case !filepath.IsAbs(e.CAFile):
 		return newFieldError(field, "is not an absolute path")
-	case !strings.HasPrefix(strings.ToLower(e.URL), "https:"):
+	case !UsesTLS(e.URL):
 		return newFieldError(field, "requires a url with the scheme https")
 	}
 	return nil

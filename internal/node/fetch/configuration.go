@@ -3,12 +3,14 @@ package fetch
 import (
 	"encoding/base64"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
 	"github.com/gendry-freight/reprise/internal/topology"
 )
 
@@ -19,8 +21,9 @@ type resolvedSettings struct {
 	headers map[string]string
 	// authorities is the content of CAFile, or nil for the system's root certificates.
 	authorities []byte
-	// problem is platform.Endpoint.Problem.
-	problem string
+	// problem and secretsHash are those of platform.Endpoint.
+	problem     string
+	secretsHash uint32
 }
 
 // PrepareEndpoints validates the settings of this node's topology file and reads their secrets. activate replaces the
@@ -41,12 +44,22 @@ func (c *Client) PrepareEndpoints(settings map[string]topology.Endpoint) (activa
 		if err != nil {
 			return nil, err
 		}
-		local[name] = resolvedSettings{Endpoint: endpoint, headers: headers, authorities: authorities}
+		local[name] = resolvedSettings{
+			Endpoint: endpoint, headers: headers, authorities: authorities, secretsHash: endpoint.HashSecrets(headers, authorities),
+		}
 	}
 	return func() {
 		c.localSettings = local
 		c.replaceEndpoints()
 	}, nil
+}
+
+// ListSecrets describes the secrets that were last activated, in order of name. Call it on the loop.
+func (c *Client) ListSecrets() (secrets []*peerpb.EndpointSecrets) {
+	for _, name := range slices.Sorted(maps.Keys(c.localSettings)) {
+		secrets = append(secrets, &peerpb.EndpointSecrets{Name: name, Hash: c.localSettings[name].secretsHash})
+	}
+	return secrets
 }
 
 // SetConfiguration implements platform.Fetcher.
@@ -97,7 +110,7 @@ func convertDeclaration(declared *enginepb.EndpointDeclaration) topology.Endpoin
 // No secret goes to another origin than the one that this file names for it, and no request is sent without one of its
 // secrets, because the service's refusal could be final.
 func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) resolvedSettings {
-	settings := resolvedSettings{Endpoint: convertDeclaration(declared), headers: map[string]string{}}
+	settings := resolvedSettings{Endpoint: convertDeclaration(declared), headers: map[string]string{}, secretsHash: local.secretsHash}
 	missingNames := slices.Clone(declared.SecretNames)
 	takeName := func(name string) (isDeclared bool) {
 		missingNames = slices.DeleteFunc(missingNames, func(missing string) bool { return missing == name })
@@ -118,6 +131,10 @@ func addSecrets(declared *enginepb.EndpointDeclaration, local resolvedSettings) 
 			location.RawQuery = localLocation.RawQuery
 			settings.URL = location.String()
 		}
+	} else if topology.UsesTLS(declared.Url) {
+		// The declaration does not say whether the system's root certificates may be used.
+		settings.problem = fmt.Sprintf(
+			"the leader's topology file lacks the scheme, host and port of endpoint %q, and so its ca_file", declared.Name)
 	}
 	if len(missingNames) > 0 {
 		settings.problem = fmt.Sprintf(

@@ -111,5 +111,9 @@ func TestDeclarationGetsTheCAFileOnlyForItsOrigin(t *testing.T) {
 		client := newClient(t, Config{}, topology.Endpoint{URL: localURL, CAFile: caFile})
 		declareEndpoint(client, &enginepb.EndpointDeclaration{Url: server.URL})
 		expectStatus(t, startFetch(client, "key"), expected)
+		// Without a Problem, the server would be checked against the system's root certificates.
+		if endpoint, _ := client.GetEndpoint(endpointName); (endpoint.Problem != "") != (expected == platform.FetchNotSent) {
+			t.Errorf("with the local URL %s the problem is %q", localURL, endpoint.Problem)
+		}
 	}
 }

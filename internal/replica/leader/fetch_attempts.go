@@ -3,9 +3,7 @@ package leader
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
-	"github.com/gendry-freight/reprise/internal/format/httpstatus"
 	"github.com/gendry-freight/reprise/internal/format/signing"
 	"github.com/gendry-freight/reprise/internal/platform"
 )
@@ -17,7 +15,6 @@ type fetchAttempt struct {
 	// sendTime is a log time before the call, and publicKeys the endpoint's value at the call.
 	sendTime   int64
 	publicKeys string
-	startTime  time.Duration
 	// Only isRevoked and revocationCount are read off the loop. isRevoked is set once the operation has ended.
 	isRevoked       atomic.Bool
 	revocationCount uint64
@@ -53,7 +50,7 @@ func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint)
 	attempt.job, attempt.sendTime, attempt.publicKeys = job, f.state.Time, endpoint.PublicKeys
 	attempt.isRevoked.Store(false)
 	attempt.revocationCount = f.attempts.revocationCount.Load()
-	job.attempt, attempt.startTime = attempt, f.loop.Now()
+	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
 	attempt.request.MaySend = attempt.maySend
@@ -85,9 +82,6 @@ func (f *fetchScheduler) newAttempt(lease *platform.Lease) *fetchAttempt {
 		}
 		attempt.job.attempt = nil
 		attempt.job.queue.usedSlotCount--
-		if httpstatus.IsSuccess(result.HTTPStatus) { // A failure may be much faster than the attempts after it.
-			attempt.job.queue.claimWindow.recordAttempt(f.loop.Now() - attempt.startTime)
-		}
 		f.handleResult(attempt, result)
 		f.recordResult(attempt.job.queue, result)
 		attempt.job, attempt.request = nil, platform.FetchRequest{}

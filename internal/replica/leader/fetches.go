@@ -51,7 +51,7 @@ type fetchScheduler struct {
 	gate      *attestation.FetchGate[*fetchJob]
 	endpoints []*endpointQueue
 	// claims is in the order of the log.
-	claims     fifo.Queue[proposedClaim]
+	claims     fifo.Queue[*fetchJob]
 	newClaims  allocator.Values[enginepb.FetchClaim]
 	newReplies allocator.Values[enginepb.FetchReply]
 	newChoices allocator.Values[programpb.Choice]
@@ -64,13 +64,15 @@ type fetchScheduler struct {
 	attempts                         attemptSet
 	// configuration is the one that the Fetcher has.
 	configuration *enginepb.Configuration
+	secrets       secretVotes
 	// ownedClaimCount counts the jobs with ownsClaim that have not ended.
 	ownedClaimCount int
 	// lastClaimEndTime is when the last of those jobs ended, or zero.
 	lastClaimEndTime time.Duration
-	// isDraining is set by beginDrain. handleDrained is its callback, until continueDrain passes it to an entry.
-	isDraining    bool
-	handleDrained func(isApplied bool)
+	// isDraining is set by beginDrain, and isClaimingPaused by Leader.PauseClaims.
+	isDraining, isClaimingPaused bool
+	// drainCallbacks wait until continueDrain passes them to an entry.
+	drainCallbacks []func(isApplied bool)
 }
 
 type endpointQueue struct {
@@ -82,9 +84,8 @@ type endpointQueue struct {
 	backlogIsNext  bool
 	// backlogCredit is how many more jobs of the backlog may start before the next entry or tick.
 	backlogCredit int
-	// claimed holds the jobs whose claim is granted and that wait for a slot. They precede all others.
+	// claimed holds the jobs whose claim is granted and that wait for a slot, after MaxConcurrency was lowered.
 	claimed            fifo.Queue[*fetchJob]
-	claimWindow        claimWindow
 	proposedClaimCount int
 	usedSlotCount      int
 	faults             [EndpointFaultCount]faultSeries
@@ -144,11 +145,16 @@ func (f *fetchScheduler) updateConfiguration() {
 	}
 }
 
-// getEndpoint returns an endpoint with a Problem if name is not configured.
+// getEndpoint returns an endpoint with a Problem if name is not configured, or only by this node's file.
 func (f *fetchScheduler) getEndpoint(name string) platform.Endpoint {
 	endpoint, isConfigured := f.fetcher.GetEndpoint(name)
-	if !isConfigured {
+	switch {
+	case f.configuration == nil:
+		return platform.Endpoint{Problem: "the group has no configuration on which a majority agrees"}
+	case !isConfigured:
 		endpoint.Problem = fmt.Sprintf("the topology has no endpoint named %q", name)
+	case endpoint.Problem == "" && !f.secrets.permitsSecrets(name, endpoint.SecretsHash):
+		endpoint.Problem = fmt.Sprintf("the leader lacks the secret that most nodes have for endpoint %q", name)
 	}
 	return endpoint
 }
@@ -289,7 +295,11 @@ func (f *fetchScheduler) startQueuedFetches() {
 func (f *fetchScheduler) startJobs(queue *endpointQueue) {
 	endpoint := f.getEndpoint(queue.name)
 	f.startClaimedJobs(queue, &endpoint)
-	maxStartedCount := endpoint.MaxConcurrency + queue.claimWindow.getSize(&endpoint)
+	// A request is claimed only for a free slot, because a change of leader gives it an unknown outcome.
+	maxStartedCount := endpoint.MaxConcurrency
+	if f.isClaimingPaused && !endpoint.Idempotent {
+		maxStartedCount = 0
+	}
 	for queue.getStartedCount() < maxStartedCount || endpoint.Problem != "" {
 		queue.backlogIsNext = !queue.backlogIsNext
 		switch {

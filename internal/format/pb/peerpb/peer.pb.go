@@ -250,6 +250,14 @@ type Status struct {
 	FileConfiguration       *enginepb.Configuration `protobuf:"bytes,51,opt,name=file_configuration,json=fileConfiguration,proto3" json:"file_configuration,omitempty"`
 	// A hash of the URL queries and the header values that the sender's topology file itself contains.
 	InlineSecretsHash uint32 `protobuf:"fixed32,52,opt,name=inline_secrets_hash,json=inlineSecretsHash,proto3" json:"inline_secrets_hash,omitempty"`
+	// One element for each endpoint in the sender's topology file.
+	EndpointSecrets []*EndpointSecrets `protobuf:"bytes,53,rep,name=endpoint_secrets,json=endpointSecrets,proto3" json:"endpoint_secrets,omitempty"`
+	// The sender's process has been told to stop.
+	Stopping bool `protobuf:"varint,54,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The sender leads, and could lose the reply to a claimed request if a node with the bit 1<<slot stopped now.
+	RequiredSlots uint32 `protobuf:"varint,55,opt,name=required_slots,json=requiredSlots,proto3" json:"required_slots,omitempty"`
+	// The nanoseconds within which the sender hears back from a majority, or zero if that is not known.
+	MajorityRoundTrip int64 `protobuf:"varint,56,opt,name=majority_round_trip,json=majorityRoundTrip,proto3" json:"majority_round_trip,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -431,6 +439,87 @@ func (x *Status) GetInlineSecretsHash() uint32 {
 	return 0
 }
 
+func (x *Status) GetEndpointSecrets() []*EndpointSecrets {
+	if x != nil {
+		return x.EndpointSecrets
+	}
+	return nil
+}
+
+func (x *Status) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
+func (x *Status) GetRequiredSlots() uint32 {
+	if x != nil {
+		return x.RequiredSlots
+	}
+	return 0
+}
+
+func (x *Status) GetMajorityRoundTrip() int64 {
+	if x != nil {
+		return x.MajorityRoundTrip
+	}
+	return 0
+}
+
+type EndpointSecrets struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Covers the query, the header values from all sources and the content of ca_file. Zero if there are none.
+	Hash          uint32 `protobuf:"fixed32,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndpointSecrets) Reset() {
+	*x = EndpointSecrets{}
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndpointSecrets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndpointSecrets) ProtoMessage() {}
+
+func (x *EndpointSecrets) ProtoReflect() protoreflect.Message {
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndpointSecrets.ProtoReflect.Descriptor instead.
+func (*EndpointSecrets) Descriptor() ([]byte, []int) {
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EndpointSecrets) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EndpointSecrets) GetHash() uint32 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 type StateHash struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -441,7 +530,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +542,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +555,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StateHash) GetIndex() uint64 {
@@ -497,7 +586,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +598,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +611,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attestation) GetIndex() uint64 {
@@ -563,7 +652,7 @@ type FetchReference struct {
 
 func (x *FetchReference) Reset() {
 	*x = FetchReference{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +664,7 @@ func (x *FetchReference) String() string {
 func (*FetchReference) ProtoMessage() {}
 
 func (x *FetchReference) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +677,7 @@ func (x *FetchReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchReference.ProtoReflect.Descriptor instead.
 func (*FetchReference) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FetchReference) GetTransaction() uint64 {
@@ -620,7 +709,7 @@ type FetchAttestation struct {
 
 func (x *FetchAttestation) Reset() {
 	*x = FetchAttestation{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +721,7 @@ func (x *FetchAttestation) String() string {
 func (*FetchAttestation) ProtoMessage() {}
 
 func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +734,7 @@ func (x *FetchAttestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchAttestation.ProtoReflect.Descriptor instead.
 func (*FetchAttestation) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FetchAttestation) GetIndex() uint64 {
@@ -689,7 +778,7 @@ type TaskCheck struct {
 
 func (x *TaskCheck) Reset() {
 	*x = TaskCheck{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +790,7 @@ func (x *TaskCheck) String() string {
 func (*TaskCheck) ProtoMessage() {}
 
 func (x *TaskCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +803,7 @@ func (x *TaskCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheck.ProtoReflect.Descriptor instead.
 func (*TaskCheck) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TaskCheck) GetId() uint64 {
@@ -752,7 +841,7 @@ type TaskCheckResult struct {
 
 func (x *TaskCheckResult) Reset() {
 	*x = TaskCheckResult{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +853,7 @@ func (x *TaskCheckResult) String() string {
 func (*TaskCheckResult) ProtoMessage() {}
 
 func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +866,7 @@ func (x *TaskCheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCheckResult.ProtoReflect.Descriptor instead.
 func (*TaskCheckResult) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskCheckResult) GetId() uint64 {
@@ -819,7 +908,7 @@ type Mismatch struct {
 
 func (x *Mismatch) Reset() {
 	*x = Mismatch{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +920,7 @@ func (x *Mismatch) String() string {
 func (*Mismatch) ProtoMessage() {}
 
 func (x *Mismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +933,7 @@ func (x *Mismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mismatch.ProtoReflect.Descriptor instead.
 func (*Mismatch) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mismatch) GetPosition() uint32 {
@@ -875,7 +964,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +976,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +989,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetId() uint64 {
@@ -947,7 +1036,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1048,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_reprise_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_reprise_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1061,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_reprise_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetId() uint64 {
@@ -1038,7 +1127,7 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\fread_replies\x18\t \x03(\v2\x1a.reprise.peer.v1.ReadReplyR\vreadRepliesB\x0e\n" +
 	"\f_leader_slotB\x14\n" +
 	"\x12_received_sequenceB\x13\n" +
-	"\x11_shard_map_digest\"\xf2\a\n" +
+	"\x11_shard_map_digest\"\xb2\t\n" +
 	"\x06Status\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x03R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x122\n" +
@@ -1061,8 +1150,15 @@ const file_reprise_peer_v1_peer_proto_rawDesc = "" +
 	"\x11awaits_full_audit\x18  \x01(\bR\x0fawaitsFullAudit\x12:\n" +
 	"\x19file_configuration_digest\x182 \x01(\x06R\x17fileConfigurationDigest\x12O\n" +
 	"\x12file_configuration\x183 \x01(\v2 .reprise.engine.v1.ConfigurationR\x11fileConfiguration\x12.\n" +
-	"\x13inline_secrets_hash\x184 \x01(\aR\x11inlineSecretsHashB\x10\n" +
-	"\x0e_applied_index\"5\n" +
+	"\x13inline_secrets_hash\x184 \x01(\aR\x11inlineSecretsHash\x12K\n" +
+	"\x10endpoint_secrets\x185 \x03(\v2 .reprise.peer.v1.EndpointSecretsR\x0fendpointSecrets\x12\x1a\n" +
+	"\bstopping\x186 \x01(\bR\bstopping\x12%\n" +
+	"\x0erequired_slots\x187 \x01(\rR\rrequiredSlots\x12.\n" +
+	"\x13majority_round_trip\x188 \x01(\x03R\x11majorityRoundTripB\x10\n" +
+	"\x0e_applied_index\"9\n" +
+	"\x0fEndpointSecrets\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\aR\x04hash\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x95\x01\n" +
@@ -1123,42 +1219,44 @@ func file_reprise_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_reprise_peer_v1_peer_proto_rawDescData
 }
 
-var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_reprise_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_reprise_peer_v1_peer_proto_goTypes = []any{
 	(*Frame)(nil),                  // 0: reprise.peer.v1.Frame
 	(*Status)(nil),                 // 1: reprise.peer.v1.Status
-	(*StateHash)(nil),              // 2: reprise.peer.v1.StateHash
-	(*Attestation)(nil),            // 3: reprise.peer.v1.Attestation
-	(*FetchReference)(nil),         // 4: reprise.peer.v1.FetchReference
-	(*FetchAttestation)(nil),       // 5: reprise.peer.v1.FetchAttestation
-	(*TaskCheck)(nil),              // 6: reprise.peer.v1.TaskCheck
-	(*TaskCheckResult)(nil),        // 7: reprise.peer.v1.TaskCheckResult
-	(*Mismatch)(nil),               // 8: reprise.peer.v1.Mismatch
-	(*ReadRequest)(nil),            // 9: reprise.peer.v1.ReadRequest
-	(*ReadReply)(nil),              // 10: reprise.peer.v1.ReadReply
-	(*enginepb.Chunk)(nil),         // 11: reprise.engine.v1.Chunk
-	(*enginepb.Configuration)(nil), // 12: reprise.engine.v1.Configuration
+	(*EndpointSecrets)(nil),        // 2: reprise.peer.v1.EndpointSecrets
+	(*StateHash)(nil),              // 3: reprise.peer.v1.StateHash
+	(*Attestation)(nil),            // 4: reprise.peer.v1.Attestation
+	(*FetchReference)(nil),         // 5: reprise.peer.v1.FetchReference
+	(*FetchAttestation)(nil),       // 6: reprise.peer.v1.FetchAttestation
+	(*TaskCheck)(nil),              // 7: reprise.peer.v1.TaskCheck
+	(*TaskCheckResult)(nil),        // 8: reprise.peer.v1.TaskCheckResult
+	(*Mismatch)(nil),               // 9: reprise.peer.v1.Mismatch
+	(*ReadRequest)(nil),            // 10: reprise.peer.v1.ReadRequest
+	(*ReadReply)(nil),              // 11: reprise.peer.v1.ReadReply
+	(*enginepb.Chunk)(nil),         // 12: reprise.engine.v1.Chunk
+	(*enginepb.Configuration)(nil), // 13: reprise.engine.v1.Configuration
 }
 var file_reprise_peer_v1_peer_proto_depIdxs = []int32{
 	1,  // 0: reprise.peer.v1.Frame.status:type_name -> reprise.peer.v1.Status
-	3,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
-	2,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
-	4,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
-	5,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
-	6,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
-	7,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
-	11, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
-	9,  // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
-	10, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
-	2,  // 10: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
-	2,  // 11: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
-	12, // 12: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
-	8,  // 13: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 1: reprise.peer.v1.Frame.attestations:type_name -> reprise.peer.v1.Attestation
+	3,  // 2: reprise.peer.v1.Frame.confirmation:type_name -> reprise.peer.v1.StateHash
+	5,  // 3: reprise.peer.v1.Frame.fetch_replay_requests:type_name -> reprise.peer.v1.FetchReference
+	6,  // 4: reprise.peer.v1.Frame.fetch_attestations:type_name -> reprise.peer.v1.FetchAttestation
+	7,  // 5: reprise.peer.v1.Frame.task_checks:type_name -> reprise.peer.v1.TaskCheck
+	8,  // 6: reprise.peer.v1.Frame.task_check_results:type_name -> reprise.peer.v1.TaskCheckResult
+	12, // 7: reprise.peer.v1.Frame.chunks:type_name -> reprise.engine.v1.Chunk
+	10, // 8: reprise.peer.v1.Frame.read_requests:type_name -> reprise.peer.v1.ReadRequest
+	11, // 9: reprise.peer.v1.Frame.read_replies:type_name -> reprise.peer.v1.ReadReply
+	3,  // 10: reprise.peer.v1.Status.state_hashes:type_name -> reprise.peer.v1.StateHash
+	3,  // 11: reprise.peer.v1.Status.applied_hash:type_name -> reprise.peer.v1.StateHash
+	13, // 12: reprise.peer.v1.Status.file_configuration:type_name -> reprise.engine.v1.Configuration
+	2,  // 13: reprise.peer.v1.Status.endpoint_secrets:type_name -> reprise.peer.v1.EndpointSecrets
+	9,  // 14: reprise.peer.v1.Attestation.mismatches:type_name -> reprise.peer.v1.Mismatch
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_reprise_peer_v1_peer_proto_init() }
@@ -1174,7 +1272,7 @@ func file_reprise_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_reprise_peer_v1_peer_proto_rawDesc), len(file_reprise_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

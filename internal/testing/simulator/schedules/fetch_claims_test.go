@@ -9,35 +9,40 @@ import (
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
 
-func TestRequestIsClaimedBeforeItsSlotIsFree(t *testing.T) {
+// A change of leader gives each claimed request an unknown outcome, and a stopping leader sends all that it has claimed.
+func TestRequestIsClaimedOnlyForAFreeSlot(t *testing.T) {
 	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
 		const transactionCount, maxConcurrency = 60, 2
 		s.WaitForLeader(0)
 		for _, node := range s.GetGroup(0) {
 			node.SetDiskDelay(5 * time.Millisecond) // A claim then takes about as long as an attempt.
 		}
-		var inFlightCount, sentCount, immediateCount int
-		var replyTime time.Duration
+		var inFlightCount, sentCount int
 		s.Hooks.OnFetch = func(_ *simulator.Node, stage simulator.FetchStage, _ platform.FetchRequest) {
 			switch stage {
 			case simulator.FetchSending:
 				inFlightCount++
 				sentCount++
 				s.require(inFlightCount <= maxConcurrency, "%d requests are in flight", inFlightCount)
-				if s.World.Now()-replyTime < time.Millisecond {
-					immediateCount++
-				}
 			case simulator.FetchDelivered:
 				inFlightCount--
-				replyTime = s.World.Now()
 			}
 		}
+		var ids []string
 		for range transactionCount {
-			s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			ids = append(ids, s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint}))
 		}
-		s.World.RunFor(5 * time.Second)
+		for range 1000 {
+			s.World.RunFor(5 * time.Millisecond)
+			claimCount := 0
+			for _, id := range ids {
+				if open := s.findOpen(0, id); open != nil && len(open.Pending) > 0 && open.Pending[0].Claimed {
+					claimCount++
+				}
+			}
+			s.require(claimCount <= maxConcurrency, "%d requests are claimed for %d slots", claimCount, maxConcurrency)
+		}
 		s.Hooks.OnFetch = nil
-		s.require(sentCount == transactionCount && immediateCount > sentCount/6,
-			"%d of %d requests followed a reply without a log round", immediateCount, sentCount)
+		s.require(sentCount == transactionCount, "%d of %d requests were sent", sentCount, transactionCount)
 	})
 }

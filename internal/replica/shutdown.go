@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/peerpb"
+	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/leader"
+)
+
+// shutdownCoordinator keeps a majority running until the replies to claimed requests are in the log.
+//
+// A stopping follower says so in its status, and stays while the leader's status requires it. The leader releases it
+// at once if a majority remains. Otherwise it first pauses its claims and logs their replies.
+type shutdownCoordinator struct {
+	statuses   *peerStatuses
+	leadership *leadership
+
+	isStopping bool
+	// pause is nil unless the present Leader's claims are paused.
+	pause *claimPause
+}
+
+type claimPause struct {
+	leader    *leader.Leader
+	isDrained bool
+}
+
+// updatePause precedes each status, and a new Leader's first claim.
+func (c *shutdownCoordinator) updatePause() {
+	serving := c.leadership.leader
+	if c.pause != nil && c.pause.leader != serving {
+		c.pause = nil
+	}
+	if serving == nil {
+		return
+	}
+	switch needsPause := c.isStopping || c.isMajorityEnding(); {
+	case needsPause && c.pause == nil:
+		pause := &claimPause{leader: serving}
+		c.pause = pause
+		serving.PauseClaims(func(isApplied bool) { pause.isDrained = isApplied })
+	case !needsPause && c.pause != nil:
+		c.pause = nil
+		serving.ResumeClaims()
+	}
+}
+
+// isMajorityEnding reports whether this replica has no majority without the peers that are stopping.
+func (c *shutdownCoordinator) isMajorityEnding() bool {
+	remainingCount := 1 + c.statuses.countPeers(func(status *peerpb.Status) bool { return status.Voter && !status.Stopping })
+	return remainingCount < platform.Majority && c.statuses.countPeers((*peerpb.Status).GetStopping) > 0
+}
+
+func (c *shutdownCoordinator) fillStatus(status *peerpb.Status) {
+	c.updatePause()
+	status.Stopping = c.isStopping
+	if c.leadership.leader == nil {
+		return
+	}
+	releasesPeers := !c.isMajorityEnding() || c.pause != nil && c.pause.isDrained
+	for slot := range platform.GroupSize {
+		if !releasesPeers || !c.statuses.getStatus(slot).GetStopping() {
+			status.RequiredSlots |= 1 << slot
+		}
+	}
+}
+
+// checkEligibility accepts a stopping leader, which steps down by itself once its replies are in the log.
+func (c *shutdownCoordinator) checkEligibility() error {
+	if c.isStopping && c.leadership.leader == nil {
+		return errors.New("it is stopping")
+	}
+	return nil
+}
+
+// PrepareShutdown announces that the process will stop. It reports whether it can do so without the loss of a reply to
+// a claimed request. Call it repeatedly.
+func (r *Replica) PrepareShutdown() (isPrepared bool) {
+	if shutdown := &r.handover.shutdown; !shutdown.isStopping && !r.isStopped {
+		shutdown.isStopping = true
+		r.broadcastStatus()
+	}
+	if r.IsLeading() {
+		return r.DrainFetches()
+	}
+	leaderSlot := r.consensus.GetStatus().LeaderSlot
+	return leaderSlot == platform.NoSlot || r.statuses.getStatus(leaderSlot).GetRequiredSlots()&(1<<r.config.Self.Slot) == 0
+}

@@ -1,0 +1,27 @@
+# One node's configuration decided outcomes
+
+Found by independent checks of fetches and of suspected defects, by models, on real processes.
+
+| Trigger | Effect | Cause |
+|---|---|---|
+| Only the leader's header file is outdated, and the service answers 403 | 200 of 200 transactions aborted; the status was healthy | Only inline secrets were compared. |
+| The same with an inline header and two nodes down | 200 of 200 aborted | The comparison required three equal peers. |
+| No three topology files of a new group agree | Requests were sent, non-idempotent ones twice | Without a configuration the leader used its own file. |
+| The leader is reloaded first with a new URL | It checked the old server against the system's roots | `ca_file` was copied only for the same origin, and its absence meant the system's roots. |
+
+## Fix
+
+- Each status carries one hash per endpoint, over the query, the resolved headers and the certificates of `ca_file`. A node is
+  outvoted if more running nodes share another hash. It sends nothing to that endpoint, raises `configuration_differs` and hands over.
+- The scheduler sends only with secrets whose hash was compared. A flag from the state stage would leave a gap, because a reload
+  reaches the fetch client first. Earlier, the wrong value was sent until the handover.
+- A group without a configuration fetches nothing.
+- A leader whose file lacks the origin of an `https` endpoint sends nothing to it. Declaring `ca_file` in the replicated configuration
+  was rejected: equal files would have different digests in two releases.
+
+## Cost and limits
+
+A credential that some nodes of a group share and others do not now raises an alarm on the smaller set. If each node has its own
+credential, or the running nodes are split evenly, nothing tells a wrong one from a right one. Fetches wait briefly during a rotation.
+
+Tests: `TestSecretsOfMoreNodesOutvoteThisNode`, `TestLeadersFileAlonePermitsNoRequest`, `TestDeclarationGetsTheCAFileOnlyForItsOrigin`.
