@@ -95,7 +95,7 @@ func (o *clusterReplaceOptions) replaceMachine(command *cobra.Command, nodeName,
 		fmt.Fprintf(output, "The cluster and %s have node %v at %s.\n\n", o.topologyPath, id, next.Client)
 		credentialsDirectory := filepath.Join(filepath.Dir(o.topologyPath), defaultCredentialsDirectory)
 		printNodeInstructions(output, planned, id, o.topologyPath, credentialsDirectory, false)
-		fmt.Fprintf(output, "With credentials, curl and browsers need a certificate that lists the new host: reprise credentials renew --topology %s --credentials %s %v\n\n",
+		fmt.Fprintf(output, "With credentials, give the new machine a new certificate, which retires the previous machine's: reprise credentials renew --topology %s --credentials %s %v\n\n",
 			quoteShellWord(o.topologyPath), quoteShellWord(credentialsDirectory), id)
 		if o.skipsWait {
 			return nil

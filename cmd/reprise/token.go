@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -151,12 +152,22 @@ func newTokenRevokeCommand() *cobra.Command {
 
 It requires a majority of every group, and takes a few seconds longer if a node is unreachable.`,
 		RunE: func(command *cobra.Command, paths []string) error {
-			entries, err := listRevocationEntries(paths, ids, subjects)
+			entries, clusterIDs, err := listRevocationEntries(paths, ids, subjects)
 			if err != nil {
 				return err
 			}
 			return flags.runWithClient(command, func(ctx context.Context, cluster *client.Client) error {
-				response, err := cluster.PutRegistryEntries(ctx, entries...)
+				for index, clusterID := range clusterIDs {
+					if connectedID := cluster.GetTopology().ClusterId; clusterID != connectedID {
+						return fmt.Errorf("nothing was revoked: the token in %s belongs to cluster %q, but --address names cluster %q", paths[index], clusterID, connectedID)
+					}
+				}
+				// An entry without a revision gets the cluster's time. The later one counts, in case this machine's clock is behind.
+				written := slices.Clone(entries)
+				for _, bySubject := range entries[len(entries)-len(subjects):] {
+					written = append(written, &reprisev1.RegistryEntry{Name: bySubject.Name})
+				}
+				response, err := cluster.PutRegistryEntries(ctx, written...)
 				if err != nil {
 					return fmt.Errorf("revoke: %w", err)
 				}
@@ -176,7 +187,8 @@ It requires a majority of every group, and takes a few seconds longer if a node 
 	return command
 }
 
-func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.RegistryEntry, err error) {
+// listRevocationEntries returns one entry per argument, in order, and the cluster of each token in paths.
+func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.RegistryEntry, clusterIDs []string, err error) {
 	fromFile := func(path string, now time.Time) (*reprisev1.RegistryEntry, error) {
 		claims, err := readClaims(credentials.ClientSource{TokenFile: path})
 		if errors.Is(err, fs.ErrNotExist) {
@@ -184,6 +196,7 @@ func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.
 		} else if err != nil {
 			return nil, err
 		}
+		clusterIDs = append(clusterIDs, claims.Audience[0])
 		return claims.NewRevocation(now), nil
 	}
 	for _, kind := range []struct {
@@ -193,15 +206,15 @@ func listRevocationEntries(paths, ids, subjects []string) (entries []*reprisev1.
 		for _, text := range kind.texts {
 			entry, err := kind.newEntry(text, time.Now())
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			entries = append(entries, entry)
 		}
 	}
 	if len(entries) == 0 {
-		return nil, errors.New("expected a token FILE, --id or --subject")
+		return nil, nil, errors.New("expected a token FILE, --id or --subject")
 	}
-	return entries, nil
+	return entries, clusterIDs, nil
 }
 
 func newRevocationsCommand() *cobra.Command {

@@ -82,7 +82,7 @@ func TestLoadNamesLineAndFieldWithoutSecrets(t *testing.T) {
 		{`"Bearer secret" }`, `"Bearer secret }`, `:18: `},
 		{`"Bearer secret"`, `"Bearer secret\r\nX: y"`, `:18: endpoints.fuel-price.headers.Authorization: value contains a control character`},
 		{`Authorization`, `content-length`, `:18: endpoints.fuel-price.headers.content-length: header Content-Length is reserved`},
-		{`Authorization`, `"a b"`, `"a b" is not a valid header name`},
+		{`Authorization`, `"a b"`, `headers: has a key that is not a valid header name`},
 		{`Authorization`, `authorization = "secret", Authorization`, `header Authorization is set twice`},
 		{`https://feed`, `ftp://feed`, `:13: endpoints.fuel-price.url: is not of the form`},
 		{`https://feed`, `https://user:secret@feed`, `:13: endpoints.fuel-price.url: contains credentials`},

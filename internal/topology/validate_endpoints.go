@@ -122,7 +122,8 @@ func (e Endpoint) validateHeaders(endpointField string) error {
 			canonicalName, value := http.CanonicalHeaderKey(name), table.headers[name]
 			switch field := endpointField + "." + table.name + "." + name; {
 			case !headerNamePattern.MatchString(name):
-				return newFieldError(field, "%q is not a valid header name", name)
+				// The name is not quoted, because it may be a whole header line with its secret.
+				return newFieldError(endpointField+"."+table.name, `has a key that is not a valid header name; write NAME = "VALUE"`)
 			case slices.Contains(reservedHeaders, canonicalName):
 				return newFieldError(field, "header %s is reserved", canonicalName)
 			case slices.Contains(canonicalNames, canonicalName):

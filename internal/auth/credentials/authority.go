@@ -119,7 +119,7 @@ func readAuthority(directory string) (authority *x509.Certificate, clusterID str
 	return authority, clusterID, err
 }
 
-// IssueNodes gives each of ids a new key and certificate, in GetNodeDirectory. Earlier ones stay valid until they expire.
+// IssueNodes gives each of ids a new key and certificate, in GetNodeDirectory. Earlier ones stay valid until the node uses it.
 func IssueNodes(directory string, cluster *topology.Topology, ids []platform.NodeID, options NodeOptions) error {
 	authority, clusterID, err := readAuthority(directory)
 	if err != nil {

@@ -24,6 +24,8 @@ type Node struct {
 	self        platform.NodeID
 	authorities *x509.CertPool
 	certificate atomic.Pointer[tls.Certificate]
+	// registry is nil until SetRegistry.
+	registry atomic.Pointer[Registry]
 }
 
 // LoadNode reads the directory of the node self, and checks that its certificate is valid and is that node's.
@@ -53,13 +55,32 @@ func (n *Node) ReloadCertificate() error {
 		err = checkNodeID(certificate.Leaf, n.clusterID, n.self)
 	}
 	if err == nil {
-		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName})
+		_, err = certificate.Leaf.Verify(x509.VerifyOptions{Roots: n.authorities, DNSName: nodeServerName, CurrentTime: n.getVerificationTime(certificate.Leaf)})
+	}
+	if err == nil {
+		err = n.CheckCertificate(certificate.Leaf)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	n.certificate.Store(&certificate)
 	return nil
+}
+
+func getIssueTime(certificate *x509.Certificate) time.Time {
+	return certificate.NotBefore.Add(backdating)
+}
+
+// getVerificationTime corrects a clock that precedes the issue of the node's own certificate, and so must be behind.
+func (n *Node) getVerificationTime(own *x509.Certificate) time.Time {
+	now := time.Now()
+	if registry := n.registry.Load(); registry != nil {
+		now = (*registry).GetTime()
+	}
+	if issueTime := getIssueTime(own); now.Before(issueTime) {
+		return issueTime
+	}
+	return now
 }
 
 // GetExpiryTime returns the end of the validity of the certificate in use.
@@ -69,6 +90,7 @@ func (n *Node) newTLSConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil },
+		Time:           func() time.Time { return n.getVerificationTime(n.certificate.Load().Leaf) },
 		// Small first records would multiply the system calls of each batch.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -82,8 +104,7 @@ func (n *Node) NewMutualTLSConfig() *tls.Config {
 	config.SessionTicketsDisabled = true
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.certificate.Load(), nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := parseNodeID(state.PeerCertificates[0], n.clusterID)
-		return err
+		return n.CheckCertificate(state.PeerCertificates[0])
 	}
 	return config
 }

@@ -37,7 +37,7 @@ func (r *Registry) ExchangeEntries(_ context.Context, request *reprisev1.Exchang
 		r.Store.config.Logger.Error("storing the registry failed", "error", err)
 	}
 	// The flag is read first, so that it is true of the entries that are returned.
-	response := &reprisev1.ExchangeEntriesResponse{Intact: r.isIntact.Load(), Stored: err == nil}
+	response := &reprisev1.ExchangeEntriesResponse{Intact: r.isIntact.Load(), Stored: err == nil, TimeMicros: time.Now().UnixMicro()}
 	current := r.state.Load()
 	response.Digest = current.digest
 	if !bytes.Equal(current.digest, request.Digest) {
@@ -64,7 +64,7 @@ func (r *Registry) PutEntries(ctx context.Context, request *reprisev1.PutEntries
 	for index, entry := range request.Entries {
 		entries[index] = &reprisev1.RegistryEntry{Name: entry.Name, Revision: entry.Revision, Value: entry.Value, ExpiryTimeMicros: entry.ExpiryTimeMicros}
 		if entry.Revision == 0 {
-			entries[index].Revision = max(time.Now().UnixMicro(), r.FindEntry(entry.Name).GetRevision()+1)
+			entries[index].Revision = max(r.GetTime().UnixMicro(), r.FindEntry(entry.Name).GetRevision()+1)
 		}
 		r.Store.config.Logger.Info("writing a registry entry", "name", entry.Name, "revision", entries[index].Revision)
 	}

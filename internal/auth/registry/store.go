@@ -19,7 +19,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -60,6 +59,8 @@ type Store struct {
 	config   StoreConfig
 	state    atomic.Pointer[storeVersion]
 	isIntact atomic.Bool
+	// reachedMicros is a time that a majority of the group's clocks has reached, or zero. Entries expire by it.
+	reachedMicros atomic.Int64
 
 	// mutex serializes changes and their writes.
 	mutex    sync.Mutex
@@ -129,7 +130,7 @@ func (s *Store) Merge(entries []*reprisev1.RegistryEntry) error {
 }
 
 func (s *Store) mergeLocked(added []*reprisev1.RegistryEntry) {
-	current, now := s.state.Load(), time.Now().UnixMicro()
+	current, now := s.state.Load(), s.reachedMicros.Load()
 	isExpired := func(entry *reprisev1.RegistryEntry) bool {
 		return entry.ExpiryTimeMicros != 0 && entry.ExpiryTimeMicros < now
 	}

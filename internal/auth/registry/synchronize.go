@@ -39,6 +39,8 @@ type Config struct {
 	GroupCount int
 	// GetPeer is called for each exchange, so a node's address may change.
 	GetPeer func(platform.NodeID) Peer
+	// GetOwnEntry, unless nil, returns an entry that this node adds once it is synchronized.
+	GetOwnEntry func() *reprisev1.RegistryEntry
 }
 
 // Registry keeps a Store synchronized with the other nodes. It is safe for concurrent use.
@@ -48,6 +50,7 @@ type Registry struct {
 	*Store
 	config Config
 	lease  atomic.Pointer[lease]
+	clock  medianClock
 }
 
 // lease is immutable.
@@ -70,7 +73,9 @@ func (r *Registry) IsCurrent() bool { return r.GetRemainingLease() > 0 }
 
 // GetRemainingLease returns how long IsCurrent holds without a further synchronization.
 func (r *Registry) GetRemainingLease() time.Duration {
-	return LeaseDuration - min(time.Since(r.lease.Load().startTime), LeaseDuration)
+	now, startTime := time.Now(), r.lease.Load().startTime
+	// Only the wall clock advances while the machine is suspended.
+	return LeaseDuration - min(max(now.Sub(startTime), now.Round(0).Sub(startTime)), LeaseDuration)
 }
 
 // WaitUntilCurrent returns UNAVAILABLE if IsCurrent does not hold within a short time.
@@ -103,6 +108,9 @@ func (r *Registry) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		delay := retryInterval
 		if r.synchronizeStore(ctx) {
+			if r.addOwnEntry() {
+				continue // The next round passes it on.
+			}
 			delay = roundInterval
 			if r.config.GroupCount > 1 {
 				gossip.Go(func() {
@@ -112,6 +120,18 @@ func (r *Registry) Run(ctx context.Context) {
 		}
 		contexttime.Sleep(ctx, delay)
 	}
+}
+
+func (r *Registry) addOwnEntry() (isAdded bool) {
+	if r.config.GetOwnEntry == nil {
+		return false
+	}
+	entry := r.config.GetOwnEntry()
+	if entry.Revision <= r.FindEntry(entry.Name).GetRevision() {
+		return false
+	}
+	_ = r.Merge([]*reprisev1.RegistryEntry{entry}) // ExchangeEntries reports and retries a failed write.
+	return true
 }
 
 func (r *Registry) selectOtherGroup() int {
@@ -192,6 +212,9 @@ func (r *Registry) exchangeWithNode(ctx context.Context, id platform.NodeID, ent
 	response, err := peer.ExchangeEntries(ctx, &reprisev1.ExchangeEntriesRequest{Version: formatVersion, Digest: r.state.Load().digest, Entries: entries})
 	if err != nil {
 		return nil
+	}
+	if id.Group == r.config.Self.Group && response.TimeMicros != 0 {
+		r.reachedMicros.Store(r.clock.addSample(id.Slot, response.TimeMicros))
 	}
 	if len(response.Entries) > 0 {
 		_ = r.Merge(response.Entries) // ExchangeEntries reports and retries a failed write.

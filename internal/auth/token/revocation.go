@@ -17,6 +17,8 @@ const (
 	subjectPrefix    = RevocationPrefix + "subject/"
 	// revocationRetention keeps a revocation after its token's expiry, for nodes whose clocks are behind.
 	revocationRetention = 30 * 24 * time.Hour
+	// maxIssueDelay is how long a request waits for a token from a clock that is ahead.
+	maxIssueDelay = 2 * time.Second
 )
 
 var idPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
@@ -46,5 +48,17 @@ func (c *Claims) CheckRevocation(findEntry func(name string) *reprisev1.Registry
 	if findEntry(idPrefix+c.ID) != nil || bySubject != nil && c.IssueTimeMicros <= bySubject.Revision {
 		return fmt.Errorf("token %s of %q is revoked", c.ID, c.Subject)
 	}
+	return nil
+}
+
+// WaitForIssueTime returns an error unless the token of c was issued by now, or shortly after. If it were accepted
+// earlier, it would count as later than a revocation of its subject.
+func (c *Claims) WaitForIssueTime(now time.Time) error {
+	delay := time.UnixMicro(c.IssueTimeMicros).Sub(now)
+	if delay > maxIssueDelay {
+		return fmt.Errorf("token %s of %q is not valid for another %v; the clock of the machine that created it was ahead",
+			c.ID, c.Subject, delay.Round(time.Second))
+	}
+	time.Sleep(delay)
 	return nil
 }

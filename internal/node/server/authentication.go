@@ -74,7 +74,14 @@ func (a *authenticator) ServeHTTP(response http.ResponseWriter, request *http.Re
 	}
 	ctx, body, required, origin := request.Context(), request.Body, a.routes.accessByPattern[pattern], trustedCaller
 	switch {
-	case a.credentials == nil || request.TLS != nil && len(request.TLS.VerifiedChains) > 0:
+	case a.credentials == nil:
+	case request.TLS != nil && len(request.TLS.VerifiedChains) > 0:
+		// The certificate may have been retired since the handshake. Its node then connects again with the new one.
+		if err := a.credentials.CheckCertificate(request.TLS.PeerCertificates[0]); err != nil {
+			response.Header().Set("Connection", "close")
+			refuseRequest(response, request, rpc.EncodeError(reprisev1.NewError(rpc.Unavailable, "%v", err)), maxDeployRequestBytes)
+			return
+		}
 	case required == accessPublic:
 		origin = &caller{}
 	default:
@@ -138,7 +145,8 @@ func (a *authenticator) authenticateRequest(request *http.Request, required acce
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, `the cluster requires a token, in the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, err := a.credentials.Tokens.Verify(strings.TrimSpace(text), time.Now())
+	// The expiry is checked below, because the group's time is known only once the registry has synchronized.
+	claims, err := a.credentials.Tokens.Verify(strings.TrimSpace(text), time.Time{})
 	if err != nil {
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
 	}
@@ -147,8 +155,13 @@ func (a *authenticator) authenticateRequest(request *http.Request, required acce
 		if err := a.registry.WaitUntilCurrent(request.Context()); err != nil {
 			return nil, nil, err
 		}
+		if err := claims.WaitForIssueTime(a.registry.GetTime()); err != nil {
+			return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
+		}
 	}
 	switch err := claims.CheckRevocation(a.registry.FindEntry); {
+	case !a.registry.GetTime().Before(claims.ExpiresAt.Time):
+		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", claims.NewExpiryError())
 	case err != nil:
 		return nil, nil, reprisev1.NewError(rpc.Unauthenticated, "%v", err)
 	case (required == accessAdminister || required == accessDiagnosis) && !claims.Scopes.AllowsAll(token.Administer):
@@ -164,7 +177,7 @@ func (a *authenticator) watchToken(ctx context.Context, claims *token.Claims, ca
 	for {
 		changed := a.registry.GetChangeSignal()
 		err := claims.CheckRevocation(a.registry.FindEntry)
-		untilExpiry := time.Until(claims.ExpiresAt.Time)
+		untilExpiry := claims.ExpiresAt.Sub(a.registry.GetTime())
 		if untilExpiry <= 0 {
 			err = claims.NewExpiryError()
 		}

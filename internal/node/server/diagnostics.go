@@ -1,11 +1,14 @@
 package server
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/auth/token"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/request"
 )
 
@@ -24,18 +27,44 @@ var publicMessages = map[string]string{
 	abortcode.WorkerCrash:    "one step ended its worker",
 }
 
+// engineCodes are the other codes with which a transaction can abort although its program has not returned an error.
+var engineCodes = []string{
+	abortcode.Deadline, abortcode.Cancelled, abortcode.Overflow, abortcode.InvalidArgument, abortcode.StartConflict,
+	abortcode.LimitExceeded, abortcode.CPULimit, abortcode.StackOverflow, abortcode.MemoryLimit,
+}
+
 const validationPanicMarker = "decoding or Validate panicked"
 
-// diagnosticMarkers precede a diagnostic that extends to the end of any other message.
-var diagnosticMarkers = []string{"; the transaction was held", validationPanicMarker, "one step ended its worker"}
+// diagnosticMarker precedes a diagnostic that extends to the end of a message. Only its publicText is kept.
+type diagnosticMarker struct{ publicText, continuation string }
 
-func removeDiagnostic(message string) string {
-	for _, marker := range diagnosticMarkers {
-		if index := strings.Index(message, marker); index >= 0 {
-			message = message[:index] + marker + withheldSuffix
+var (
+	// programMarkers apply to the codes of a program's own errors, which may wrap an error of the SDK.
+	programMarkers = []diagnosticMarker{{validationPanicMarker, ": "}, {"; the transaction was held", " after panic: "}}
+	// diagnosticMarkers can occur in any other message.
+	diagnosticMarkers = []diagnosticMarker{
+		{"; the transaction was held", " after "}, programMarkers[0], {"one step ended its worker", " with "},
+	}
+)
+
+func removeDiagnostic(message string, markers []diagnosticMarker) string {
+	for _, marker := range markers {
+		if index := strings.Index(message, marker.publicText+marker.continuation); index >= 0 {
+			message = message[:index] + marker.publicText + withheldSuffix
 		}
 	}
 	return message
+}
+
+// hasRecordedPanic reports whether an encoded Record has a panic's value as the reason for rejecting a message.
+func hasRecordedPanic(encoded []byte) bool {
+	if !bytes.Contains(encoded, []byte(validationPanicMarker)) {
+		return false
+	}
+	var record programpb.Record
+	return record.UnmarshalVT(encoded) != nil || slices.ContainsFunc(record.Choices, func(choice *programpb.Choice) bool {
+		return strings.Contains(choice.GetRejection().GetReason(), validationPanicMarker)
+	})
 }
 
 // filterTransactions removes the diagnostics that the caller may not see. An element may be nil.
@@ -47,7 +76,14 @@ func (c *caller) filterTransactions(transactions ...*reprisev1.Transaction) {
 		if transaction == nil {
 			continue
 		}
-		transaction.Diagnostic, transaction.ErrorMessage = "", removeDiagnostic(transaction.ErrorMessage)
+		markers := programMarkers
+		if slices.Contains(engineCodes, transaction.ErrorCode) {
+			markers = diagnosticMarkers
+		}
+		transaction.Diagnostic, transaction.ErrorMessage = "", removeDiagnostic(transaction.ErrorMessage, markers)
+		if hasRecordedPanic(transaction.Audit.GetRecord()) {
+			transaction.Audit.Record = nil // Its hash covers the reason, so a part of it would be of no use.
+		}
 		if message, exists := publicMessages[transaction.ErrorCode]; exists && !transaction.Expired {
 			transaction.ErrorMessage = message + withheldSuffix
 		}
@@ -63,7 +99,7 @@ func (c *caller) filterWriteResults(results []request.WriteResult) {
 	for index, result := range results {
 		if result.Error != nil && result.Error.Code != request.PermissionDenied {
 			filtered := *result.Error
-			filtered.Message = removeDiagnostic(filtered.Message)
+			filtered.Message = removeDiagnostic(filtered.Message, diagnosticMarkers)
 			results[index].Error = &filtered
 		}
 	}

@@ -86,12 +86,19 @@ func New(config Config) *Server {
 	table.Handle(api.newHandler(options))
 	table.Handle(reprisev1connect.NewAdminServiceHandler(api, options))
 	if config.RegistryStore != nil {
-		server.registry = registry.New(registry.Config{
+		registryConfig := registry.Config{
 			Store: config.RegistryStore, Self: config.Self, GroupCount: len(config.Topology.Groups),
 			GetPeer: func(id platform.NodeID) registry.Peer {
 				return routing.GetNodeClient(table.Router, id, reprisev1connect.NewRegistryServiceClient)
 			},
-		})
+		}
+		if config.Credentials != nil {
+			registryConfig.GetOwnEntry = config.Credentials.NewCertificateEntry
+		}
+		server.registry = registry.New(registryConfig)
+		if config.Credentials != nil {
+			config.Credentials.SetRegistry(server.registry)
+		}
 		table.Registry = server.registry
 		table.Handle(reprisev1connect.NewRegistryServiceHandler(server.registry, options))
 	}

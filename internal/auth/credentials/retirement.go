@@ -1,0 +1,41 @@
+package credentials
+
+import (
+	"crypto/x509"
+	"fmt"
+	"time"
+
+	"github.com/gendry-freight/reprise/api/reprisev1"
+)
+
+// certificatePrefix starts the name of each slot's entry in the cluster registry. Its revision is the NotBefore, in
+// microseconds, of the latest certificate with which that node has run. Earlier certificates of the slot are retired.
+const certificatePrefix = "certificate/"
+
+// Registry is the part of the cluster registry that a Node uses.
+type Registry interface {
+	FindEntry(name string) *reprisev1.RegistryEntry
+	GetTime() time.Time
+}
+
+// SetRegistry makes n refuse retired certificates, and judge their validity by the time of registry.
+func (n *Node) SetRegistry(registry Registry) { n.registry.Store(&registry) }
+
+// NewCertificateEntry returns the entry that retires the predecessors of the certificate in use.
+func (n *Node) NewCertificateEntry() *reprisev1.RegistryEntry {
+	return &reprisev1.RegistryEntry{Name: certificatePrefix + n.self.String(), Revision: n.certificate.Load().Leaf.NotBefore.UnixMicro()}
+}
+
+// CheckCertificate returns an error if a verified certificate belongs to no node of the cluster, or is retired.
+func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
+	id, err := parseNodeID(certificate, n.clusterID)
+	registry := n.registry.Load()
+	if err != nil || registry == nil {
+		return err
+	}
+	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(certificatePrefix+id.String()).GetRevision() {
+		return fmt.Errorf("the certificate of node %v from %s is retired, because that node has used a later one",
+			id, getIssueTime(certificate).UTC().Format(time.RFC3339))
+	}
+	return nil
+}
