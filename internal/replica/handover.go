@@ -107,6 +107,7 @@ func (h *handoverPolicy) fillStatus(status *peerpb.Status) {
 	status.ShortestWriteDuration = int64(own.shortestWriteDuration)
 	status.LatestWriteDuration = int64(own.latestWriteDuration)
 	status.MajorityRoundTrip = int64(own.majorityRoundTrip)
+	h.shutdown.fillStatus(status)
 	if !h.isStealMeasured {
 		status.StealPercent = 100
 	}

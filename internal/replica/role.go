@@ -78,7 +78,8 @@ func (r *Replica) startLeading(term uint64) {
 	})
 	// The Leader needs the agreed configuration before it proposes its first entry.
 	r.configuration.updateConfiguration()
-	r.handover.shutdown.updatePause()
+	// The shutdownCoordinators of this replica and its peers must know of the Leader before its first claim.
+	r.broadcastStatus()
 	config.Logger.Info("serving as leader", "term", term)
 }
 
