@@ -84,6 +84,7 @@ func (n *node) runInstance(ctx context.Context) error {
 		Fetcher:    n.metrics.MeasureFetcher(fetcher),
 		FileSystem: n.metrics.MeasureFileSystem(disk.OS{}), Directory: config.DataDirectory,
 		Engine: pebblekv.NewEngine(config.Logger), PaceSnapshot: newSnapshotPacer(loop.Done()),
+		MemoryBytes:      int(getAvailableMemoryBytes()),
 		DataCacheBytes:   getDataCacheBytes(configured.settings.DataCacheBytes),
 		Statistics:       n.metrics.Statistics,
 		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,

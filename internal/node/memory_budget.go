@@ -1,6 +1,9 @@
 package node
 
 import (
+	"math"
+	"runtime/debug"
+
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/gendry-freight/reprise/internal/replica/datastore"
@@ -10,8 +13,12 @@ import (
 // of a local cluster share one machine: the full caches of 20 nodes take less than a third of it.
 const dataCacheDivisor = 64
 
-// getAvailableMemoryBytes returns the lower of the machine's memory and the cgroup's limit, or 0 if both are unknown.
+// getAvailableMemoryBytes returns the least of the machine's memory, the cgroup's limit and GOMEMLIMIT, or 0 if all
+// are unknown.
 func getAvailableMemoryBytes() (byteCount uint64) {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 {
+		byteCount = uint64(limit)
+	}
 	for _, getLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if limit, err := getLimit(); err == nil && (byteCount == 0 || limit < byteCount) {
 			byteCount = limit

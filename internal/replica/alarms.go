@@ -24,13 +24,14 @@ const (
 	alarmEndpointFailing
 	alarmSignature
 	alarmStalled
+	alarmMemory
 	alarmKindCount
 )
 
 // AlarmKinds holds the name of each kind of alarm.
 var AlarmKinds = [alarmKindCount]string{
 	"diverged", "dissent", "executor", "lost_state", "shard_map", "exclusion", "storage", "restore",
-	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "stalled",
+	"configuration_differs", "paused", "endpoint_missing", "endpoint_failing", "signature", "stalled", "memory",
 }
 
 const (

@@ -48,6 +48,8 @@ type Config struct {
 	PaceSnapshot func(io.Writer) io.Writer
 	// DataCacheBytes is datastore.Config.CacheBytes.
 	DataCacheBytes int
+	// MemoryBytes is the memory that the node may use, or zero if that is unknown.
+	MemoryBytes int
 	// SegmentBytes is the size of a log segment. Zero selects the default.
 	SegmentBytes int64
 	// The marker is a file that survives a crash of the process, and is ignored once BootID has changed.

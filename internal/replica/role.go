@@ -70,7 +70,7 @@ func (r *Replica) startLeading(term uint64) {
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
 			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(),
 			Logger: config.Logger, Log: newObservedLog(proposer, config.Observer),
-			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher,
+			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
 		},
 		Stage: config.Stages[platform.StageState], Scheduling: r.scheduling,
 		State: r.machine.state, Data: r.machine.data, History: r.history, Clock: r.clock, Peers: r.peers,

@@ -277,10 +277,3 @@ func (s *State) releaseMessage(p *participation, h *hold, consumed bool) {
 	}
 	s.updateMessageIndex(m)
 }
-
-// HasWaiter reports whether a transaction waits for a message on address, or a group subscribes to it.
-func (s *State) HasWaiter(address []byte) bool {
-	_, hasWaiter := s.indexes.waiters.byAddress.SeekKey(s.hashAddress(address), 0)
-	_, hasSubscriber := s.subscribers.Get(address)
-	return hasWaiter || hasSubscriber
-}

@@ -266,7 +266,7 @@ func TestOwnerOfTopicKnowsRemoteWaiter(t *testing.T) {
 	c.startTransaction(c.findKey("id", 0), "receive",
 		waitInput{Keys: []string{key}, Kind: keyspace.Topic, Timeout: time.Second}, 0)
 	c.runUntilIdle()
-	if !c.states[1].HasWaiter(keyspace.NewAddress(keyspace.Topic, "orders", key)) {
+	if len(c.states[1].ListSubscribedGroups(keyspace.NewAddress(keyspace.Topic, "orders", key))) == 0 {
 		t.Error("HasWaiter is false on the owner")
 	}
 }

@@ -31,6 +31,12 @@ const (
 	timerExpiries       timerKind = 24 // The confirmations of the timeouts that a fence has delayed.
 )
 
+// Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
+const (
+	recentDeadlineAge     = 400 * time.Millisecond
+	recentDeadlineDivisor = 4
+)
+
 func newTimer(dueTime int64, kind timerKind, operationID uint32, subject uint64) memory.Item {
 	return memory.Item{Key: uint64(dueTime), Rank: uint64(kind)<<32 | uint64(operationID), Value: subject}
 }
@@ -91,6 +97,9 @@ func (s *State) fireTimers(budget int) {
 	for ; budget > 0 && s.usedWork < s.workBudget && s.GetMonotonicTimerDelay() <= 0; budget-- {
 		s.fireMonotonicTimer()
 	}
+	if s.HasVersion4() {
+		budget -= s.fireRecentDeadlines(budget / recentDeadlineDivisor)
+	}
 	for ; budget > 0 && s.usedWork < s.workBudget; budget-- {
 		timer, exists := s.seekTimer(memory.Item{})
 		if !exists || int64(timer.Key) > s.getExpiryTime() {
@@ -102,6 +111,23 @@ func (s *State) fireTimers(budget int) {
 		}
 		s.fireTimer(timer)
 	}
+}
+
+// fireRecentDeadlines lets up to budget deadlines overtake a backlog of older timers, and returns their number.
+func (s *State) fireRecentDeadlines(budget int) (firedCount int) {
+	pivot := memory.Item{Key: uint64(max(0, s.getExpiryTime()-recentDeadlineAge.Microseconds()))}
+	// Without older deadlines, the timers keep their order.
+	if oldest, exists := s.seekDeadline(memory.Item{}); !exists || oldest.Key >= pivot.Key {
+		return 0
+	}
+	for ; firedCount < budget && s.usedWork < s.workBudget/recentDeadlineDivisor; firedCount++ {
+		timer, exists := s.seekDeadline(pivot)
+		if !exists || int64(timer.Key) > s.getExpiryTime() {
+			break
+		}
+		s.fireTimer(timer)
+	}
+	return firedCount
 }
 
 // fireTimer removes a due timer and handles it. A deadline is removed by the abort.

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,6 +53,8 @@ type admissionConfig struct {
 	measureLoad       func(writeBacklog) overloadStatus
 	// checkCongestion returns the refusal of a start with the given first step, or nil.
 	checkCongestion func(firstStep *enginepb.Step) *request.Error
+	// gateCancellation is cancellationGate.addCancellation.
+	gateCancellation func(id string, done func(isAdmitted bool))
 }
 
 // admission decides which writes enter the log, and answers them. This file follows a message through the stages:
@@ -85,6 +86,8 @@ type admission struct {
 	lastPublication uint64
 	// writeCount and byteCount cover the unfinished writes.
 	writeCount, byteCount int
+	// childStartCount covers the starts of programs from admitChildStarts until they finish.
+	childStartCount int
 	// congestedCount is the number of their tasks that wait for a congested program. They refuse no other write.
 	congestedCount int
 	// transactionLookups and messageLookups wait for the next call of flushLookups.
@@ -142,12 +145,8 @@ func (w *write) checkLoad(overload *overloadStatus) {
 	switch {
 	case w.start != nil:
 		w.refusal = overload.start
-	case overload.publication != nil && w.source.Kind == request.Publication:
-		w.refusal = overload.publication
-	case w.message != nil:
-		w.refusal, w.refusalWithoutWaiter = cmp.Or(overload.message, overload.resumption), overload.messageWithoutWaiter
 	default:
-		w.refusal = overload.resumption
+		w.refusal, w.overload = overload.resumption, overload
 	}
 }
 
@@ -407,7 +406,8 @@ func (a *admission) admitSuccessors(w *write) {
 		original = &originalWrite{start: start, contentDigest: w.contentDigest}
 	}
 	for i, successor := range w.successors {
-		successor.original = original
+		// The audit of w has confirmed original, so a further conflict needs no entry of its own.
+		successor.original, successor.isAudited = original, w.isAudited && w.isDuplicate
 		a.admitWrite(successor)
 		if successor.ownsID {
 			successor.successors = w.successors[i+1:]

@@ -6,7 +6,8 @@ import (
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
-// A cancellation is proposed first. Its ID is looked up in the history only if Apply finds no open transaction.
+// A cancellation is proposed once it has passed the cancellationGate. Its ID is looked up in the history only if Apply
+// finds no open transaction.
 
 // maxEntryCancellations bounds the work of an entry: Apply decodes the whole record of each cancelled transaction.
 const maxEntryCancellations = 64
@@ -17,6 +18,18 @@ func (a *admission) admitCancellation(w *write) {
 		start.successors = append(start.successors, w)
 		return
 	}
+	a.gateCancellation(w.cancelledID, func(isAdmitted bool) {
+		if isAdmitted {
+			a.proposeCancellation(w)
+			return
+		}
+		w.refusal = request.NewError(request.Overloaded,
+			"group %d has queued work for transaction %q that precedes the cancellation", a.self.Group, w.cancelledID)
+		a.finishWrite(w)
+	})
+}
+
+func (a *admission) proposeCancellation(w *write) {
 	if len(a.proposals.getOpenEntry().GetCancellations()) >= maxEntryCancellations {
 		a.proposals.sealEntry()
 	}

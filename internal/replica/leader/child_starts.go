@@ -15,9 +15,8 @@ import (
 
 // admitChildStarts admits the unchecked and the scheduled starts with the given sequences.
 func (a *admission) admitChildStarts(checkSequences, scheduledSequences []uint64) {
-	if len(checkSequences)+len(scheduledSequences) == 0 {
-		return
-	}
+	sequenceCount := len(checkSequences) + len(scheduledSequences)
+	a.childStartCount += sequenceCount
 	queryState(a.link, func(copier *stateview.Copier) (writes []*write) {
 		state := copier.GetState()
 		for _, sequence := range scheduledSequences {
@@ -30,6 +29,7 @@ func (a *admission) admitChildStarts(checkSequences, scheduledSequences []uint64
 		}
 		return writes
 	}, func(writes []*write) {
+		a.childStartCount -= sequenceCount - len(writes)
 		a.outputs.RunIfConfirmed(func() {
 			for _, w := range writes {
 				w.start.Step = &enginepb.Step{}
@@ -105,12 +105,14 @@ func (a *admission) queueStartCheck(w *write) {
 }
 
 func (a *admission) finishStartCheck(w *write) {
+	a.childStartCount--
 	if !w.isProposed {
 		a.term.scheduleCallback(idleEntryInterval, func() { a.admitChildStarts([]uint64{w.checkSequence}, nil) })
 	}
 }
 
 func (a *admission) finishScheduledStart(w *write) {
+	a.childStartCount--
 	if w.refusal != nil {
 		a.term.scheduleCallback(idleEntryInterval, func() { a.admitChildStarts(nil, []uint64{w.scheduledSequence}) })
 		return

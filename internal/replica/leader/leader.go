@@ -73,6 +73,8 @@ type SchedulerConfig struct {
 	GroupCount int
 	// Settings has its defaults applied.
 	Settings topology.Settings
+	// MemoryBytes is the argument of NewMemoryLimits.
+	MemoryBytes int
 	// FormatVersion is written into each entry. It is at least the State's.
 	FormatVersion uint32
 	Logger        *slog.Logger

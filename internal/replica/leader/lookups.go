@@ -25,18 +25,18 @@ type lookupBatch struct {
 
 // lookupQuery is what the state stage reads of a lookupBatch. Each list is parallel to one of the batch's.
 type lookupQuery struct {
-	ids          []string
-	messages     []*enginepb.Message
-	digests      []messageDigest
-	needsWaiters bool
-	wakeBudget   int
+	ids                []string
+	messages           []*enginepb.Message
+	digests            []messageDigest
+	needsMessageUsages bool
+	wakeBudget         int
 }
 
-// stateAnswer has the lists of a lookupQuery. hasWaiter is nil unless the query needs it.
+// stateAnswer has the lists of a lookupQuery. messageUsages is nil unless the query needs it.
 type stateAnswer struct {
-	usages    []idUsage
-	receivers []stateview.Receiver
-	hasWaiter []bool
+	usages        []idUsage
+	receivers     []stateview.Receiver
+	messageUsages []messageUsage
 }
 
 // idUsage is the open transaction that has an ID, or else its reservation. Both may be nil.
@@ -73,7 +73,7 @@ func (b *lookupBatch) newQuery(wakeBudget int) *lookupQuery {
 	}
 	for i, w := range b.messages {
 		query.messages[i], query.digests[i] = w.message, w.digest
-		query.needsWaiters = query.needsWaiters || w.refusalWithoutWaiter != nil
+		query.needsMessageUsages = query.needsMessageUsages || w.overload.needsMessageUsage()
 	}
 	return query
 }
@@ -98,8 +98,12 @@ func (q *lookupQuery) readState(copier *stateview.Copier) *stateAnswer {
 		}
 		answer.usages[i] = findIDUsage(copier, id)
 	}
-	for i := 0; i < len(q.messages) && q.needsWaiters; i++ {
-		answer.hasWaiter = append(answer.hasWaiter, state.HasWaiter(q.messages[i].Content.Address))
+	for i := 0; i < len(q.messages) && q.needsMessageUsages; i++ {
+		content := q.messages[i].Content
+		answer.messageUsages = append(answer.messageUsages, messageUsage{
+			hasMatchingWaiter: state.HasMatchingWaiter(content), senderBytes: state.GetBufferedBytes(content.Sender),
+			subscribedGroups: state.ListSubscribedGroups(content.Address),
+		})
 	}
 	return answer
 }
@@ -121,8 +125,8 @@ func (a *admission) handleStateAnswer(batch *lookupBatch, answer *stateAnswer) {
 	batch.usages = answer.usages
 	receivers := answer.receivers
 	for i, w := range batch.messages {
-		if w.refusalWithoutWaiter != nil && !answer.hasWaiter[i] {
-			w.refusal = w.refusalWithoutWaiter
+		if w.overload.needsMessageUsage() {
+			w.refusal = w.overload.checkMessage(answer.messageUsages[i])
 		}
 		route := a.validateMessage(w)
 		for ; len(receivers) > 0 && receivers[0].MessageIndex == i; receivers = receivers[1:] {

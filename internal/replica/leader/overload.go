@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/format/request"
@@ -11,15 +10,12 @@ import (
 // The limits at which a group refuses starts. Messages and cancellations resume or end transactions, so
 // they are refused only at resumptionFactor times the queue limits.
 const (
-	maxUnfinishedBytes    = 32 << 20
-	maxQueuedEntryBytes   = 16 << 20
-	maxStoreBacklog       = 64 << 20
-	maxCommitDelay        = time.Second
-	resumptionFactor      = 2
-	maxStateBytes         = 8 << 30
-	maxBufferedMessageMiB = 1024
-	// outboxFactor times the outbox limit refuses every start and publication. Only what congestionControl cannot
-	// see gets that far: publications for an unreachable subscriber, and starts that transactions request.
+	maxUnfinishedBytes  = 32 << 20
+	maxQueuedEntryBytes = 16 << 20
+	maxStoreBacklog     = 64 << 20
+	maxCommitDelay      = time.Second
+	resumptionFactor    = 2
+	// outboxFactor times the outbox limit refuses the publications to which the destination subscribes.
 	outboxFactor = 8
 )
 
@@ -27,9 +23,40 @@ const busyTransactionsGauge = "transactions waiting for a step or a verdict"
 
 // overloadStatus holds the reason for refusing each kind of write at one moment. A nil error admits.
 type overloadStatus struct {
-	start, resumption, publication, messageWithoutWaiter *request.Error
-	// message also applies to a key with a waiter, whose filter may match none of the messages.
-	message *request.Error
+	start, resumption *request.Error
+	// messageWithoutWaiter applies to a sender that has maxSenderBytes buffered, and not to a subscribed key. message
+	// applies to all. Neither applies to a message that matches a waiter.
+	messageWithoutWaiter, message *request.Error
+	maxSenderBytes                int
+	// publications is nil, or holds for each group the refusal of a publication to which it subscribes.
+	publications []*request.Error
+}
+
+// messageUsage is what the state knows about the receivers and the sender of a message.
+type messageUsage struct {
+	hasMatchingWaiter bool
+	subscribedGroups  []int
+	senderBytes       int
+}
+
+// needsMessageUsage reports whether checkMessage can return an error.
+func (o *overloadStatus) needsMessageUsage() bool {
+	return o.messageWithoutWaiter != nil || o.publications != nil
+}
+
+func (o *overloadStatus) checkMessage(usage messageUsage) *request.Error {
+	for _, group := range usage.subscribedGroups {
+		if o.publications != nil && o.publications[group] != nil {
+			return o.publications[group]
+		}
+	}
+	switch {
+	case usage.hasMatchingWaiter:
+		return nil
+	case len(usage.subscribedGroups) == 0 && usage.senderBytes >= o.maxSenderBytes:
+		return o.messageWithoutWaiter
+	}
+	return o.message
 }
 
 // writeBacklog counts the writes that admission has not finished.
@@ -44,6 +71,7 @@ type gauge struct {
 type loadConfig struct {
 	group, maxBacklog, maxOpenTransactions int
 
+	memory     MemoryLimits
 	state      *stateview.Summary
 	proposals  *proposalQueue
 	congestion *congestionControl
@@ -52,6 +80,9 @@ type loadConfig struct {
 	getUndecidedCount func() int
 	// getStoreBacklog returns the number of bytes that the history and the data store have not written.
 	getStoreBacklog func() int
+	// getPacedCount returns the number of child starts and messages of other groups that wait for free capacity.
+	getPacedCount func() int
+	getFetchCount func() int
 }
 
 // loadMeter compares the backlogs of the leader with their limits.
@@ -70,22 +101,38 @@ func (m *loadMeter) measureLoad(backlog writeBacklog) overloadStatus {
 		{"milliseconds since the oldest uncommitted entry", commitDelayMs, int(maxCommitDelay.Milliseconds())},
 	}
 	status := overloadStatus{
-		start:       m.checkGauges(1, queues...),
-		resumption:  m.checkGauges(resumptionFactor, queues...),
-		publication: m.congestion.checkLargestOutbox(outboxFactor),
+		start:          m.checkGauges(1, queues...),
+		resumption:     m.checkGauges(resumptionFactor, queues...),
+		maxSenderBytes: m.memory.messageBytes / senderDivisor,
+	}
+	if m.congestion.checkLargestOutbox(outboxFactor) != nil {
+		for group := range m.state.Streams {
+			status.publications = append(status.publications, m.congestion.checkOutbox(group, outboxFactor))
+		}
 	}
 	status.messageWithoutWaiter, status.message = m.checkMessageBuffer(usage.MessageBytes)
 	if status.start == nil {
-		status.start = cmp.Or(status.publication, m.checkGauges(1,
+		status.start = m.checkGauges(1,
+			gauge{"queued child starts and messages of other groups", m.getPacedCount(), m.maxBacklog},
 			gauge{"open transactions", usage.OpenTransactionCount + backlog.startCount, m.maxOpenTransactions},
-			gauge{"bytes of state in memory", usage.RecordBytes, maxStateBytes}))
+			gauge{"bytes of state in memory", usage.RecordBytes + m.getFetchCount()*fetchJobBytes, m.memory.stateBytes})
 	}
 	return status
 }
 
 func (m *loadMeter) checkMessageBuffer(byteCount int) (withoutWaiter, withWaiter *request.Error) {
-	buffer := gauge{"MiB of buffered messages", byteCount >> 20, maxBufferedMessageMiB}
+	buffer := gauge{"bytes of buffered messages", byteCount, m.memory.messageBytes}
 	return m.checkGauges(1, buffer), m.checkGauges(resumptionFactor, buffer)
+}
+
+// getFreeCapacity returns how many more transactions paced work may make busy. The limit lies between those of starts
+// and of messages. While the paced work alone refuses starts, a lower limit keeps the latency of other work low.
+func (m *loadMeter) getFreeCapacity() int {
+	limit := m.maxBacklog * 3 / 2
+	if m.getPacedCount() >= m.maxBacklog {
+		limit = 1 + m.maxBacklog/4
+	}
+	return limit - m.getBusyTransactionCount()
 }
 
 // checkMigrationLoad makes a migration yield to other work before starts are refused. requestCount is the number of

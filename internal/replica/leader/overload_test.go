@@ -50,7 +50,7 @@ func TestFullMessageBufferAdmitsPublicationForWaiterInOtherGroup(t *testing.T) {
 	}
 
 	for bufferedMiB, isRefused := range map[int]bool{2047: false, 2048: true} {
-		full.messageWithoutWaiter, full.message = newLoadMeter(loadConfig{}).checkMessageBuffer(bufferedMiB << 20)
+		full.messageWithoutWaiter, full.message = newLoadMeter(loadConfig{memory: NewMemoryLimits(0)}).checkMessageBuffer(bufferedMiB << 20)
 		refusal := getRefusal(0, full)
 		if (refusal != nil) != isRefused {
 			t.Errorf("at %d MiB the subscribed key has the refusal %v, expected one: %t", bufferedMiB, refusal, isRefused)

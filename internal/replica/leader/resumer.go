@@ -13,6 +13,8 @@ const (
 	resumptionsPerTick = 1024
 	// maxResumptionDelay is how long a slice waits for room in wakeWindow, which may be full of work that cannot finish.
 	maxResumptionDelay = time.Second
+	// maxAdmittedChildStarts keeps the largest inputs below maxUnfinishedBytes.
+	maxAdmittedChildStarts = 512
 )
 
 // inheritedWork is what a Leader copies from the state at the beginning of its term.
@@ -30,20 +32,25 @@ func copyInheritedWork(copier *stateview.Copier) inheritedWork {
 type resumerConfig struct {
 	link stateLink
 	// getBusyCount returns the number of transactions, fetches and starts that wait for the workers of any replica.
-	getBusyCount     func() int
+	getBusyCount func() int
+	// getChildCapacity returns how many more child starts admission may get now.
+	getChildCapacity func() int
 	startSlice       func(*stateview.BacklogSlice)
 	admitChildStarts func(checkSequences, scheduledSequences []uint64)
 }
 
 // resumer schedules the work that an earlier leader has left, or that a pause has withheld. It loads that work in
-// slices, at the rate at which the workers finish it, so no event and no queue grows with the backlog.
+// slices, at the rate at which the workers finish it, so no event and no queue grows with the backlog. New child
+// starts are paced with the inherited ones.
 type resumer struct {
 	resumerConfig
 	// scan is nil unless transactions may wait for the leader without its knowledge.
 	scan *resumptionScan
-	// startChecks and scheduledStarts hold the inherited sequences that are not yet admitted.
+	// startChecks and scheduledStarts hold the sequences that are not yet admitted.
 	startChecks, scheduledStarts []uint64
 	lastSliceTime                time.Duration
+	// lastStartTime is when a child start was last admitted, or none was waiting.
+	lastStartTime time.Duration
 }
 
 type resumptionScan struct {
@@ -55,7 +62,8 @@ func newResumer(config resumerConfig) *resumer { return &resumer{resumerConfig: 
 
 func (r *resumer) takeOverWork(work *inheritedWork, now time.Duration) {
 	r.startChecks, r.scheduledStarts, r.lastSliceTime = work.startChecks, work.scheduledStarts, now
-	r.admitStarts(resumptionsPerTick)
+	r.lastStartTime = now
+	r.admitStarts(now)
 	r.scan = &resumptionScan{}
 	r.handleSlice(r.scan, &work.firstSlice)
 }
@@ -81,7 +89,6 @@ func (r *resumer) handleTick(now time.Duration) {
 		return
 	}
 	r.lastSliceTime = now
-	r.admitStarts(limit)
 	if scan == nil {
 		return
 	}
@@ -100,8 +107,27 @@ func (r *resumer) handleSlice(scan *resumptionScan, slice *stateview.BacklogSlic
 	}
 }
 
-func (r *resumer) admitStarts(limit int) {
-	checkCount := min(limit, len(r.startChecks))
+func (r *resumer) addChildStarts(checkSequences, scheduledSequences []uint64) {
+	r.startChecks = append(r.startChecks, checkSequences...)
+	r.scheduledStarts = append(r.scheduledStarts, scheduledSequences...)
+}
+
+func (r *resumer) getWaitingStartCount() int { return len(r.startChecks) + len(r.scheduledStarts) }
+
+// admitStarts divides the capacity between the checks and the scheduled starts.
+func (r *resumer) admitStarts(now time.Duration) {
+	if r.getWaitingStartCount() == 0 {
+		r.startChecks, r.scheduledStarts, r.lastStartTime = nil, nil, now
+		return
+	}
+	limit := r.getChildCapacity()
+	if limit <= 0 && now-r.lastStartTime >= maxResumptionDelay {
+		limit = maxAdmittedChildStarts / 8
+	} else if limit <= 0 {
+		return
+	}
+	r.lastStartTime = now
+	checkCount := min(len(r.startChecks), max(limit/2, limit-len(r.scheduledStarts)))
 	startCount := min(limit-checkCount, len(r.scheduledStarts))
 	r.admitChildStarts(r.startChecks[:checkCount], r.scheduledStarts[:startCount])
 	r.startChecks, r.scheduledStarts = r.startChecks[checkCount:], r.scheduledStarts[startCount:]

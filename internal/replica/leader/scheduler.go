@@ -68,7 +68,9 @@ type scheduler struct {
 	collector     *attestation.Collector
 	failures      *attestation.FailureGate
 	fetches       *fetchScheduler
+	chunks        *chunkPacer
 	streams       *streamManager
+	cancellations *cancellationGate
 	load          *loadMeter
 	admission     *admission
 	resumer       *resumer
@@ -128,10 +130,18 @@ func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	}, attestation.FetchGateConfig[*fetchJob]{
 		Collector: s.collector, Outputs: s.outputs, Peers: s.peers,
 	})
+	s.chunks = newChunkPacer(chunkPacerConfig{
+		maxBacklog: c.Settings.MaxBacklog, proposals: s.proposals, predictAnswers: s.steps.predictAnswers,
+		getFreeCapacity: func() int { return s.load.getFreeCapacity() },
+	}, c.GroupCount)
 	s.streams = newStreamManager(streamConfig{
 		groupCount: c.GroupCount, loop: s.stage, state: s.state, link: s.link, peers: s.peers, outputs: s.outputs,
-		proposals: s.proposals, predictAnswers: s.steps.predictAnswers,
+		chunks: s.chunks,
 	})
+	s.cancellations = &cancellationGate{cancellationGateConfig: cancellationGateConfig{
+		group: c.Self.Group, getNow: s.stage.Now, state: s.state, link: s.link, steps: s.steps, fetches: s.fetches,
+		chunks: s.chunks,
+	}}
 }
 
 // createEntryComponents creates the components that decide, by the load, what else enters the log.
@@ -141,15 +151,23 @@ func (s *scheduler) createEntryComponents(c SchedulerConfig, history historyRead
 		maxBacklog: c.Settings.MaxBacklog, maxOpenTransactions: c.Settings.MaxOpenTransactions,
 		steps: s.steps, getUndecidedCount: s.collector.GetUndecidedCount,
 		getStoreBacklog: func() int { return s.storeBacklog },
+		getPacedCount:   func() int { return s.chunks.queuedCount + s.resumer.getWaitingStartCount() },
+		getFetchCount:   s.fetches.jobs.Len, memory: NewMemoryLimits(c.MemoryBytes),
 	})
 	s.admission = newAdmission(admissionConfig{
 		self: c.Self, term: s.term, loop: s.stage, state: s.state, link: s.link, history: history, tasks: s.tasks,
 		outputs: s.outputs, proposals: s.proposals, steps: s.steps, lookahead: s.lookahead,
 		getTime: s.clock.GetTime, predictWakeBudget: s.predictWakeBudget,
 		measureLoad: s.load.measureLoad, checkCongestion: s.congestion.checkStart,
+		gateCancellation: s.cancellations.addCancellation,
 	})
 	s.resumer = newResumer(resumerConfig{
 		link: s.link, startSlice: s.startSlice, admitChildStarts: s.admission.admitChildStarts,
+		getChildCapacity: func() int {
+			// The children of a slow program must not use up the capacity of all others.
+			admittedCount := max(0, s.admission.childStartCount-s.tasks.GetSlowCount())
+			return min(maxAdmittedChildStarts, 1+c.Settings.MaxBacklog/2, s.load.getFreeCapacity()) - admittedCount
+		},
 		getBusyCount: func() int {
 			heldCount := s.fetches.getGate().GetHeldCount()
 			return s.load.getBusyTransactionCount() + heldCount + s.admission.getBacklog().startCount
@@ -173,7 +191,7 @@ func (s *scheduler) predictWakeBudget() int {
 
 // startWork passes all of work except the fetches to the components.
 func (s *scheduler) startWork(work *stateview.Work) {
-	s.admission.admitChildStarts(work.StartChecks, work.ScheduledStarts)
+	s.resumer.addChildStarts(work.StartChecks, work.ScheduledStarts)
 	s.steps.scheduleSteps(work.Runnable)
 }
 
@@ -217,6 +235,9 @@ func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error
 
 // flushOutputs sends what the last batch of events has produced.
 func (s *scheduler) flushOutputs() {
+	s.chunks.proposeChunks(s.stage.Now())
+	s.resumer.admitStarts(s.stage.Now())
+	s.cancellations.flushQueries()
 	s.admission.flushLookups()
 	s.steps.flushQueries()
 	s.lookahead.flushQueries()
@@ -249,6 +270,7 @@ func (s *scheduler) handleApplied(applied *stateview.AppliedEntry) {
 	// Any order of the remaining calls is correct. It affects only which commands are queued first.
 	s.startWork(&applied.Work)
 	s.resumer.handleApplied(entry)
+	s.chunks.handleApplied(entry)
 	s.fetches.handleApplied(entry, applied)
 	s.collector.HandleApplied(entry, applied)
 	s.streams.handleApplied(applied)
@@ -287,8 +309,10 @@ func (s *scheduler) handleTick() {
 	s.failures.HandleTick(now)
 	s.fetches.getGate().HandleTick(now)
 	s.fetches.continueDrain()
+	s.fetches.removeEndedJobs()
 	s.streams.handleTick(now)
 	s.steps.handleTick()
+	s.cancellations.handleTick()
 	s.resumer.handleTick(now)
 	for _, monitor := range s.monitors {
 		monitor.handleTick()

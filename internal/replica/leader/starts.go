@@ -23,6 +23,12 @@ const (
 // admitStart runs the look-up and the first step concurrently. The step validates the input.
 func (a *admission) admitStart(w *write) {
 	start := w.start
+	if w.isAudited && w.request != nil {
+		// It cannot enter the log, so it need not own the ID, and the other successors need not wait for it.
+		w.checkCount = 1
+		a.handleDuplicateStart(w, w.original)
+		return
+	}
 	if earlier := a.starts.Get(w.idHash, start.Id); earlier != nil {
 		earlier.successors = append(earlier.successors, w)
 		return

@@ -75,6 +75,7 @@ func (s *stepScheduler) popWaitingNumbers() (numbers []uint64) {
 
 // checkSlowRun implements taskqueue.Options.IsNeeded. A later call learns whether the transaction has ended.
 func (s *stepScheduler) checkSlowRun(run *stepRun) (isNeeded bool) {
+	run.isSlow = true
 	isNeeded = run.isLatest && !run.isOutdated && !s.state.GetDeployment(run.deployment).IsPaused
 	if isNeeded {
 		s.slowRuns = append(s.slowRuns, run)

@@ -56,12 +56,19 @@ type stepScheduler struct {
 	programQueues []*programQueue
 	// slowRuns waits for the next call of flushQueries.
 	slowRuns []*stepRun
-	// blockingGroups holds, for each blocked transaction, the congested group that it waits for.
-	blocked        fifo.Queue[uint64]
-	blockingGroups map[uint64]int
+	// blockedSteps has an element for each transaction in blocked.
+	blocked      fifo.Queue[uint64]
+	blockedSteps map[uint64]blockedStep
 	// chunkContents waits for the next call of flushQueries.
 	chunkContents [][]byte
 	newRuns       allocator.Values[stepRun]
+}
+
+// blockedStep is a step that names a congested group. It may have run on a record that was wrongly predicted.
+type blockedStep struct {
+	group      int
+	deployment uint32
+	recordHash uint64
 }
 
 type stepRun struct {
@@ -76,6 +83,8 @@ type stepRun struct {
 	isLatest bool
 	// isOutdated is set if the record has changed, or the transaction has ended, during the execution.
 	isOutdated bool
+	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
+	isSlow bool
 	// needsWakeBudget is from stateview.Transaction.
 	needsWakeBudget bool
 	// source is what the run executes. It is kept only for predictSuccessor.
@@ -88,7 +97,7 @@ type stepRun struct {
 }
 
 func newStepScheduler(config stepConfig) *stepScheduler {
-	return &stepScheduler{stepConfig: config, blockingGroups: map[uint64]int{}}
+	return &stepScheduler{stepConfig: config, blockedSteps: map[uint64]blockedStep{}}
 }
 
 func (s *stepScheduler) findRun(transaction uint64) *stepRun {
@@ -102,7 +111,7 @@ func (s *stepScheduler) removeRun(run *stepRun) {
 
 // scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
 func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
-	if s.isBlocked(t.Number) || s.state.GetDeployment(t.Deployment).IsPaused {
+	if s.isBlocked(t) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return
 	}
 	if run := s.findRun(t.Number); run != nil && run.isConfirmed && run.deployment == t.Deployment && !t.IsPartial {
@@ -283,7 +292,7 @@ func (s *stepScheduler) proposeIfReady(run *stepRun) {
 		return
 	}
 	if group, exists := s.congestion.findCongestedGroup(&run.step); exists {
-		s.blockTransaction(run.transaction, group)
+		s.blockTransaction(run, group)
 		s.removeRun(run)
 		return
 	}
@@ -309,15 +318,29 @@ func (s *stepScheduler) handleApplied(entry *enginepb.Entry) {
 	}
 }
 
-func (s *stepScheduler) blockTransaction(transaction uint64, congestedGroup int) {
-	if !s.isBlocked(transaction) {
-		s.blocked.Push(transaction)
-		s.blockingGroups[transaction] = congestedGroup
+func (s *stepScheduler) blockTransaction(run *stepRun, congestedGroup int) {
+	if _, exists := s.blockedSteps[run.transaction]; !exists {
+		s.blocked.Push(run.transaction)
 	}
+	s.blockedSteps[run.transaction] = blockedStep{congestedGroup, run.deployment, run.recordHash}
 }
 
-func (s *stepScheduler) isBlocked(transaction uint64) bool {
-	_, isBlocked := s.blockingGroups[transaction]
+// isBlocked reports whether the step on the record of t is known to name a congested group.
+func (s *stepScheduler) isBlocked(t *stateview.Transaction) bool {
+	step, exists := s.blockedSteps[t.Number]
+	return exists && !t.IsPartial && step.deployment == t.Deployment && step.recordHash == t.HashRecord()
+}
+
+// isStalled reports whether a transaction's next step waits for slow code of its program, or for a congested group.
+func (s *stepScheduler) isStalled(number uint64, deployment uint32, program string) bool {
+	load := s.getProgramLoad(deployment, program)
+	if load.IsCongested() {
+		return true
+	}
+	if run := s.findRun(number); run != nil {
+		return run.isSlow && load.SlowCount > 0
+	}
+	_, isBlocked := s.blockedSteps[number]
 	return isBlocked
 }
 
@@ -335,10 +358,10 @@ func (s *stepScheduler) handleTick() {
 		return isOpen
 	}, func(isOpen []bool) {
 		for i, number := range numbers {
-			if isOpen[i] && s.congestion.isCongested(s.blockingGroups[number]) {
+			if isOpen[i] && s.congestion.isCongested(s.blockedSteps[number].group) {
 				s.blocked.Push(number)
 			} else {
-				delete(s.blockingGroups, number)
+				delete(s.blockedSteps, number)
 				s.deferStep(number)
 			}
 		}

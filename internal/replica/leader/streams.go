@@ -17,8 +17,11 @@ const (
 	// acknowledgmentDelay is how long an acknowledgment waits for a chunk to travel with.
 	acknowledgmentDelay = 100 * time.Millisecond
 	retransmitTimeout   = 400 * time.Millisecond
-	// maxQueuedBytesForChunks is the size of the proposalQueue at which incoming chunks are dropped.
-	maxQueuedBytesForChunks = 2 * resumptionFactor * maxQueuedEntryBytes
+	// retransmitBytesPerSecond bounds the share of a link that duplicates can take. A missing acknowledgment more often
+	// means a stalled connection, which still delivers the originals, than a loss.
+	retransmitBytesPerSecond = 1 << 20
+	// More than maxBlindRetransmitBytes are repeated only after a frame has shown that the receiver is reachable.
+	maxBlindRetransmitBytes = 16 << 10
 )
 
 type streamConfig struct {
@@ -28,9 +31,7 @@ type streamConfig struct {
 	link       stateLink
 	peers      *peers.Directory
 	outputs    *attestation.OutputGate
-	proposals  *proposalQueue
-	// predictAnswers is called for each incoming chunk that is queued for the log.
-	predictAnswers func(*enginepb.Chunk)
+	chunks     *chunkPacer
 }
 
 // streamManager carries the chunks of the outbox to the leaders of other groups, and proposes theirs.
@@ -61,8 +62,12 @@ type stream struct {
 	bytesInFlight int
 	progressTime  time.Duration
 	recovery      peerRecovery
+	// needsRewind is set from a timeout or a probe until the next rewind or acknowledgment.
+	needsRewind bool
+	// nextRewindTime is the earliest time of a rewind to the same leader.
+	nextRewindTime time.Duration
 
-	// lastProposed is the last incoming chunk that is applied or queued for the log. lastReported is the
+	// lastProposed is the last incoming chunk that is applied or passed to the chunkPacer. lastReported is the
 	// last one that the sender was told about, at reportTime.
 	lastProposed, lastReported uint64
 	reportTime                 time.Duration
@@ -164,7 +169,15 @@ func (m *streamManager) sendFrame(group int, chunks ...*enginepb.Chunk) bool {
 	})
 }
 
+func (m *streamManager) rewindIfDue(s *stream) {
+	if s.needsRewind && m.loop.Now() >= s.nextRewindTime {
+		m.rewindStream(s)
+	}
+}
+
 func (m *streamManager) rewindStream(s *stream) {
+	s.needsRewind = false
+	s.nextRewindTime = m.loop.Now() + time.Duration(s.bytesInFlight)*time.Second/retransmitBytesPerSecond
 	s.setLastSent(s.lastAcknowledged)
 	s.sentSizes, s.bytesInFlight, s.progressTime = fifo.Queue[int]{}, 0, m.loop.Now()
 	m.hasWork = true
@@ -183,7 +196,10 @@ func (m *streamManager) handleTick(now time.Duration) {
 			s.progressTime = now
 		} else if now-s.progressTime >= retransmitTimeout {
 			m.peers.ProbeGroup(group)
-			m.rewindStream(s)
+			s.needsRewind, s.progressTime = true, now
+			if s.bytesInFlight <= maxBlindRetransmitBytes {
+				m.rewindIfDue(s)
+			}
 		}
 	}
 }
@@ -196,23 +212,26 @@ func (m *streamManager) receiveFrame(from platform.NodeID, frame *peerpb.Frame, 
 			s.bytesInFlight -= s.sentSizes.Pop()
 		}
 		s.setLastSent(max(s.lastSent, acknowledged))
-		s.lastAcknowledged, s.progressTime = acknowledged, m.loop.Now()
+		s.lastAcknowledged, s.progressTime, s.needsRewind = acknowledged, m.loop.Now(), false
 		m.hasWork = true
 	}
 	// A leader probes when it starts to lead and when it misses acknowledgments.
 	if leaderChanged || (frame.Probe && frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot) {
-		m.rewindStream(s)
+		s.needsRewind = s.lastSent > s.lastAcknowledged
 		m.sendFrame(from.Group)
+	}
+	if leaderChanged {
+		m.rewindStream(s)
+	} else if frame.LeaderSlot != nil && int(*frame.LeaderSlot) == from.Slot {
+		m.rewindIfDue(s)
 	}
 	for _, chunk := range frame.Chunks {
 		if chunk.Sequence <= position.LastReceived {
 			s.lastReported = 0
-		} else if chunk.Sequence == s.lastProposed+1 && m.proposals.getQueuedBytes() < maxQueuedBytesForChunks {
+		} else if chunk.Sequence == s.lastProposed+1 {
 			s.lastProposed++
 			chunk.Group = uint32(from.Group)
-			entry := m.proposals.reserveEntry(len(chunk.Content))
-			entry.Chunks = append(entry.Chunks, chunk)
-			m.predictAnswers(chunk)
+			m.chunks.addChunk(chunk)
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package leader
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"maps"
@@ -51,8 +49,8 @@ type write struct {
 	contentDigest uint64
 	// prediction is the last of the runs that rest on the message, or nil.
 	prediction *stepRun
-	// refusalWithoutWaiter becomes the refusal if the look-up finds no waiter for the key.
-	refusalWithoutWaiter *request.Error
+	// overload is the load at admission. The look-up decides whether it refuses the message.
+	overload *overloadStatus
 
 	// checkCount is the number of look-ups and tasks that the write still waits for.
 	checkCount int
@@ -112,7 +110,7 @@ func NewRequest(writes []request.Write) *Request {
 			messages[0].Content = &contents[0]
 			w.message, messages, contents = &messages[0], messages[1:], contents[1:]
 			fillMessage(w.message, source)
-			w.digest, w.contentDigest = hashMessageID(w.message.Content), deduplication.HashMessage(w.message)
+			w.digest, w.contentDigest = deduplication.HashMessageID(w.message.Content), deduplication.HashMessage(w.message)
 			w.message.Digest, w.message.ContentDigest = w.digest[:], w.contentDigest
 		case request.Cancellation:
 			w.cancelledID = source.ID
@@ -144,15 +142,6 @@ func fillMessage(message *enginepb.Message, source *request.Write) {
 			content.Attributes = append(content.Attributes, attribute)
 		}
 	}
-}
-
-// hashMessageID is cryptographic, so that no sender can make another's message look like a duplicate.
-func hashMessageID(content *enginepb.MessageContent) messageDigest {
-	var storage [256]byte
-	buffer := append(binary.AppendUvarint(storage[:0], uint64(len(content.Address))), content.Address...)
-	buffer = append(binary.AppendUvarint(buffer, uint64(len(content.Sender))), content.Sender...)
-	hash := sha256.Sum256(append(buffer, content.Id...))
-	return messageDigest(hash[:])
 }
 
 func (w *write) getTransactionID() string {

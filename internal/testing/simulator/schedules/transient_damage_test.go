@@ -72,13 +72,18 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 		leader, id := s.WaitForLeader(0), s.startRefusedFetch(script.IdempotentEndpoint)
 		backup := s.BeginBackup(func(int) time.Duration { return settleTime })
 		s.runUntil("the backup has an epoch", func() bool { return backup.Epoch != 0 })
-		// Requests in one event share an entry.
+		// Commands in one event share an entry. The cut follows the cancellation through its query of the state.
 		leader.Post(0, func() {
 			cancellation := &reprisev1.SubmitRequest{Cancellations: []*reprisev1.CancelRequest{{Id: id}}}
 			s.Checker.BeginSubmit(0, cancellation)
 			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation))
 			submit(leader.GetReplica(), func([]request.WriteResult, *reprisev1.Error) {})
-			replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})
+			stages := leader.GetStages()
+			stages[platform.StageState].PostTo(platform.StageScheduling, func() {
+				stages[platform.StageScheduling].PostTo(platform.StageState, func() {
+					replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})
+				})
+			})
 		})
 		var cutSlot uint32
 		s.injectAtEntry(&s.Hooks.OnProposal, 0, func(entry *enginepb.Entry) bool {

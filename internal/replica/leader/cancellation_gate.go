@@ -1,0 +1,155 @@
+package leader
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/engine"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+const (
+	// maxCancellationDelay bounds the time for which a cancellation delays the answer to its batch.
+	maxCancellationDelay = 500 * time.Millisecond
+	// cancellationChecksPerTick is the number of delayed cancellations that one tick checks again.
+	cancellationChecksPerTick = 1024
+)
+
+type cancellationGateConfig struct {
+	group   int
+	getNow  func() time.Duration
+	state   *stateview.Summary
+	link    stateLink
+	steps   *stepScheduler
+	fetches *fetchScheduler
+	chunks  *chunkPacer
+}
+
+// cancellationGate delays a cancellation while its transaction waits for this group: for a wake-up, a step, the first
+// attempt of a fetch, a decision or a queued chunk. Otherwise a backlog would let the cancellation overtake a message
+// that was acknowledged before it. A transaction whose own code is slow or paused is cancelled at once.
+type cancellationGate struct {
+	cancellationGateConfig
+	// unchecked waits for the next call of flushQueries, and delayed for a tick.
+	unchecked, delayed []*gatedCancellation
+}
+
+type gatedCancellation struct {
+	id        string
+	startTime time.Duration
+	isDelayed bool
+	done      func(isAdmitted bool)
+}
+
+// cancellationTarget describes a transaction. number is zero if it is unknown, aborted or cannot be cancelled.
+type cancellationTarget struct {
+	number       uint64
+	deployment   uint32
+	program      string
+	status       stateview.Status
+	awaitsWakeUp bool
+	fetches      []stateview.FetchKey
+	participants []uint32
+	// awaitsAnswer is set if another group owes the answer to a prepare, a reservation or a read.
+	awaitsAnswer bool
+}
+
+// addCancellation calls done once the cancellation of id may be proposed, or with false after maxCancellationDelay.
+func (g *cancellationGate) addCancellation(id string, done func(isAdmitted bool)) {
+	g.unchecked = append(g.unchecked, &gatedCancellation{id: id, startTime: g.getNow(), done: done})
+}
+
+func (g *cancellationGate) handleTick() {
+	count := min(len(g.delayed), cancellationChecksPerTick)
+	g.unchecked = append(g.unchecked, g.delayed[:count]...)
+	g.delayed = slices.Delete(g.delayed, 0, count)
+}
+
+func (g *cancellationGate) flushQueries() {
+	if len(g.unchecked) == 0 {
+		return
+	}
+	batch, ids, group := g.unchecked, make([]string, len(g.unchecked)), g.group
+	g.unchecked = nil
+	for i, c := range batch {
+		ids[i] = c.id
+	}
+	queryState(g.link, func(copier *stateview.Copier) []cancellationTarget {
+		targets, wakeUps := make([]cancellationTarget, len(ids)), copier.GetState().ListWakeUps()
+		for i, id := range ids {
+			targets[i] = copyCancellationTarget(copier, group, id, wakeUps)
+		}
+		return targets
+	}, func(targets []cancellationTarget) {
+		for i, c := range batch {
+			switch {
+			case !g.hasQueuedWork(&targets[i], c.isDelayed):
+				c.done(true)
+			case g.getNow()-c.startTime >= maxCancellationDelay:
+				c.done(false)
+			default:
+				c.isDelayed, g.delayed = true, append(g.delayed, c)
+			}
+		}
+	})
+}
+
+func copyCancellationTarget(
+	copier *stateview.Copier, group int, id string, wakeUps engine.WakeUpSet,
+) (target cancellationTarget) {
+	state := copier.GetState()
+	number, isOpen := state.FindTransactionNumber(id)
+	if !isOpen {
+		return target
+	}
+	t := state.FindTransaction(number)
+	if t.CancellationDisabled || t.Phase == enginepb.Phase_PHASE_ABORTING {
+		return target
+	}
+	view, _ := copier.GetReader().FindTransaction(number)
+	isRemote := func(other uint32) bool { return int(other) != group }
+	target = cancellationTarget{
+		number: number, deployment: t.Deployment, program: strings.Clone(t.Program), status: view.Status,
+		awaitsWakeUp: state.AwaitsWakeUp(t, wakeUps), participants: slices.Clone(t.Participants),
+		awaitsAnswer: view.Status == stateview.Ending,
+	}
+	for _, operation := range t.Pending {
+		switch operation.Kind {
+		case programpb.OperationKind_OPERATION_KIND_FETCH:
+			target.fetches = append(target.fetches, stateview.FetchKey{Transaction: number, Operation: operation.Id})
+		case programpb.OperationKind_OPERATION_KIND_RESERVE, programpb.OperationKind_OPERATION_KIND_READ:
+			target.awaitsAnswer = target.awaitsAnswer || slices.ContainsFunc(operation.Groups, isRemote)
+		}
+	}
+	return target
+}
+
+// hasQueuedWork reports whether t waits for this group. A cancellation with isDelayed has let t proceed, so it also
+// waits for the requests that t has in flight.
+func (g *cancellationGate) hasQueuedWork(t *cancellationTarget, isDelayed bool) bool {
+	switch {
+	case t.number == 0, t.status == stateview.Held, g.state.GetDeployment(t.deployment).IsPaused,
+		g.steps.isStalled(t.number, t.deployment, t.program):
+		return false
+	case t.status == stateview.Runnable, t.status == stateview.Undecided, t.awaitsWakeUp, isDelayed && t.awaitsAnswer:
+		return true
+	}
+	return slices.ContainsFunc(t.participants, g.chunks.hasQueuedChunk) ||
+		slices.ContainsFunc(t.fetches, func(key stateview.FetchKey) bool { return g.isFetchQueued(key, isDelayed) })
+}
+
+// isFetchQueued is false for a fetch that waits for its endpoint: after a failed attempt, or while all slots are used.
+func (g *cancellationGate) isFetchQueued(key stateview.FetchKey, isDelayed bool) bool {
+	job := g.fetches.jobs.Get(key.GetHash(), key)
+	switch {
+	case job == nil:
+		return true // The resumer has not loaded it.
+	case job.retry != nil:
+		return false
+	}
+	endpoint := g.fetches.getEndpoint(job.queue.name)
+	return isDelayed || job.attempt == nil && job.queue.usedSlotCount < endpoint.MaxConcurrency
+}
