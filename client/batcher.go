@@ -19,8 +19,6 @@ const (
 	maxBatchBytes      = min(2<<20, limits.MaxRequestBytes)
 	// sweepInterval is the period at which the contexts of unfinished writes are checked.
 	sweepInterval = 50 * time.Millisecond
-	// Sweeps take at most one part in sweepDutyDivisor of the time.
-	sweepDutyDivisor = 50
 )
 
 // batcher collects the writes for one group into Submit calls, and retries those that fail. One
@@ -40,11 +38,13 @@ type batcher struct {
 	starts, others     writeQueue
 	batchesInFlight    []*batch
 	inFlightWriteCount int
+	window             sendWindow
 	lastSendTime       time.Time
 }
 
 func startBatcher(client *Client, group int, settings config) *batcher {
 	b := &batcher{client: client, group: group, settings: settings, wakeup: make(chan struct{}, 1)}
+	b.window.limitBytes = maxWindowBytes
 	client.goroutines.Go(b.runScheduler)
 	return b
 }
@@ -164,9 +164,8 @@ func (b *batcher) runScheduler() {
 		now := time.Now()
 		var expired []*pendingWrite
 		if isClosed || !now.Before(sweepTime) {
-			// A sweep of full queues takes milliseconds, during which no write can be added.
 			expired = b.sweepLocked()
-			sweepTime = now.Add(max(sweepInterval, sweepDutyDivisor*time.Since(now)))
+			sweepTime = time.Now().Add(sweepInterval)
 		}
 		sendTime, canSend := b.getSendTimeLocked()
 		for ; canSend && !sendTime.After(now); sendTime, canSend = b.getSendTimeLocked() {
@@ -176,7 +175,7 @@ func (b *batcher) runScheduler() {
 		case canSend && sendTime.Before(sweepTime):
 			timer.Reset(sendTime.Sub(now))
 		case canSend || len(b.batchesInFlight) > 0:
-			timer.Reset(sweepTime.Sub(now))
+			timer.Reset(time.Until(sweepTime))
 		default:
 			timer.Stop()
 		}
@@ -205,7 +204,7 @@ func (b *batcher) isBatchReadyLocked() bool {
 
 // getSendTimeLocked returns when the next batch is due, unless it has to wait for a write or an answer.
 func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
-	if len(b.batchesInFlight) >= maxBatchesInFlight {
+	if len(b.batchesInFlight) >= maxBatchesInFlight || b.window.getFreeBytes() < minWindowBytes/2 {
 		return time.Time{}, false
 	}
 	for _, queue := range b.getQueues() {
@@ -223,12 +222,13 @@ func (b *batcher) getSendTimeLocked() (sendTime time.Time, canSend bool) {
 // startBatchLocked sends the oldest writes, and appends those whose context has ended to expired.
 func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pendingWrite {
 	next := &batch{writes: make([]*pendingWrite, 0, min(len(b.starts.writes)+len(b.others.writes), maxBatchSize))}
+	batchBytes := min(maxBatchBytes, b.window.getFreeBytes())
 	// The first pass gives each queue half of the batch, so that neither starves the other.
 	for passIndex := range 2 {
 		for _, queue := range b.getQueues() {
-			maxCount, maxBytes := maxBatchSize, maxBatchBytes
+			maxCount, maxBytes := maxBatchSize, batchBytes
 			if passIndex == 0 {
-				maxCount, maxBytes = len(next.writes)+maxBatchSize/2, next.size+maxBatchBytes/2
+				maxCount, maxBytes = len(next.writes)+maxBatchSize/2, next.size+batchBytes/2
 			}
 			if !queue.resumeTime.After(now) {
 				queue.moveToBatch(next, maxCount, maxBytes)
@@ -241,6 +241,7 @@ func (b *batcher) startBatchLocked(expired []*pendingWrite, now time.Time) []*pe
 	if len(next.writes) > 0 {
 		b.batchesInFlight, b.lastSendTime = append(b.batchesInFlight, next), now
 		b.inFlightWriteCount += len(next.writes)
+		b.window.addBatch(next.size)
 		b.client.goroutines.Go(func() { b.submitBatch(next) })
 	}
 	return expired
@@ -263,6 +264,7 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult, s
 	now := time.Now()
 	b.batchesInFlight = slices.DeleteFunc(b.batchesInFlight, func(other *batch) bool { return other == current })
 	b.inFlightWriteCount -= len(current.writes)
+	b.window.removeBatch(current.size, startTime, now, results[0].Error.GetCode() != request.OutcomeUnknown)
 	finished := make([]*pendingWrite, 0, len(current.writes))
 	for _, queue := range b.getQueues() {
 		var retries []*pendingWrite
@@ -292,7 +294,12 @@ func (b *batcher) recordResults(current *batch, results []request.WriteResult, s
 			}
 		}
 		if len(retries) > 0 {
-			queue.writes = append(retries, queue.writes...)
+			if retryErr.Code == request.Overloaded {
+				// The group may refuse only these writes, so they must not precede the others in every batch.
+				queue.writes = append(queue.writes, retries...)
+			} else {
+				queue.writes = append(retries, queue.writes...)
+			}
 			// Batches that were in flight together count as one failure.
 			if !startTime.Before(queue.resumeTime) {
 				queue.resumeTime = now.Add(queue.backoff.RecordFailure(rpc.ToAPIError(retryErr)))

@@ -35,7 +35,7 @@ type pendingWrite struct {
 
 // newFinalError returns the error of a write that gets no further attempt. cause, unless nil, ended the retries.
 func (w *pendingWrite) newFinalError(cause error) error {
-	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.group)), cause)
+	return newError(rpc.ToAPIError(w.failures.GetFinalError(w.Kind, w.group)), cause)
 }
 
 // writeQueue holds the writes of one priority for one group. The batcher's mutex guards it.
@@ -73,7 +73,8 @@ func (q *writeQueue) finishWrite(write *pendingWrite, result WriteResult, err er
 	}
 }
 
-// moveToBatch moves the oldest writes to target until it holds maxCount writes or maxBytes bytes.
+// moveToBatch moves the oldest writes to target until it holds maxCount writes or maxBytes bytes. An empty target
+// takes a write of any size.
 func (q *writeQueue) moveToBatch(target *batch, maxCount, maxBytes int) {
 	takenCount := 0
 	for _, write := range q.writes {
@@ -81,7 +82,7 @@ func (q *writeQueue) moveToBatch(target *batch, maxCount, maxBytes int) {
 		if write.state == writeQueued && write.ctx.Err() != nil {
 			target.expired = append(target.expired, write)
 		} else if write.state == writeQueued {
-			if len(target.writes) >= maxCount || target.size+write.size > maxBytes {
+			if len(target.writes) >= maxCount || len(target.writes) > 0 && target.size+write.size > maxBytes {
 				break
 			}
 			write.state = writeInFlight

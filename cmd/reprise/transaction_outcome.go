@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
 	"sync"
 
@@ -105,7 +105,7 @@ func newWaitCommand(flags *clusterFlags) *cobra.Command {
 func waitForOutcome(ctx context.Context, command *cobra.Command, flags *clusterFlags, cluster *client.Client, id string) error {
 	transaction, err := cluster.Wait(ctx, id)
 	switch {
-	case transaction.Status == client.StatusOpen:
+	case transaction.Status == client.StatusOpen && ctx.Err() != nil:
 		err = commandFailure{fmt.Errorf("transaction %q is still open after %v; 'reprise tx describe' shows why", id, flags.timeout), exitRetryable}
 	case err != nil:
 		return err
@@ -122,6 +122,8 @@ type watchFlags struct {
 	cursor      string
 	idPrefix    string
 	limit       uint
+	// positions is the parsed cursor.
+	positions []*watchPosition
 }
 
 func newWatchCommand(flags *clusterFlags) *cobra.Command {
@@ -131,11 +133,11 @@ func newWatchCommand(flags *clusterFlags) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			options := client.WatchOptions{FromLatest: !watch.isFromStart && watch.cursor == ""}
 			for text := range strings.FieldsFuncSeq(watch.cursor, func(character rune) bool { return character == ',' }) {
-				cursor, err := strconv.ParseUint(text, 10, 64)
+				position, err := parseWatchPosition(text)
 				if err != nil {
 					return fmt.Errorf("--cursor is %q, expected the list of numbers that an earlier watch printed", watch.cursor)
 				}
-				options.Cursors = append(options.Cursors, cursor)
+				options.Cursors, watch.positions = append(options.Cursors, position.cursor), append(watch.positions, position)
 			}
 			return runWithExitStatus(flags, command, func(_ context.Context, cluster *client.Client) error {
 				return watch.printOutcomes(command, flags, cluster, options)
@@ -150,46 +152,53 @@ func newWatchCommand(flags *clusterFlags) *cobra.Command {
 	return command
 }
 
-// printOutcomes ends with the cursor of the last whole batch of each group, so a continuation omits nothing.
+// printOutcomes ends with the position after the last printed outcome of each group.
 func (f watchFlags) printOutcomes(command *cobra.Command, flags *clusterFlags, cluster *client.Client, options client.WatchOptions) error {
 	ctx, connection := startProgressWatchdog(command, flags.timeout)
 	defer connection.stopWatching()
 	var mutex sync.Mutex
 	var printedCount uint
-	cursors := make([]string, cluster.GetGroupCount())
-	isEstablished := false
+	positions := make([]*watchPosition, cluster.GetGroupCount()) // Each is nil until it is known.
+	copy(positions, f.positions)
+	for group := 0; f.isFromStart && group < len(positions); group++ {
+		positions[group] = new(watchPosition)
+	}
+	hasBatch := false
+	hasReachedLimit := func() bool { return f.limit > 0 && printedCount == f.limit }
 	options.OnEstablished = func() {
 		connection.suspendTimeout()
-		isEstablished = true
 		fmt.Fprintln(command.ErrOrStderr(), "Watching outcomes...")
 	}
 	err := cluster.WatchOutcomes(ctx, options, func(batch client.OutcomeBatch) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		var selected []client.Transaction
-		for _, transaction := range batch.Transactions {
-			if strings.HasPrefix(transaction.ID, f.idPrefix) {
-				selected = append(selected, transaction)
+		hasBatch = true
+		position := cmp.Or(positions[batch.Group], &watchPosition{cursor: batch.Cursor})
+		positions[batch.Group] = position
+		if !hasReachedLimit() {
+			var selected []client.Transaction
+			offset := position.findOffset(batch.Transactions)
+			for ; offset < len(batch.Transactions) && !hasReachedLimit(); offset++ {
+				if outcome := batch.Transactions[offset]; strings.HasPrefix(outcome.ID, f.idPrefix) {
+					selected, printedCount = append(selected, outcome), printedCount+1
+				}
+			}
+			if err := printTransactions(command, flags, false, selected...); err != nil {
+				return err
+			}
+			if offset < len(batch.Transactions) {
+				position.setOffset(batch.Transactions[:offset])
+			} else if position.cursor != batch.Cursor {
+				*position = watchPosition{cursor: batch.Cursor}
 			}
 		}
-		count := uint(len(selected))
-		if f.limit > 0 {
-			count = min(count, f.limit-printedCount)
-		}
-		if err := printTransactions(command, flags, false, selected[:count]...); err != nil {
-			return err
-		}
-		if count == uint(len(selected)) {
-			cursors[batch.Group] = strconv.FormatUint(batch.Cursor, 10)
-		}
-		printedCount += count
-		if f.limit > 0 && printedCount == f.limit {
+		if hasReachedLimit() && !slices.Contains(positions, nil) {
 			return errWatchLimit
 		}
 		return nil
 	})
-	if isEstablished {
-		fmt.Fprintf(command.ErrOrStderr(), "Continue with --cursor %s\n", strings.Join(cursors, ","))
+	if hasBatch && !slices.Contains(positions, nil) {
+		fmt.Fprintf(command.ErrOrStderr(), "Continue with --cursor %s\n", formatWatchPositions(positions))
 	}
 	if errors.Is(err, errWatchLimit) || command.Context().Err() != nil {
 		return nil

@@ -93,6 +93,14 @@ type httpClient struct {
 }
 
 func (c httpClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.sendRequest(request)
+	if err == nil {
+		response.Body = observeProgress(request.Context(), response.Body)
+	}
+	return response, err
+}
+
+func (c httpClient) sendRequest(request *http.Request) (*http.Response, error) {
 	request.Header.Set(NoForwardHeader, "1")
 	if c.clusterID != "" {
 		request.Header.Set(ClusterIDHeader, url.QueryEscape(c.clusterID))

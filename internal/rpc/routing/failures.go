@@ -8,7 +8,8 @@ import (
 // WriteFailures summarizes the failed attempts of one write. The zero value has none.
 //
 // Invariant: once an attempt may have taken effect, the write ends in success, CONFLICT or OUTCOME_UNKNOWN. A conflict
-// proves that the ID belongs to another write; any other refusal says nothing about the earlier attempt.
+// proves that the ID belongs to another write; a cancellation may also end in FAILED_PRECONDITION, which proves that
+// no attempt has aborted or can abort the transaction. Any other refusal says nothing about the earlier attempt.
 type WriteFailures struct {
 	mayHaveApplied bool
 	lastErr        *request.Error
@@ -21,9 +22,9 @@ func (f *WriteFailures) RecordFailure(err *request.Error) {
 }
 
 // GetFinalError returns the error to report when no further attempt on group will be made.
-func (f *WriteFailures) GetFinalError(group int) *request.Error {
+func (f *WriteFailures) GetFinalError(kind request.WriteKind, group int) *request.Error {
 	switch code := f.lastErr.GetCode(); {
-	case code == request.Conflict:
+	case code == request.Conflict, code == request.FailedPrecondition && kind == request.Cancellation:
 		return f.lastErr
 	case f.mayHaveApplied:
 		return request.NewError(request.OutcomeUnknown,

@@ -92,6 +92,8 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		firstFailureTime time.Time
 		// wasLeaderless is set once a node has answered that it knows no leader.
 		wasLeaderless bool
+		// wasUnauthenticated refers to the previous attempt.
+		wasUnauthenticated bool
 	)
 	for slotOffset := 0; ctx.Err() == nil; {
 		startTime := time.Now()
@@ -99,10 +101,17 @@ func (r *Router) runCall(ctx context.Context, current call) error {
 		if err == nil {
 			return nil
 		}
+		isEstablished := current.isLongPoll && time.Since(startTime) > establishedDuration
+		// A node ends a long poll when its token expires or is revoked. The next attempt may have a new token.
+		if err.Code == rpc.Unauthenticated && current.isLongPoll && (isEstablished || !wasUnauthenticated) {
+			wasUnauthenticated = true
+			continue
+		}
+		wasUnauthenticated = false
 		if !rpc.IsRetryable(err) || r.config.LocalOnly && err.Code != rpc.OutcomeUnknown {
 			return err
 		}
-		if current.isLongPoll && time.Since(startTime) > establishedDuration {
+		if isEstablished {
 			backoff, lastErr, wasLeaderless = Backoff{}, nil, false
 		}
 		if ctx.Err() != nil {

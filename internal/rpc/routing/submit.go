@@ -94,7 +94,7 @@ func (r *Router) submitWithRetries(
 					remaining, retryErr = append(remaining, write), result.Error
 					continue
 				}
-				result = r.newFailure(batch.group, write.failures, result.Error)
+				result = r.newFailure(writes[write.index].Kind, batch.group, write.failures, result.Error)
 			}
 			results[write.index] = result
 		}
@@ -104,7 +104,7 @@ func (r *Router) submitWithRetries(
 	callErr, _ := errors.AsType[*reprisev1.Error](r.runCall(ctx, call{group: batch.group, invoke: submitPending}))
 	lastErr := rpc.FromAPIError(callErr)
 	for _, write := range batch.pending {
-		results[write.index] = r.newFailure(batch.group, write.failures, lastErr)
+		results[write.index] = r.newFailure(writes[write.index].Kind, batch.group, write.failures, lastErr)
 	}
 }
 
@@ -122,11 +122,13 @@ func (b *groupBatch) selectPending(writes []request.Write) []request.Write {
 
 // newFailure returns the final result of a failed write. A caller that does its own routing gets
 // NOT_LEADER unchanged, with its hint.
-func (r *Router) newFailure(group int, failures WriteFailures, lastErr *request.Error) request.WriteResult {
+func (r *Router) newFailure(
+	kind request.WriteKind, group int, failures WriteFailures, lastErr *request.Error,
+) request.WriteResult {
 	if r.config.LocalOnly && lastErr.GetCode().IsRefusal() && !failures.mayHaveApplied {
 		return request.WriteResult{Error: lastErr}
 	}
-	return request.WriteResult{Error: failures.GetFinalError(group)}
+	return request.WriteResult{Error: failures.GetFinalError(kind, group)}
 }
 
 // SubmitOnce makes one attempt to perform validated writes in group, and returns one result per write. The writes

@@ -77,7 +77,7 @@ func (w *watchdog) runAttempt(ctx context.Context, request call) error {
 		delete(w.attempts, current)
 	}()
 
-	err := request.invoke(hiddenDeadlineContext{ctx}, w.getNode(), current)
+	err := request.invoke(hiddenDeadlineContext{rpc.WithProgressCallback(ctx, current.startWaiting)}, w.getNode(), current)
 	if err != nil && ctx.Err() != nil && rpc.DecodeError(err).Code == rpc.OutcomeUnknown {
 		return fmt.Errorf("node %d/%d: %v", w.group.index, w.slot, context.Cause(ctx))
 	}
