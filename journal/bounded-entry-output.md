@@ -21,6 +21,8 @@ cancellations each exhausted the memory of all five nodes, again after a restart
 may be cancelled. Refusing chunks while the outbox is full: two groups could block each other, and commits would wait too.
 
 **Cost.** A large answer can wait for a backlog of other large answers. Answers of up to 256 bytes do not.
+Together with the other changes of version 4, `BenchmarkApply` with 30,000 suspended contracts took 11.4 to 14.7 µs per contract instead of
+10.7 to 12.1 on one group, and 17.3 to 19.8 instead of 17.0 to 18.3 on three (three alternating runs on a busy machine).
 
 **Still unbounded.** An entry loads each distinct stored value and decodes each record that its commands name. That is at most one copy of
 existing data (`TestKnownIssueEntryLoadsEveryDistinctValue`). An entry that version 3 has committed must keep its result, and so its size;

@@ -13,6 +13,9 @@ home group accepts an answer or a publication that arrives within the timeout pl
 **Failed attempt.** At first the owner's grant was final. Six simulator seeds then showed delayed requests that got a message of up to 0.6 s after the
 allowed time. The owner cannot tell a delay from its own fast clock, but the home group can.
 
+The simulator's `order` check had the same mistake: seed 300243 refused a message that was accepted 28 ms before its receiver started, by an
+owner whose clock was 290 ms ahead. The check now also accepts an answer that has arrived in time by the home group's clock.
+
 **Still open.** If the owner's clock is ahead by more than 250 ms and the answer also takes more than 250 ms, the timeout wins
 (`TestKnownIssueFastClockAndDelayHideAnEarlierMessage`).
 

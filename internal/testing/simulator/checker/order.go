@@ -39,7 +39,9 @@ func (c *Checker) checkMessageOrder(operation *issuedOperation) {
 	t, received := operation.transaction, c.findReceived(operation)
 	owner := c.getOwner(received.content.Address)
 	delay := received.earliestTimes[owner].wall - operation.latestStartTime - operation.getOwnerTimeout(owner)
-	if operation.Timeout != 0 && delay >= 0 {
+	// An answer that is in time by the home group's clock was accepted in time, even if the owner's clock is ahead.
+	hasArrivedInTime := c.groups[t.home].time.wall < operation.latestStartTime+operation.getOwnerTimeout(owner)
+	if operation.Timeout != 0 && delay >= 0 && !hasArrivedInTime {
 		Fail(CheckOrder, "transaction %q receives message %q, which was accepted %d µs after the timeout of operation %d",
 			t.id, received.content.Id, delay, operation.Id)
 	}
