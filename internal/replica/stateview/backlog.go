@@ -1,5 +1,8 @@
 package stateview
 
+// maxRecentTransactions bounds the transactions in flight that CopyBacklog moves to the front.
+const maxRecentTransactions = 2048
+
 // BacklogSlice is a bounded part of the transactions that wait for the leader.
 type BacklogSlice struct {
 	// Runnable holds transaction numbers.
@@ -19,8 +22,21 @@ type UndecidedTransaction struct {
 
 // CopyBacklog returns the slice that begins at the transaction number first. It ends after limit transactions, or
 // with the transaction that reaches limit fetches or maxCopiedBytes. limit must be positive.
-func (c *Copier) CopyBacklog(first uint64, limit int) (slice BacklogSlice) {
-	numbers, budget := c.state.ListTransactionWork(first, limit+1), maxCopiedBytes
+//
+// The first of several slices has the transactions in flight instead, which would otherwise wait for all older ones.
+// A transaction can therefore occur twice.
+func (c *Copier) CopyBacklog(first uint64, limit int) BacklogSlice {
+	slice := c.copySlice(c.state.ListTransactionWork(first, limit+1), limit)
+	if first != 0 || slice.NextNumber == 0 {
+		return slice
+	}
+	recent := c.copySlice(c.state.ListRecentWork(maxRecentTransactions), maxRecentTransactions)
+	recent.NextNumber = 1
+	return recent
+}
+
+func (c *Copier) copySlice(numbers []uint64, limit int) (slice BacklogSlice) {
+	budget := maxCopiedBytes
 	for i, number := range numbers {
 		if i == limit || len(slice.Fetches) >= limit || budget <= 0 {
 			slice.NextNumber = number

@@ -117,6 +117,23 @@ func TestCommitsResumeBeforeInheritedWorkIsLoaded(t *testing.T) {
 	}
 }
 
+func TestTransactionInFlightPrecedesTheInheritedBacklog(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.FetchFaults.HTTPStatus = http.StatusServiceUnavailable
+		ids := s.startBurst(8000, script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint})
+		s.World.RunFor(time.Second)
+		id := s.startScript(0, s.newTallyCredit(0))
+		s.runUntil("the start is committed", func() bool { return s.findOpen(0, id) != nil })
+		s.setTaskDuration(500 * time.Microsecond)
+		crashTime := s.World.Now()
+		s.failGroup(0, false)
+		s.requireOutcome(id, committed)
+		s.require(s.World.Now()-crashTime <= 3*time.Second, "it commits %v after the crash", s.World.Now()-crashTime)
+		s.setTaskDuration(0)
+		s.cancelBurst(ids)
+	})
+}
+
 func TestGroupWithoutProgressRaisesAlarm(t *testing.T) {
 	for name, instruction := range map[string]script.Instruction{
 		"decision": {Kind: script.KindNow},
