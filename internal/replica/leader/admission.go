@@ -88,6 +88,7 @@ type admission struct {
 	writeCount, byteCount int
 	// childStartCount covers the starts of programs from admitChildStarts until they finish.
 	childStartCount int
+	aborts          abortWaiters
 	// congestedCount is the number of their tasks that wait for a congested program. They refuse no other write.
 	congestedCount int
 	// transactionLookups and messageLookups wait for the next call of flushLookups.
@@ -337,6 +338,7 @@ func (a *admission) handleApplied(proposed *enginepb.Entry, applied *stateview.A
 	for i, w := range batch.cancellations {
 		a.handleAppliedCancellation(w, applied.Cancellations[i])
 	}
+	a.queryAborts()
 }
 
 // finishWrite answers a write, and admits the writes with the same ID that waited for it.

@@ -33,7 +33,7 @@ type cancellationGateConfig struct {
 // that was acknowledged before it. A transaction whose own code is slow or paused is cancelled at once.
 type cancellationGate struct {
 	cancellationGateConfig
-	// unchecked waits for the next call of flushQueries, and delayed for a tick.
+	// unchecked waits for the end of its request or a tick, and delayed for a tick.
 	unchecked, delayed []*gatedCancellation
 }
 
@@ -66,6 +66,7 @@ func (g *cancellationGate) handleTick() {
 	count := min(len(g.delayed), cancellationChecksPerTick)
 	g.unchecked = append(g.unchecked, g.delayed[:count]...)
 	g.delayed = slices.Delete(g.delayed, 0, count)
+	g.flushQueries()
 }
 
 func (g *cancellationGate) flushQueries() {

@@ -39,19 +39,21 @@ func (a *admission) proposeCancellation(w *write) {
 }
 
 func (a *admission) handleAppliedCancellation(w *write, result stateview.Cancellation) {
+	if result.IsOpen && result.Status != engine.CancelDisabled {
+		// w keeps isProposed, so that the end of the term reports an unknown outcome.
+		w.isDuplicate = result.Status == engine.CancelNotOpen
+		a.awaitAbortReport(w)
+		return
+	}
 	w.isProposed = false
 	switch result.Status {
 	case engine.CancelDisabled:
 		w.rejection = request.NewError(request.FailedPrecondition,
 			"the program of transaction %q has disabled cancellation", w.cancelledID)
 	case engine.CancelNotOpen:
-		// An aborted transaction stays open until its participants have released.
-		w.isDuplicate = result.IsOpen
-		if !w.isDuplicate {
-			w.checkCount = 1
-			a.transactionLookups = append(a.transactionLookups, w)
-			return
-		}
+		w.checkCount = 1
+		a.transactionLookups = append(a.transactionLookups, w)
+		return
 	case engine.CancelAccepted:
 	}
 	a.finishWrite(w)

@@ -226,6 +226,7 @@ func (s *scheduler) submitRequest(r *Request, done func([]request.WriteResult, *
 			}
 		})
 	})
+	s.cancellations.flushQueries()
 }
 
 // NewUnconfirmedError replaces an answer that was still waiting for its confirmation when the term of node ended.
@@ -237,7 +238,6 @@ func NewUnconfirmedError(code request.Code, node platform.NodeID) *request.Error
 func (s *scheduler) flushOutputs() {
 	s.chunks.proposeChunks(s.stage.Now())
 	s.resumer.admitStarts(s.stage.Now())
-	s.cancellations.flushQueries()
 	s.admission.flushLookups()
 	s.steps.flushQueries()
 	s.lookahead.flushQueries()

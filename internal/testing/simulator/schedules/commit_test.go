@@ -127,11 +127,13 @@ func TestCancellationOvertakesAnswerToReservation(t *testing.T) {
 			if crashesPayer {
 				s.failGroup(payerGroup, false)
 			}
-			s.require(s.WaitForResult(s.Cancel(id)).Error == nil, "the cancellation is refused")
+			cancellation := s.Cancel(id)
+			s.runUntil("the cancellation is applied", func() bool { return s.findOpen(homeGroup, id).Phase == enginepb.Phase_PHASE_ABORTING })
 			s.require(len(s.findOpen(homeGroup, id).Record) == 0, "the answer has arrived first")
 
 			// The grant arrives late and is ignored. Once the abort is reported, the funds are free.
 			s.World.SetMessageFilter(nil)
+			s.require(s.WaitForResult(cancellation).Error == nil, "the cancellation is refused")
 			outcome := s.requireOutcome(id, abortcode.Cancelled)
 			s.require(len(outcome.Audit.Record) == 0 && !outcome.ReleasePending && countHolders() == 0, "the late grant has an effect: {%v}", outcome)
 			s.requireOutcome(s.startScript(payeeGroup, newTransfer(accounts[0], accounts[1], 100)), committed)

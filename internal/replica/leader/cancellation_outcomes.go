@@ -1,0 +1,70 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/format/request"
+	"github.com/gendry-freight/reprise/internal/replica/stateview"
+)
+
+// abortReportTimeout exceeds the time after which an abort is reported with release_pending, unless timers are held.
+const abortReportTimeout = 5 * time.Second
+
+// abortWaiters holds the cancellations whose aborted transactions stay open until their participants have released.
+// An earlier answer would let the client see the transaction as open, or its funds as reserved.
+type abortWaiters struct {
+	waiters []abortWaiter
+	// isQuerying is set while a query has taken the earlier waiters.
+	isQuerying bool
+}
+
+type abortWaiter struct {
+	cancellation *write
+	deadline     time.Duration
+}
+
+func (a *admission) awaitAbortReport(w *write) {
+	a.aborts.waiters = append(a.aborts.waiters, abortWaiter{w, a.loop.Now() + abortReportTimeout})
+}
+
+// queryAborts is called for each applied entry. An unanswered query sees that entry too.
+func (a *admission) queryAborts() {
+	if a.aborts.isQuerying || len(a.aborts.waiters) == 0 {
+		return
+	}
+	waiters, ids := a.aborts.waiters, make([]string, len(a.aborts.waiters))
+	a.aborts = abortWaiters{isQuerying: true}
+	for i, waiter := range waiters {
+		ids[i] = waiter.cancellation.cancelledID
+	}
+	queryState(a.link, func(copier *stateview.Copier) []bool {
+		isOpen := make([]bool, len(ids))
+		for i, id := range ids {
+			_, isOpen[i] = copier.GetState().FindTransactionNumber(id)
+		}
+		return isOpen
+	}, func(isOpen []bool) {
+		hasNewWaiters := len(a.aborts.waiters) > 0
+		a.aborts.isQuerying = false
+		for i, waiter := range waiters {
+			a.continueAbortWaiter(waiter, isOpen[i])
+		}
+		if hasNewWaiters {
+			a.queryAborts()
+		}
+	})
+}
+
+func (a *admission) continueAbortWaiter(waiter abortWaiter, isOpen bool) {
+	w := waiter.cancellation
+	if isOpen && a.loop.Now() < waiter.deadline {
+		a.aborts.waiters = append(a.aborts.waiters, waiter)
+		return
+	}
+	if isOpen {
+		w.isDuplicate, w.refusal = false, request.NewError(request.OutcomeUnknown,
+			"the abort of transaction %q is not reported after %v; retry with the same ID",
+			w.cancelledID, abortReportTimeout)
+	}
+	a.finishWrite(w)
+}
