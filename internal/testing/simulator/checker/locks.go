@@ -112,12 +112,12 @@ func (c *Checker) checkDeadlockVictim(victim *issuedOperation) {
 func (c *Checker) listBlockingWaits(wait *issuedOperation, firstEntry int) (blocking []*issuedOperation) {
 	for _, held := range c.requests[string(wait.Address)] {
 		holder := held.transaction
-		if holder == wait.transaction || !held.mayBeGranted() || (holder.outcome != nil && holder.outcomeEntry < firstEntry) {
+		if holder == wait.transaction || (holder.outcome != nil && holder.outcomeEntry < firstEntry) {
 			continue
 		}
 		for _, next := range holder.locks {
-			// A shared request also waits for an exclusive one that is queued before it.
-			mayBlock := next != held || (held.Exclusive && !wait.Exclusive)
+			// A shared request also waits for an exclusive one that is queued before it, even if that times out later.
+			mayBlock := (next != held && held.mayBeGranted()) || (next == held && held.Exclusive && !wait.Exclusive)
 			if mayBlock && (next.choice == nil || next.answerEntry >= firstEntry) {
 				blocking = append(blocking, next)
 			}
