@@ -11,7 +11,7 @@ Waiting only for the next step would not do: the freight contract still needs a 
 A transaction of a paused or looping program, or one that waits for an endpoint or a congested group, is cancelled at once, because cancelling is the remedy there.
 
 **Cost.** One query of the state per batch of cancellations. `TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut` needs a cut and a cancellation in one entry,
-so it now passes the cut through the same two stages; its condition and assertion are unchanged.
+so it now requests the cut in the event of the cancellation's query; its condition and assertion are unchanged.
 
 **Test.** `TestCancellationFollowsAcknowledgedMessage`.
 

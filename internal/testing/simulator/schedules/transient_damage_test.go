@@ -78,11 +78,8 @@ func TestCheckpointIsNotOfferedIfItsDamageEndsWithTheCut(t *testing.T) {
 			s.Checker.BeginSubmit(0, cancellation)
 			submit := replicaapi.PrepareWrites(rpc.FromSubmitRequest(cancellation))
 			submit(leader.GetReplica(), func([]request.WriteResult, *reprisev1.Error) {})
-			stages := leader.GetStages()
-			stages[platform.StageState].PostTo(platform.StageScheduling, func() {
-				stages[platform.StageScheduling].PostTo(platform.StageState, func() {
-					replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})
-				})
+			leader.GetStages()[platform.StageScheduling].PostTo(platform.StageState, func() {
+				replicaapi.BeginBackup(leader.GetReplica(), backup.Epoch, func(*reprisev1.BackupCut, *reprisev1.Error) {})
 			})
 		})
 		var cutSlot uint32
