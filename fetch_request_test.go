@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
 )
 
 type payment struct {
@@ -63,4 +64,14 @@ func TestNullReplyThatValidateCannotCheckIsUndecodable(t *testing.T) {
 	x := startProgram(t, func(tx *reprise.Tx) (any, error) { return optionalOrders.Fetch(tx, 1) })
 	x.Answer(0, &programpb.Choice{Number: 200, Value: []byte("null"), StrictBody: true})
 	x.RequireAbort("undecodable_reply", "null")
+}
+
+// The attestation of a fetch lowers KnownOperationCount to that fetch.
+func TestInvalidTextOfAnIssuedRequestDoesNotAbortAnAttestation(t *testing.T) {
+	result := newRuntime(func(tx *reprise.Tx) (any, error) {
+		tx.Go(func() error { _, err := labels.Fetch(tx, "Zürich"[:2]); return err })
+		return labels.Fetch(tx, "Bern")
+	}).Execute(&programpb.Task{TransactionId: "t", Name: "test", IssuedOperationCount: 2})
+	step, _ := executiontest.DecodeResult(t, result)
+	requireEqual(t, len(step.Operations), 2)
 }

@@ -16,6 +16,13 @@ decode, `Set` returns `ErrUndecodableValue`.
 showed as an error. Bisecting the paths of former names still took 160,800 decodings for 200 entries, because every path failed. The
 entries of a Go map now share one path.
 
+The first version also refused an entry that had become equal to a deleted one. An independent check, by a model, showed that decrementing the
+quantities 1 and 2 then aborts.
+
+**What remains.** `Set` gets only the new value. Exchanging two structs with the quantities 1 and 2 gives the same value as moving one unit between
+them, so no merge is right for both, and a refusal aborts the second, ordinary update. Outside slices the fields therefore stay with their key, as
+before. See `TestKnownIssueExchangedObjectsKeepTheFieldsOfTheirKeys`.
+
 **Cost.** More work for a `Set` whose stored value has undeclared fields; not measured. A program that replaces an undecodable object must call `Delete` first.
 
 **Tests.** `TestUnknownFieldsAreKeptOrTheUpdateIsRefused`, `TestFormerNamesInMapEntriesTakeLinearTime`, and

@@ -12,7 +12,7 @@ choices that the restore has discarded.
 | The body, as the report suggested | Pays twice if the body contains `tx.Now()`. |
 | The last message that the branch received | Pays twice if a timeout fired in the source, or if two awaited messages change their order. |
 | The call site | Changes with each rebuild. |
-| The branch's number among all children of its parent | Changes if an earlier `tx.Go` depends on a timeout. |
+| The branch's number among all children of its parent | Changes if any earlier `tx.Go` depends on a timeout. The chosen key has that flaw only since the last `tx.Wait`. |
 | **The endpoint, the branch's position, and its earlier fetches from that endpoint** | Chosen. Positions restart at each `tx.Wait`, and batches of branches that do not call the endpoint are not counted. |
 
 **Fix.** The SDK derives a fetch ID so. The engine stores it in the pending operation and in the choice, where an audit finds it. Repeating an
@@ -26,10 +26,26 @@ The worker protocol stays 2. Nodes of the previous release ignore the new fields
 
 **What remains.** One branch receives a message, sends a request that depends on it, and the messages return in another order. If the program pays
 once, for whichever comes first, the key must not depend on the message. If it pays once per message, the key must. Both programs have done the same
-up to their first fetch, so no derivation is right for both. The default never makes more payments than the source could.
+up to their first fetch, so no derivation is right for both.
 `Endpoint.WithRequestID` lets the second program state its identity.
 `TestKnownIssueReorderedMessagesOfOneBranchExchangeIdempotencyKeys` shows the default.
 
+A `tx.Go` that depends on a timeout shifts its later siblings. Whether that branch will call the endpoint is unknown when a sibling does, and waiting for
+it could deadlock. Only the names of functions tell them apart, and those change with a rebuild. See `TestKnownIssueConditionalBranchShiftsIdempotencyKeys`.
+
+Any change of the derivation takes effect at some point, and a backup from before it cannot know which later starts preceded it. The operator has to
+repeat the upgrade, deployment or migration at its position. Operation numbers did not need that for a program without branches, so it is a cost of
+this fix. See `TestKnownIssueUnrepeatedReleaseChangesIdempotencyKeys`.
+
+**Mistakes in the first version.** An independent check, by a model, found these and the last two limits.
+
+| Mistake | Correction |
+|---|---|
+| Only the next fetch of the same branch reused an unprocessed ID. Retries from a queue, in a new round of branches, or with a new timestamp paid twice. | All unprocessed IDs are kept, pass to the parent at `tx.Wait`, and also match with the time masked. Giving one to *any* next request would exchange the keys of two payees. |
+| A migration to an earlier SDK returned to operation numbers. | It is refused. |
+| An attestation took a migrated request with invalid UTF-8 for a new one, and aborted after a payment. | Its task states how many operations were issued. |
+| This file claimed that the default never makes more payments than the source. | The conditional branch disproves that. |
+
 **Cost.** 9 bytes per fetch in the step and in the record. The fix needs a rebuilt program and format version 4.
 
-**Tests.** Those in `fetch_identity_test.go`, and `TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore`.
+**Tests.** Those in `fetch_identity_test.go` and `fetch_retry_test.go`, and `TestRequestsKeepTheirKeysAndBodiesAcrossARebuildAndARestore`.

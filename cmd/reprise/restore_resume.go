@@ -14,6 +14,7 @@ import (
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/client"
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 )
 
 const (
@@ -55,7 +56,8 @@ type restoredGroup struct {
 	OverdueTimeoutIDs       []string  `json:"overdue_timeout_ids"`
 	OverdueMessageCount     uint64    `json:"overdue_message_count"`
 	FormatVersion           uint32    `json:"format_version"`
-	// NonIdempotentRequests is the decision in effect. It is empty while the group is paused.
+	// NonIdempotentRequests is the decision in effect. It is empty while the group is paused, and if the leader may
+	// run a release that does not report it.
 	NonIdempotentRequests string `json:"non_idempotent_requests"`
 }
 
@@ -97,7 +99,7 @@ func getRestoreStatus(ctx context.Context, cluster *client.Client) (restoreStatu
 		}
 		if status.RepeatsRequests {
 			group.NonIdempotentRequests = requestsSend
-		} else if !status.IsPaused {
+		} else if !status.IsPaused && status.FormatVersion >= formatversion.Version4 {
 			group.NonIdempotentRequests = requestsUnknown
 		}
 		output.BackupID, output.Groups = status.BackupId, append(output.Groups, group)
@@ -231,7 +233,7 @@ overdue transactions can still commit.`,
 func (s restoreStatusOutput) getRequestDecision() (decision string) {
 	for _, group := range s.Groups {
 		decision = cmp.Or(decision, group.NonIdempotentRequests)
-		if group.State != statePaused && group.NonIdempotentRequests != decision {
+		if group.State != statePaused && (decision == "" || group.NonIdempotentRequests != decision) {
 			return ""
 		}
 	}
@@ -241,7 +243,7 @@ func (s restoreStatusOutput) getRequestDecision() (decision string) {
 // checkDecisions lists every decision that the resumption needs and the flags do not make.
 func (f *resumeFlags) checkDecisions(status restoreStatusOutput) (err error) {
 	if !slices.ContainsFunc(status.Groups, func(group restoredGroup) bool { return group.State != stateRunning }) {
-		if f.nonIdempotentRequests != status.getRequestDecision() {
+		if decision := status.getRequestDecision(); decision != "" && decision != f.nonIdempotentRequests {
 			return fmt.Errorf("- the timers run, so --non-idempotent-requests cannot become %s; "+
 				"'reprise restore status' shows the decision", f.nonIdempotentRequests)
 		}

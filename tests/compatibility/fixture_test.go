@@ -92,7 +92,7 @@ func verifyFixture(t *testing.T, path string) {
 
 // verifyDataDirectories starts the nodes without their markers, as after a power cut, so no boot ID is involved.
 func verifyDataDirectories(w *workspace, stored *manifest) {
-	cluster := w.startCluster(clusterName, priceAtOpening)
+	cluster := w.startCluster(clusterName, priceAtOpening, 0)
 	cluster.runSteps(stored.ClusterChecks)
 	cluster.verifyClock(stored.CreationTime.Add(fixtureAge))
 	cluster.verifyRevocations()
@@ -157,8 +157,8 @@ func verifyBackup(w *workspace, stored *manifest) {
 	const restoredName = "restored"
 	w.runReprise("backup", "verify", backupName)
 	w.runReprise("restore", "dev", backupName, "--data-dir", restoredName)
-	cluster := w.startCluster(restoredName, priceAtOpening)
-	w.runReprise("restore", "resume", "--source-stopped", "--non-idempotent-requests=send",
+	cluster := w.startCluster(restoredName, priceAtOpening, 365*24*time.Hour) // That exceeds the backup's age.
+	w.runReprise("restore", "resume", "--source-stopped", "--non-idempotent-requests=unknown",
 		"--address", cluster.nodes.GetClientAddresses()[0])
 	cluster.runSteps(stored.BackupChecks)
 	cluster.verifyNodesKeptTheirData()

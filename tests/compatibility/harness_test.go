@@ -142,7 +142,7 @@ type runningCluster struct {
 
 // startCluster starts the cluster in a directory of the workspace, or a new one. It replaces the addresses and the
 // endpoint of a stored topology before a node starts.
-func (w *workspace) startCluster(directory string, price int) *runningCluster {
+func (w *workspace) startCluster(directory string, price int, keyRetention time.Duration) *runningCluster {
 	w.Helper()
 	endpoint := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body) // The node refuses the signature over an incomplete body.
@@ -154,8 +154,10 @@ func (w *workspace) startCluster(directory string, price int) *runningCluster {
 	w.Cleanup(endpoint.Close)
 	return w.startNodes(localcluster.Config{
 		Binary: w.getPath("reprise"), Directory: w.getPath(directory), GroupCount: groupCount,
-		Endpoints: map[string]topology.Endpoint{"prices": {URL: endpoint.URL, Idempotent: true, PublicKeys: []string{getEndpointPublicKey()}}},
-		Settings:  topology.Settings{Retention: topology.Duration(limits.MaxDuration), SnapshotLogBytes: snapshotLogBytes},
+		Endpoints: map[string]topology.Endpoint{"prices": {
+			URL: endpoint.URL, Idempotent: true, PublicKeys: []string{getEndpointPublicKey()}, KeyRetention: topology.Duration(keyRetention),
+		}},
+		Settings: topology.Settings{Retention: topology.Duration(limits.MaxDuration), SnapshotLogBytes: snapshotLogBytes},
 	})
 }
 

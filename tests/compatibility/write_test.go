@@ -72,7 +72,7 @@ func TestWriteFixture(t *testing.T) {
 // Group 1 has one scenario in its snapshot and one in its log. Group 0 has both in its snapshot, and one
 // unacknowledged message to group 1 in each.
 func populateCluster(w *workspace) *manifest {
-	c := w.startCluster(clusterName, priceAtWriting)
+	c := w.startCluster(clusterName, priceAtWriting, 0)
 	stored := &manifest{Version: manifestVersion, WorkerProtocol: protocol.Version, CreationTime: time.Now().UTC(), ClusterID: c.nodes.GetTopology().ClusterID}
 	launcher := newLauncher("")
 	w.requireNoError(os.WriteFile(w.getPath(launcherName), launcher, 0o700))

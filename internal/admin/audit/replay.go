@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/limits"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/program/worker/protocol"
 )
@@ -41,6 +42,9 @@ func (v *verification) checkReplay(execute Executor) error {
 	choices := v.record.Choices
 	task := &programpb.Task{TransactionId: v.file.TransactionID, Name: v.file.Program, Input: v.file.Input}
 	task.LoggedFetches = listLoggedFetches(v.record)
+	if v.completion.GetErrorCode() != abortcode.InvalidArgument {
+		task.IssuedOperationCount = limits.MaxOperations // The SDK has refused no request, and cancelled ones have no choice.
+	}
 	var record []byte
 	prefixLengths := []int{0}
 	for _, choice := range choices {

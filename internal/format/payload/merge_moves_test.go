@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 type olderTerms struct {
@@ -74,9 +76,10 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 			`{"offers":[{"discount":1,"limit":{}},{"discount":1}]}`, `{"offers":[{"discount":1}]}`,
 			`{"offers":[{"discount":1,"limit":{}}]}`,
 		},
-		"below an omitted member": {`{"offers":[{"discount":1,"limit":{"x":9}}]}`, `{"offers":[{"discount":2}]}`, ""},
-		"undecodable object":      {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
-		"undecodable scalar":      {`4.5`, `{}`, `{}`},
+		"below an omitted member":    {`{"offers":[{"discount":1,"limit":{"x":9}}]}`, `{"offers":[{"discount":2}]}`, ""},
+		"entry equals a deleted one": {`{"by":{"k":` + a1 + `,"l":` + b2 + `}}`, `{"by":{"l":` + a + `}}`, `{"by":{"l":` + a2 + `}}`},
+		"undecodable object":         {`{"terms":{"discount":4.5},"x":9}`, `{}`, ""},
+		"undecodable scalar":         {`4.5`, `{}`, `{}`},
 	} {
 		stored, updated := require(FromJSON([]byte(test.stored))), require(FromJSON([]byte(test.updated)))
 		merged, err := KeepUnknownFields[olderShipment](stored, updated)
@@ -84,6 +87,18 @@ func TestUnknownFieldsAreKeptOrTheUpdateIsRefused(t *testing.T) {
 			t.Errorf("%s: got %s, %v; expected %q", name, require(ToJSON(merged)), err, test.expected)
 		}
 	}
+}
+
+func TestKnownIssueExchangedObjectsKeepTheFieldsOfTheirKeys(t *testing.T) {
+	require := requireBytes(t)
+	stored := require(FromJSON([]byte(`{"k":{"carrier":"a","x":1},"l":{"carrier":"b","x":2}}`)))
+	updated := require(FromJSON([]byte(`{"k":{"carrier":"b"},"l":{"carrier":"a"}}`)))
+	expected := require(FromJSON([]byte(`{"k":{"carrier":"b","x":2},"l":{"carrier":"a","x":1}}`)))
+	var violation error
+	if merged, err := KeepUnknownFields[map[string]leg](stored, updated); err == nil && !Equal(merged, expected) {
+		violation = fmt.Errorf("the exchange gives %s", require(ToJSON(merged)))
+	}
+	testkit.ExpectFailure(t, violation)
 }
 
 type modelLists[Element any] struct {

@@ -23,6 +23,10 @@ type branch struct {
 	// A batch is the children that a branch starts between two calls of Wait. batchIndex is the position of this branch
 	// in its batch. waitCount numbers the present batch of its own children, and batchSize counts them.
 	batchIndex, waitCount, batchSize uint64
+	// parentWaitCount is parent.waitCount when the branch was started.
+	parentWaitCount uint64
+	// lastTime is the latest result of NOW in the branch or, before its start, in its parent.
+	lastTime int64
 	// fetchScopes has an element for each endpoint that the branch or a descendant has called.
 	fetchScopes []fetchScope
 
@@ -55,6 +59,7 @@ func (e *Execution) Go(body func() error) {
 		parent.children = list.New()
 	}
 	child := &branch{parent: parent, body: body, batchIndex: parent.batchSize}
+	child.parentWaitCount, child.lastTime = parent.waitCount, parent.lastTime
 	parent.batchSize++
 	child.element = parent.children.PushBack(child)
 	e.branchCount++

@@ -29,18 +29,18 @@ type fetchSet struct {
 	inlineScopes [1]fetchScope
 	// namedSequences holds the sequence of each endpoint and request ID by its id.
 	namedSequences map[uint64]*fetchSequence
+	// unprocessed holds the fetches that have timed out before the service processed them.
+	unprocessed map[repetitionKey][]*unprocessedFetch
 	// legacyDigests maps an operation ID to the digest of its request with the legacy body.
 	legacyDigests map[uint32]uint64
-	// logged is Task.LoggedFetches of the present step.
-	logged []*programpb.LoggedFetch
+	// logged and issuedCount are Task.LoggedFetches and Task.IssuedOperationCount of the present step.
+	issuedCount int
+	logged      []*programpb.LoggedFetch
 }
 
 // fetchSequence numbers the fetches from one endpoint by one branch, or with one request ID.
 type fetchSequence struct {
 	id, fetchCount uint64
-	// unprocessedID is the ID of the last fetch if it timed out before the service processed it, and otherwise zero.
-	// A repetition reuses it, because the first attempt may succeed after a restore.
-	unprocessedID, unprocessedBodyHash uint64
 }
 
 // fetchScope is the state of one branch for one endpoint.
@@ -100,9 +100,9 @@ func (e *Execution) ensureFetchSequence(endpoint, requestID string) *fetchSequen
 // that the SDKs of earlier releases encode for request, with which a migrated transaction may have issued it.
 func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, legacyBody []byte) *programpb.Choice {
 	e.requireActive()
-	sequence := e.ensureFetchSequence(request.Endpoint, requestID)
-	request.FetchId, sequence.unprocessedID = sequence.unprocessedID, 0
-	if request.FetchId == 0 || requestID == "" && xxh3.Hash(request.Body) != sequence.unprocessedBodyHash {
+	request.FetchId = e.takeUnprocessedID(request, requestID)
+	if request.FetchId == 0 {
+		sequence := e.ensureFetchSequence(request.Endpoint, requestID)
 		request.FetchId = deriveID(sequence.id, domainFetch, sequence.fetchCount)
 		sequence.fetchCount++
 	}
@@ -114,8 +114,7 @@ func (e *Execution) AwaitFetch(request *programpb.Operation, requestID string, l
 	}
 	choice := &e.workspace.choice
 	if choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_FETCH_FAILED && choice.Number == 0 {
-		sequence = e.ensureFetchSequence(request.Endpoint, requestID)
-		sequence.unprocessedID, sequence.unprocessedBodyHash = request.FetchId, xxh3.Hash(request.Body)
+		e.addUnprocessedFetch(request, requestID)
 	}
 	return choice
 }
@@ -141,7 +140,8 @@ func (e *Execution) addLegacyDigest(request *programpb.Operation, legacyBody []b
 
 // IsNextOperationLogged reports whether the task states that the engine already has the next operation.
 func (e *Execution) IsNextOperationLogged() bool {
-	return len(e.operations) < e.knownOperationCount || e.findLoggedFetch(uint32(len(e.operations))) != nil
+	return len(e.operations) < max(e.knownOperationCount, e.fetches.issuedCount) ||
+		e.findLoggedFetch(uint32(len(e.operations))) != nil
 }
 
 func (e *Execution) findLoggedFetch(id uint32) *programpb.LoggedFetch {

@@ -32,6 +32,9 @@ type operation struct {
 func (e *Execution) AwaitChoice(request *programpb.Operation) *programpb.Choice {
 	e.issueOperation(request, e.current)
 	e.blockBranch()
+	if request.Kind == programpb.OperationKind_OPERATION_KIND_NOW {
+		e.current.lastTime = e.workspace.choice.Number
+	}
 	return &e.workspace.choice
 }
 

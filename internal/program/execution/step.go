@@ -44,7 +44,7 @@ type workspace struct {
 // beginStep prepares e to consume record, the part of task.Record that it has not seen.
 func (e *Execution) beginStep(task *programpb.Task, record []byte) {
 	e.record, e.knownOperationCount = record, int(task.KnownOperationCount)
-	e.fetches.logged = task.LoggedFetches
+	e.fetches.logged, e.fetches.issuedCount = task.LoggedFetches, int(task.IssuedOperationCount)
 	e.rejections.readMarkers(record)
 	e.workspace.step, e.workspace.operationBytes = e.workspace.step[:0], 0
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
@@ -101,7 +101,7 @@ func (e *Execution) encodeStep(task *programpb.Task, result *programpb.TaskResul
 	}
 	if task.Kind == programpb.TaskKind_TASK_KIND_REPLAY {
 		w.step, step.Operations, step.CancelledOperations = w.step[:0], e.listUnansweredOperations(), e.cancelledIDs
-		step.Readings = e.readingLog.readings
+		step.Readings, step.HasFetchIds = e.readingLog.readings, true
 	}
 	w.step = wire.Append(w.step, step)
 	result.Step = w.step

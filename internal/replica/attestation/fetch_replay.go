@@ -2,7 +2,6 @@ package attestation
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -113,7 +112,7 @@ func (p *Replayer) continueReplay(replay *fetchReplay) {
 	}
 	task := t.NewTask()
 	task.KnownOperationCount, task.KnownCancellationCount = replay.operations[0], 0
-	task.LoggedFetches = p.listLoggedFetches(replay)
+	task.LoggedFetches, task.IssuedOperationCount = p.listLoggedFetches(replay), t.OperationCount
 	if lengths := replay.prefixLengths; len(lengths) > 0 {
 		task.Record = t.Record[:lengths[len(lengths)/2]]
 	}
@@ -203,7 +202,7 @@ func (p *Replayer) attestNextFetch(replay *fetchReplay, issued *programpb.Operat
 	if issued.GetKind() == programpb.OperationKind_OPERATION_KIND_FETCH {
 		hash = engine.HashRequest(logged.Transaction.ID, id, issued.Endpoint, issued.Body)
 		if logged.FetchID != 0 {
-			hash += cmp.Or(issued.FetchId, logged.FetchID) // The transaction may have migrated to an earlier SDK.
+			hash += issued.FetchId
 		}
 	}
 	attestation := replay.batch.attestation

@@ -93,6 +93,9 @@ func (t *Transaction) CheckReplay(
 	case step.Held || completion.ErrorCode == abortcode.Panic:
 		return nil, "the replay ends with " + panicValue
 	}
+	if t.UsesFetchIds && !step.HasFetchIds {
+		return nil, "the target's SDK derives other idempotency keys, which a restore would not recognize; rebuild it"
+	}
 	if reason := t.comparePending(step.Operations); reason != "" {
 		return nil, reason
 	}

@@ -1027,8 +1027,10 @@ type Task struct {
 	KnownCancellationCount uint32 `protobuf:"varint,7,opt,name=known_cancellation_count,json=knownCancellationCount,proto3" json:"known_cancellation_count,omitempty"`
 	// Fetches that the engine already has, in ascending order of operation.
 	LoggedFetches []*LoggedFetch `protobuf:"bytes,12,rep,name=logged_fetches,json=loggedFetches,proto3" json:"logged_fetches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if the transaction may have issued more than known_operation_count operations: an upper bound of their number.
+	IssuedOperationCount uint32 `protobuf:"varint,13,opt,name=issued_operation_count,json=issuedOperationCount,proto3" json:"issued_operation_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1117,6 +1119,13 @@ func (x *Task) GetLoggedFetches() []*LoggedFetch {
 	return nil
 }
 
+func (x *Task) GetIssuedOperationCount() uint32 {
+	if x != nil {
+		return x.IssuedOperationCount
+	}
+	return 0
+}
+
 // LoggedFetch lets a worker report a fetch with the body that an earlier SDK has encoded for the same request.
 type LoggedFetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1198,7 @@ type Step struct {
 	Rejections []*Rejection `protobuf:"bytes,15,rep,name=rejections,proto3" json:"rejections,omitempty"`
 	// REPLAY only, from protocol 2: each distinct decoding of the input or of a value of the record, in program order.
 	Readings []*Reading `protobuf:"bytes,12,rep,name=readings,proto3" json:"readings,omitempty"`
-	// Set in a transaction's first step if the executable sets Operation.fetch_id.
+	// Set in a transaction's first step and in a REPLAY if the executable sets Operation.fetch_id.
 	HasFetchIds   bool `protobuf:"varint,13,opt,name=has_fetch_ids,json=hasFetchIds,proto3" json:"has_fetch_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1712,7 +1721,7 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"error_code\x18\x01 \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x02 \x01(\tR\ferrorMessage\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x124\n" +
-	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\xd7\x02\n" +
+	"\aeffects\x18\x04 \x03(\v2\x1a.reprise.program.v1.EffectR\aeffects\"\x8d\x03\n" +
 	"\x04Task\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.reprise.program.v1.TaskKindR\x04kind\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12\x12\n" +
@@ -1721,7 +1730,8 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"\x06record\x18\x05 \x01(\fR\x06record\x122\n" +
 	"\x15known_operation_count\x18\x06 \x01(\rR\x13knownOperationCount\x128\n" +
 	"\x18known_cancellation_count\x18\a \x01(\rR\x16knownCancellationCount\x12F\n" +
-	"\x0elogged_fetches\x18\f \x03(\v2\x1f.reprise.program.v1.LoggedFetchR\rloggedFetches\"C\n" +
+	"\x0elogged_fetches\x18\f \x03(\v2\x1f.reprise.program.v1.LoggedFetchR\rloggedFetches\x124\n" +
+	"\x16issued_operation_count\x18\r \x01(\rR\x14issuedOperationCount\"C\n" +
 	"\vLoggedFetch\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\rR\toperation\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9d\x03\n" +

@@ -679,6 +679,11 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IssuedOperationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IssuedOperationCount))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.LoggedFetches) > 0 {
 		for iNdEx := len(m.LoggedFetches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LoggedFetches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1549,6 +1554,9 @@ func (m *Task) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IssuedOperationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IssuedOperationCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3790,6 +3798,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedOperationCount", wireType)
+			}
+			m.IssuedOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedOperationCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7127,6 +7154,25 @@ func (m *Task) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuedOperationCount", wireType)
+			}
+			m.IssuedOperationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IssuedOperationCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
