@@ -11,6 +11,6 @@ That alone passed at a round trip of 800 ms and failed at 1,100 ms. Raft lets th
 the last entry, and abandons the transfer after one election timeout. So after two thirds of that timeout, an offering leader sends
 `MsgTimeoutNow` itself if all entries are on their way. That starts an ordinary election, so Raft's safety is unaffected.
 
-A group in which no node reaches a majority within 750 ms still sends no fetch.
+A group in which no node reaches a majority within 750 ms still sends no fetch (`TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch`).
 
 Test: `TestLeaderWhoseLeaseExpiresInTransitHandsOver`.

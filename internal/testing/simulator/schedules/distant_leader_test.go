@@ -1,11 +1,13 @@
 package schedules
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 func TestLeaderWhoseLeaseExpiresInTransitHandsOver(t *testing.T) {
@@ -27,4 +29,27 @@ func TestLeaderWhoseLeaseExpiresInTransitHandsOver(t *testing.T) {
 			s.moveToSite(0, leader)
 		})
 	}
+}
+
+func TestKnownIssueGroupWithOnlySlowLinksSendsNoFetch(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		setDelays := func(delay time.Duration) {
+			for _, node := range s.GetGroup(0) {
+				for _, peer := range s.listPeers(node) {
+					s.World.SetLinkDelay(node.ID, peer.ID, delay)
+				}
+			}
+			s.World.RunFor(2 * time.Second)
+		}
+		s.commitTransactions(0, 1)
+		setDelays(400 * time.Millisecond)
+		id := s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.IdempotentEndpoint})
+		s.World.RunFor(15 * time.Second)
+		var violation error
+		if s.findOpen(0, id) != nil {
+			violation = errors.New("the fetch is pending after 15s with a round trip of 800ms on every link")
+		}
+		testkit.ExpectFailure(s.t, violation)
+		setDelays(0)
+	})
 }
