@@ -25,11 +25,16 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	// A closed standard output or error must not end a node or a cluster.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "reprise:", err)
-		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
-			os.Exit(failure.GetExitStatus())
-		}
+	err := root.ExecuteContext(ctx)
+	if err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "reprise:", err)
+	}
+	if output, isQueued := root.ErrOrStderr().(*queuedWriter); isQueued {
+		output.waitUntilDrained(logFlushTimeout)
+	}
+	if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
+		os.Exit(failure.GetExitStatus())
+	} else if err != nil {
 		os.Exit(1)
 	}
 }

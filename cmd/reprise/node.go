@@ -39,9 +39,14 @@ majority of the group has loaded them. SIGTERM hands over leadership and stops t
 			reloadSignal := make(chan os.Signal, 1)
 			signal.Notify(reloadSignal, syscall.SIGHUP)
 			options.config.TopologyPath, options.config.ReloadSignal = options.topologyPath, reloadSignal
+			output := &queuedWriter{output: command.ErrOrStderr()}
+			command.Root().SetErr(output)
 			config, err := options.loadConfig(command)
 			if err != nil {
 				return err
+			}
+			output.reportLoss = func(lineCount int) {
+				config.Logger.Warn("dropped log lines while the output was blocked", "line_count", lineCount)
 			}
 			return node.Run(command.Context(), config)
 		},

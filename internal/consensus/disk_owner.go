@@ -16,3 +16,8 @@ func CheckOwner(fileSystem platform.FileSystem, directory, clusterID string, sel
 	}
 	return nil
 }
+
+// IsFileOfEmptyReplica reports whether a node on an empty disk creates the file at relativePath of its directory.
+func IsFileOfEmptyReplica(relativePath string) bool {
+	return relativePath == identityPath || relativePath == logDirectory+"/manifest"
+}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -45,6 +46,14 @@ func (c *Cluster) prepareDirectory(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	hasDirectory := func(id platform.NodeID) bool {
+		_, err := os.Stat(filepath.Dir(c.GetPaths(id).DataDirectory))
+		return err == nil
+	}
+	if !slices.ContainsFunc(previous.ListNodeIDs(), hasDirectory) {
+		return fmt.Errorf("%s belongs to no local cluster, because %s has no node directories; use another directory",
+			c.GetTopologyPath(), c.config.Directory)
 	}
 	if c.config.GroupCount != 0 && c.config.GroupCount != len(previous.Groups) {
 		return fmt.Errorf("group count is %d, but the cluster in %s was created with %d",

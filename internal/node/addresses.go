@@ -75,14 +75,20 @@ func (n *node) applyAddresses(api *server.Server) <-chan struct{} {
 	return changed
 }
 
-// followAddresses calls applyAddresses after each change, until ctx ends.
-func (n *node) followAddresses(ctx context.Context, api *server.Server, changed <-chan struct{}) {
+var errAddressesOutdated = errors.New("the cluster and the topology file agree on other addresses for this node")
+
+// followAddresses calls applyAddresses after each change, until ctx ends or it returns errAddressesOutdated.
+func (n *node) followAddresses(ctx context.Context, api *server.Server, changed <-chan struct{}) error {
+	inFile := n.config.Topology.GetNode(n.config.Self)
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-changed:
 			changed = n.applyAddresses(api)
+		}
+		if !inFile.HasSameAddresses(n.addresses) && inFile.HasSameAddresses(n.getClusterAddresses().GetNode(n.config.Self)) {
+			return errAddressesOutdated
 		}
 	}
 }

@@ -70,6 +70,15 @@ type node struct {
 
 // Run serves until ctx ends, or the data directory turns out to be unusable for this node.
 func Run(ctx context.Context, config Config) error {
+	for {
+		if err := runAtSelectedAddresses(ctx, config); !errors.Is(err, errAddressesOutdated) {
+			return err
+		}
+		config.Logger.Info("restarting the node", "cause", errAddressesOutdated)
+	}
+}
+
+func runAtSelectedAddresses(ctx context.Context, config Config) error {
 	unlock, err := lockDataDirectory(&config)
 	if err != nil {
 		return err
@@ -77,6 +86,9 @@ func Run(ctx context.Context, config Config) error {
 	defer unlock()
 	if err := consensus.CheckForeignFiles(disk.OS{}, config.DataDirectory); err != nil {
 		return err
+	}
+	if err := consensus.CheckOwner(disk.OS{}, config.DataDirectory, config.Topology.ClusterID, config.Self); err != nil {
+		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
 	}
 	heap := requestHugePages()
 	n := &node{config: config}
@@ -106,11 +118,17 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	addresses := n.addresses
-	peerListener, err := n.openListener(addresses.Peer)
+	peerListener, err := n.openListener(n.addresses.Peer)
+	if inFile := config.Topology.GetNode(config.Self); err != nil && !inFile.HasSameAddresses(n.addresses) {
+		// The disk may have moved again. The node runs no replica until its registry has these addresses too.
+		config.Logger.Warn("the last addresses are unusable, so those of the topology file apply", "error", err)
+		n.addresses = inFile
+		peerListener, err = n.openListener(n.addresses.Peer)
+	}
 	if err != nil {
 		return err
 	}
+	addresses := n.addresses
 	transportConfig := transport.Config{
 		Self: config.Self, Topology: config.Topology, Listener: peerListener, Logger: config.Logger, Deliver: n.deliverMessage,
 	}
@@ -144,12 +162,12 @@ func Run(ctx context.Context, config Config) error {
 		stopServing()
 	})()
 	group.Go(func() error { return n.runInstances(groupContext) })
+	group.Go(func() error { return n.followAddresses(groupContext, api, addressesChanged) })
 	group.Go(func() error {
 		defer stop()
 		return api.ServeAndDrain(serveContext, clientListener)
 	})
 	for _, runTask := range []func(context.Context){
-		func(ctx context.Context) { n.followAddresses(ctx, api, addressesChanged) },
 		n.reloadOnSignal,
 		api.GetRegistry().Run,
 		n.watchCertificate,

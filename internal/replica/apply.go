@@ -39,7 +39,7 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	}
 	// The cut precedes the entry, whose chunks may already belong to the next backup epoch.
 	if r.machine.state.BeginsBackupEpoch(entry) {
-		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention())
+		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
 	}
 	result := r.applyToState(index, entry)
 	// No component may see a result that rests on a failed read of the data store or on a wrong shard map.

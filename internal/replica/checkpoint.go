@@ -131,14 +131,14 @@ func (c *checkpointer) logRemoval(err error) {
 
 // handleCut is called between the entry at index and next, which cuts. A cut that is replayed long after its
 // time has no backup waiting for it.
-func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry, retentionMicros int64) {
+func (c *checkpointer) handleCut(index uint64, next *enginepb.Entry, retentionMicros, groupTime int64) {
 	cut := next.BackupCut
 	c.discardCheckpoint(fmt.Sprintf("the backup of epoch %d has replaced it", cut.Epoch))
-	switch age := c.loop.WallTime().Sub(time.UnixMicro(next.Time)); {
+	switch age := time.Duration(groupTime-next.Time) * time.Microsecond; {
 	case int(cut.Slot) != c.self.Slot:
 		c.lastFailure = fmt.Sprintf("the node in slot %d has the checkpoint of epoch %d", cut.Slot, cut.Epoch)
 	case age > checkpointIdleTimeout:
-		c.lastFailure = fmt.Sprintf("by the node's clock, the cut was %v old when it was applied",
+		c.lastFailure = fmt.Sprintf("the cut was %v old when it was applied",
 			age.Round(time.Second))
 	default:
 		now := c.loop.Now()

@@ -111,16 +111,18 @@ func (s *peerStatuses) describeMember(slot int) attestation.Member {
 	return member
 }
 
-// selectBackupSlot returns a random follower that has storedDeployments and can serve a backup, or else this replica.
+// selectBackupSlot returns a follower that has storedDeployments and can serve a backup, or else this replica. It takes
+// a random one of those that have applied the most, because a follower whose disk has failed still sends statuses.
 func (s *peerStatuses) selectBackupSlot(storedDeployments []uint32) int {
+	selectedSlot, appliedIndex := s.self.Slot, uint64(0)
 	for _, slot := range s.loop.Random().Perm(platform.GroupSize) {
 		status := s.peers[slot].status
 		if status.GetVoter() && hasCompleteHistory(status) && s.getStatusAge(slot) <= maxBackupStatusAge &&
-			slices.Equal(status.StoredDeployments, storedDeployments) {
-			return slot
+			slices.Equal(status.StoredDeployments, storedDeployments) && status.GetAppliedIndex() >= appliedIndex {
+			selectedSlot, appliedIndex = slot, status.GetAppliedIndex()
 		}
 	}
-	return s.self.Slot
+	return selectedSlot
 }
 
 // getMajorityRoundTrip returns the time within which a majority answers this replica, or zero if it is not known.

@@ -210,10 +210,11 @@ func (r *Replica) createReplayer() {
 	r.replayTasks = r.newTaskQueue()
 	r.replayTasks.EnableDropping()
 	r.replayer = attestation.NewReplayer(attestation.ReplayerConfig{
-		Tasks:        r.replayTasks,
-		State:        replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }},
-		IsBehindLog:  func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
-		SendToLeader: func(frame *peerpb.Frame) { r.peers.SendToScheduler(r.config.Self.Group, frame) },
+		Tasks:              r.replayTasks,
+		State:              replayedState{r.machine, func() bool { return !r.isStopped && !r.divergence.hasApplyFailed() }},
+		IsBehindLog:        func() bool { return r.isFarBehindCommitIndex(r.appliedIndex) },
+		SendToLeader:       func(frame *peerpb.Frame) { r.peers.SendToScheduler(r.config.Self.Group, frame) },
+		InitialCommitIndex: r.consensus.GetStatus().CommitIndex,
 		ReportMismatch: func(id, description string) {
 			r.config.Statistics.recordMismatch()
 			r.alarms.raiseAlarm(alarmMismatch, eventAlarmDuration,

@@ -113,6 +113,11 @@ func (s *Source) RestoreNode(ctx context.Context, target *topology.Topology, sel
 	if err := removeIncompleteReplica(dataDirectory); err != nil {
 		return err
 	}
+	if consensus.CheckOwner(disk.OS{}, dataDirectory, target.ClusterID, self) == nil {
+		if err := removeEmptyReplica(dataDirectory); err != nil {
+			return err
+		}
+	}
 	if err := backup.CheckEmptyDirectory(dataDirectory); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (l *Log) loadSegments() error {
 	case errors.Is(err, fs.ErrNotExist) && len(fileNumbers) > 0:
 		return fmt.Errorf("%w: %d segment files have no manifest", platform.ErrCorrupt, len(fileNumbers))
 	case errors.Is(err, fs.ErrNotExist):
-		return l.writeManifestLocked(manifest{version: formatVersion, nextSequence: 1})
+		return l.writeManifestLocked(manifest{version: 1, nextSequence: 1}) // See raiseVersion.
 	case err != nil:
 		return err
 	}

@@ -255,3 +255,10 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestNewLogIsReadableByTheFirstRelease(t *testing.T) {
+	device := simulation.NewDisk(1)
+	log := openLog(t, device.Mount(), DefaultSegmentBytes)
+	_, _, err := disk.ReadChecksummedFile(device.Mount(), log.getManifestPath(), 1)
+	testkit.RequireNoError(t, err)
+}

@@ -61,6 +61,8 @@ type ReplayerConfig struct {
 	SendToLeader func(*peerpb.Frame)
 	// ReportMismatch gets the ID of each transaction whose replay differs from the log.
 	ReportMismatch func(id, description string)
+	// InitialCommitIndex is that of the replica's start. Mismatches that the group had decided by then are not reported.
+	InitialCommitIndex uint64
 }
 
 // Replayer executes transactions again from their committed records, and attests their results and their fetch
@@ -211,6 +213,9 @@ func (p *Replayer) replayTransaction(t *stateview.Transaction, waiter replayWait
 	isNeeded := func(age time.Duration) bool { return age < maxUnneededAge || p.config.State.IsUndecided(number) }
 	p.config.Tasks.AddWithOptions(t.Deployment, t.NewTask(), taskqueue.Options{IsNeeded: isNeeded}, func(result *programpb.TaskResult) {
 		p.recordResult(added, result)
+		if added.mismatch != "" && (waiter.replay.attestation.Index > p.config.InitialCommitIndex || p.config.State.IsUndecided(number)) {
+			p.config.ReportMismatch(string(added.id), added.mismatch)
+		}
 		p.answerWaiter(waiter, added.hash, added.mismatch)
 		for _, later := range added.waiters {
 			p.answerWaiter(later, added.hash, added.mismatch)
@@ -231,7 +236,6 @@ func (p *Replayer) recordResult(t *replayedTransaction, result *programpb.TaskRe
 	t.state, t.hash = replayFinished, engine.HashTransaction(t.executionHash, step.Completion)
 	if xxh3.Hash(step.Completion) != t.completionHash {
 		t.mismatch = describeMismatch(result, &step)
-		p.config.ReportMismatch(string(t.id), t.mismatch)
 	}
 }
 
