@@ -80,6 +80,7 @@ func TestFetchIDsDoNotDependOnUnprocessedAttempts(t *testing.T) {
 	for name, function := range map[string]func(*reprise.Tx){
 		"equal bodies": newPaymentQueue(func(time.Time) any { return 1_800_000_000 }),
 		"time":         newPaymentQueue(func(now time.Time) any { return now }),
+		"text":         newPaymentQueue(func(now time.Time) any { return now.String() }),
 		"milliseconds": newPaymentQueue(func(now time.Time) any { return now.UnixMilli() }),
 		"rounds":       func(tx *reprise.Tx) { payInRounds(tx, "a", "b"); payInRounds(tx, "c") },
 	} {

@@ -41,7 +41,7 @@ func (e *Execution) listRepetitionKeys(request *programpb.Operation, requestID s
 
 // maskTime replaces the common formats of now in body by a byte that JSON cannot contain.
 func maskTime(body string, now time.Time) string {
-	texts := []string{now.Format(time.RFC3339Nano), now.Format(time.RFC3339)}
+	texts := []string{now.Format(time.RFC3339Nano), now.Format(time.RFC3339), now.String(), now.Format(time.DateTime)}
 	for _, number := range []int64{now.UnixNano(), now.UnixMicro(), now.UnixMilli(), now.Unix()} {
 		texts = append(texts, strconv.FormatInt(number, 10))
 	}

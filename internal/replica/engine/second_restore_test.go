@@ -1,11 +1,27 @@
 package engine
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
+
+func TestKnownIssueBackupOfVersion3ForgetsEarlierRestores(t *testing.T) {
+	state := newCluster(t, 1).states[0]
+	for _, id := range []string{"first", "second"} {
+		state.Apply(&enginepb.Entry{FormatVersion: formatversion.MinActive, Time: initialTime, Resumption: &enginepb.Resumption{}})
+		state.MarkRestored(id)
+	}
+	var violation error
+	if len(state.ListRestorations()) != 2 {
+		violation = errors.New("the second restore has replaced the cursor and the backup time of the first")
+	}
+	testkit.ExpectFailure(t, violation)
+}
 
 func TestLaterRestoresKeepTheSendTimeOfAnEarlierSource(t *testing.T) {
 	c := newCluster(t, 1)
