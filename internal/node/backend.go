@@ -81,7 +81,9 @@ func (b backend) SubmitWrites(ctx context.Context, writes []request.Write) ([]re
 }
 
 func (b backend) Lookup(ctx context.Context, request *reprisev1.LookupRequest) (*reprisev1.LookupResponse, error) {
-	return callHandler(ctx, b.node, notLeader, replicaapi.LookUpTransactions, request)
+	return limitLookup(ctx, b.pendingLookupIDs, len(request.Ids), func() (*reprisev1.LookupResponse, error) {
+		return callHandler(context.WithoutCancel(ctx), b.node, notLeader, replicaapi.LookUpTransactions, request)
+	})
 }
 
 func (b backend) Read(ctx context.Context, request *reprisev1.ReadRequest) (*reprisev1.ReadResponse, error) {

@@ -14,6 +14,8 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/auth/registry"
 	"github.com/gendry-freight/reprise/internal/consensus"
@@ -59,6 +61,8 @@ type node struct {
 	addresses     topology.Node
 	configuration atomic.Pointer[configuration]
 	writes        writeGate
+	// pendingLookupIDs is the argument of limitLookup.
+	pendingLookupIDs *semaphore.Weighted
 	// isShardMapStored belongs to the goroutine that runs the instances.
 	isShardMapStored bool
 	// credentials is nil on a cluster without credentials.
@@ -91,7 +95,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config) error {
 		return fmt.Errorf("open %s: %w", config.DataDirectory, err)
 	}
 	heap := requestHugePages()
-	n := &node{config: config}
+	n := &node{config: config, pendingLookupIDs: semaphore.NewWeighted(maxPendingLookupIDs)}
 	n.isShardMapStored, err = checkStoredShardMap(config)
 	if err != nil {
 		return err
