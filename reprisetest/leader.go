@@ -83,7 +83,10 @@ func (c *Cluster) handleResult(g *group, result *engine.Result) {
 		c.transactions[outcome.Id].recordOutcome(outcome)
 	}
 	for _, receipt := range result.Block.Messages {
-		c.receipts[string(receipt.Digest)].expiryTime = receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds()
+		c.receipts[string(receipt.Digest)] = &messageReceipt{
+			expiryTime:    receipt.ExpiryTime + limits.DeduplicationMargin.Microseconds(),
+			contentDigest: receipt.ContentDigest,
+		}
 	}
 	for _, t := range result.Runnable {
 		g.runnableNumbers = append(g.runnableNumbers, t.Number)

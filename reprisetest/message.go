@@ -2,7 +2,6 @@ package reprisetest
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/gendry-freight/reprise"
@@ -58,14 +57,15 @@ func (c *Cluster) admitMessage(validationKind programpb.TaskKind, emit func(*rep
 		return errors.New("the message is refused: " + completion.ErrorMessage)
 	}
 	effect := completion.Effects[0]
-	digest := fmt.Sprintf("%q%q%q", effect.Address, effect.Sender, effect.Id)
 	message := &enginepb.Message{
 		Content: &enginepb.MessageContent{
 			Address: effect.Address, Id: effect.Id, Sender: effect.Sender, Payload: effect.Value, Attributes: effect.Attributes,
 		},
-		Ttl: effect.Duration, Consumers: effect.Consumers, Digest: []byte(digest),
+		Ttl: effect.Duration, Consumers: effect.Consumers,
 	}
-	contentDigest := deduplication.HashMessage(message)
+	idDigest, contentDigest := deduplication.HashMessageID(message.Content), deduplication.HashMessage(message)
+	message.Digest, message.ContentDigest = idDigest[:], contentDigest
+	digest := string(message.Digest)
 	if receipt := c.receipts[digest]; receipt != nil && c.time < receipt.expiryTime {
 		if conflict := deduplication.CompareMessage(effect.Id, contentDigest, receipt.contentDigest); conflict != nil {
 			return errors.New("the message is refused: " + conflict.Message)
