@@ -29,8 +29,9 @@ import (
 
 const (
 	// snapshotLogBytes exceeds the log of a scenario, so only forceSnapshots causes a snapshot.
-	snapshotLogBytes = 1 << 20
-	maxArchiveBytes  = 2 << 20
+	// A scenario has about 250 entries, each of which can take 4 KiB, and an idle group adds one per second.
+	snapshotLogBytes = 3 << 20
+	maxArchiveBytes  = 4 << 20
 )
 
 var (
