@@ -53,6 +53,9 @@ func (n *node) watchCertificate(ctx context.Context) {
 			n.config.Logger.Warn(alarms[0])
 			nextAlarmTime = time.Now().Add(warningInterval)
 		}
+		if current, expiryTime := n.instance.Load(), n.credentials.GetExpiryTime(); current != nil {
+			current.loop.Post(func() { current.replica.SetCertificateExpiry(expiryTime) })
+		}
 		if !contexttime.Sleep(ctx, certificateReloadInterval) {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/gendry-freight/reprise/internal/consensus"
 	"github.com/gendry-freight/reprise/internal/consensus/transfer"
@@ -51,16 +52,17 @@ type Replica struct {
 	// appliedHash is the state hash that this replica confirms to the leader.
 	appliedHash peerpb.StateHash
 
-	consensus       *consensus.Client
-	transfer        *transfer.Service
-	history         *history.Store
-	executables     *executables.Store
-	peers           *peers.Directory
-	scheduling      *leader.SchedulingStage
-	clock           *groupclock.Clock
-	replayTasks     *taskqueue.Queue
-	replayer        *attestation.Replayer
-	readCoordinator *read.Coordinator
+	consensus         *consensus.Client
+	transfer          *transfer.Service
+	history           *history.Store
+	executables       *executables.Store
+	peers             *peers.Directory
+	scheduling        *leader.SchedulingStage
+	clock             *groupclock.Clock
+	certificateExpiry time.Time
+	replayTasks       *taskqueue.Queue
+	replayer          *attestation.Replayer
+	readCoordinator   *read.Coordinator
 
 	machine       *stateMachine
 	loader        *stateLoader

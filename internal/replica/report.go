@@ -95,6 +95,10 @@ func (r *Replica) checkReadiness() error {
 		return errors.New("the log is being replayed")
 	case !r.replicator.hasActiveExecutables() || r.replicator.findStartFailure() != nil:
 		return errors.New("the executable of a deployment is missing or does not start")
+	case r.findStoreFault() != nil:
+		return errors.New("stored data cannot be written or read")
+	case r.checkCertificate() != nil:
+		return r.checkCertificate()
 	case isLeader && !r.IsLeading():
 		return errors.New("the node is elected but does not serve yet")
 	case !isLeader && r.statuses.getStatus(status.LeaderSlot) == nil:
@@ -146,6 +150,8 @@ func (r *Replica) listAlarms() (list alarmList) {
 	// A voter has no other reasons than a failed write, a failed snapshot and damaged data.
 	if status.IsHalted || isVoter(status.Role) && !status.IsReceivingSnapshot && status.Reason != "" {
 		list.addAlarm(alarmStorage, status.Reason)
+	} else {
+		list.addCause(alarmStorage, r.findStoreFault())
 	}
 	return list
 }

@@ -111,7 +111,8 @@ func (r *Replica) checkEligibility() error {
 	case !r.replicator.hasActiveExecutables():
 		return errors.New("it lacks an executable")
 	}
-	return cmp.Or(r.configuration.checkEligibility(), r.alarms.getCause(alarmExecutor), r.handover.shutdown.checkEligibility())
+	return cmp.Or(r.findStoreFault(), r.checkCertificate(), r.configuration.checkEligibility(),
+		r.alarms.getCause(alarmExecutor), r.handover.shutdown.checkEligibility())
 }
 
 // CanVote implements consensus.Application. It lets a rebuilt replica vote before its history is complete, as long as

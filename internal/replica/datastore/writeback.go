@@ -48,7 +48,11 @@ type writeback struct {
 	// isBusy is set while a job or a retry timer is pending.
 	isBusy   bool
 	isClosed bool
+	lastErr  error
 }
+
+// GetWriteError returns the error of the last attempt to write a batch, which is repeated, or nil.
+func (s *Store) GetWriteError() error { return s.writeback.lastErr }
 
 // Checkpoint durably stores the current contents in directory, which must not exist. Put may continue
 // meanwhile. After an error the store remains usable unless Err is set.
@@ -147,7 +151,7 @@ func (s *Store) finishWrite(checkpointError error) {
 	written := w.sealed[0]
 	w.sealed = slices.Delete(w.sealed, 0, 1)
 	w.sealedBytes -= written.sizeBytes
-	w.isBusy = false
+	w.isBusy, w.lastErr = false, nil
 	s.cache.writtenBatchNumber = written.number
 	s.cache.freeableSlots = append(s.cache.freeableSlots, written.obsoleteSlots...)
 	// Later insertions continue the eviction.
@@ -166,6 +170,7 @@ func (s *Store) handleWriteError(err error) {
 	if errors.Is(err, platform.ErrDamagedMemory) {
 		panic(err)
 	}
+	s.writeback.lastErr = err
 	s.recordPermanentError(err)
 	s.failCheckpoints(err)
 	s.config.Loop.After(writeRetryDelay, func() {

@@ -68,6 +68,7 @@ type Store struct {
 	// err is the permanent failure of the store.
 	err         error
 	nextLogTime time.Duration
+	faults      faults
 
 	// position is the latest block of the state machine.
 	position uint64
@@ -175,6 +176,7 @@ func (s *Store) checkComplete() error {
 
 // handleError fails the store if err is permanent, and otherwise logs it unless it is nil.
 func (s *Store) handleError(operation string, err error) {
+	s.faults.recordResult(operation, err, s.config.Loop.Now())
 	if err == nil || s.err != nil {
 		return
 	}

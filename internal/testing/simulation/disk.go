@@ -19,6 +19,8 @@ type Disk struct {
 	isFull            bool
 	passingSyncCount  int
 	failingSyncCount  int
+	// checkAccess may be nil.
+	checkAccess func(operation, path string) error
 }
 
 // diskHost is the state that the disks of one machine share.
@@ -201,4 +203,10 @@ func (d *Disk) consumeSyncFailureLocked() bool {
 	}
 	d.failingSyncCount--
 	return true
+}
+
+// SetAccessCheck makes each operation on an open file, such as "read" or "write", fail with the result of checkAccess
+// unless that is nil. A nil checkAccess ends that.
+func (d *Disk) SetAccessCheck(checkAccess func(operation, path string) error) {
+	d.runLocked(func() { d.checkAccess = checkAccess })
 }

@@ -23,6 +23,11 @@ func (f *file) accessDisk(operation string, action func(disk *Disk) error) error
 		if f.isClosed {
 			return fs.ErrClosed
 		}
+		if checkAccess := f.mount.disk.checkAccess; checkAccess != nil {
+			if err := checkAccess(operation, f.path); err != nil {
+				return err
+			}
+		}
 		return action(f.mount.disk)
 	})
 }

@@ -1,0 +1,130 @@
+package schedules
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gendry-freight/reprise/internal/testing/simulator"
+	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
+	"github.com/gendry-freight/reprise/internal/topology"
+)
+
+// The history is buffered until a snapshot syncs it.
+var frequentHistorySyncs = simulator.Options{GroupCount: 1, Settings: topology.Settings{SnapshotLogBytes: 1 << 10}}
+
+func failHistoryWrites(node *simulator.Node) {
+	node.GetDisk().SetAccessCheck(func(operation, path string) error {
+		if operation == "write" && strings.Contains(path, "/history/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestLeaderThatCannotWriteItsHistoryHandsOver(t *testing.T) {
+	runSchedule(t, "", frequentHistorySyncs, func(s *scenario) {
+		faulty := s.WaitForLeader(0)
+		failHistoryWrites(faulty)
+		s.commitTransactions(0, 10)
+		s.waitForSuccessor(faulty)
+		s.require(hasAlarm(faulty, syscall.ENOSPC.Error()), "the node has no alarm")
+		s.require(faulty.GetReplica().GetReport().ReadinessError != nil, "the node is ready")
+		faulty.GetDisk().SetAccessCheck(nil)
+		s.WaitUntil("the alarm ends", func() bool { return !hasAlarm(faulty, syscall.ENOSPC.Error()) })
+	})
+}
+
+func TestStorageFaultOfAllNodesDoesNotKeepMovingLeadership(t *testing.T) {
+	runSchedule(t, "", frequentHistorySyncs, func(s *scenario) {
+		for _, node := range s.GetGroup(0) {
+			failHistoryWrites(node)
+			defer node.GetDisk().SetAccessCheck(nil)
+		}
+		s.commitTransactions(0, 10)
+		s.World.RunFor(20 * time.Second)
+		term := s.WaitForLeader(0).GetStatus().Term
+		s.World.RunFor(time.Minute)
+		s.require(s.WaitForLeader(0).GetStatus().Term == term, "the leadership has moved again")
+	})
+}
+
+func TestLeaderWithAnExpiredCertificateHandsOver(t *testing.T) {
+	runSchedule(t, "", longAttestationWait, func(s *scenario) {
+		faulty := s.WaitForLeader(0)
+		faulty.GetReplica().SetCertificateExpiry(faulty.GetWallTime().Add(30 * time.Second))
+		s.World.RunFor(10 * time.Second)
+		s.require(faulty.GetReplica().IsLeading(), "the node has handed over 20 s before the expiry")
+		s.World.RunFor(20 * time.Second)
+		s.require(s.WaitForLeader(0) != faulty, "the node leads after the expiry")
+		s.require(faulty.GetReplica().GetReport().ReadinessError != nil, "the node is ready")
+		faulty.GetReplica().SetCertificateExpiry(faulty.GetWallTime().Add(time.Hour))
+		s.require(faulty.GetReplica().CanLead(), "the node cannot lead after a renewal")
+	})
+}
+
+func TestKnownIssueFailedLinkBetweenLeadersStopsCommitsAcrossGroups(t *testing.T) {
+	runSchedule(t, "", simulator.Options{GroupCount: 2}, func(s *scenario) {
+		account, first, second := s.createAccount(1, 100), s.WaitForLeader(0), s.WaitForLeader(1)
+		s.World.SetLinkBlocked(first.ID, second.ID, true)
+		s.World.SetLinkBlocked(second.ID, first.ID, true)
+		defer s.World.Heal()
+		id := s.startScript(0, newTransfer(account, s.newName("payee", 0), 1))
+		s.World.RunFor(30 * time.Second)
+		var violation error
+		if _, isOpen := s.Checker.GetState(0).FindTransactionNumber(id); isOpen {
+			violation = errors.New("the transaction is open after 30 s, although all other links work")
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueLeaderWithSlowDiskAndClaimedRequestsKeepsLeading(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		leader := s.WaitForLeader(0)
+		setStealPercent(0, s.listPeers(leader)...)
+		s.World.RunFor(10 * time.Second)
+		leader.SetDiskDelay(100 * time.Millisecond)
+		for range 30 {
+			s.startScript(0, script.Instruction{Kind: script.KindFetch, Key: script.OneShotEndpoint})
+			s.World.RunFor(time.Second)
+		}
+		var violation error
+		if s.WaitForLeader(0) == leader {
+			violation = errors.New("the node with the slow disk leads after 30 s")
+			s.waitForSuccessor(leader) // Without the requests it hands over.
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
+
+func TestKnownIssueUnreadableFileKeepsAFollowerDown(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		s.commitTransactions(0, 3)
+		faulty, unreadablePaths := s.listPeers(s.WaitForLeader(0))[0], map[string]bool{}
+		for _, file := range faulty.GetDisk().ListFiles() {
+			unreadablePaths[file.Path] = strings.Contains(file.Path, "/log/")
+		}
+		faulty.AllowRebuild()
+		faulty.GetDisk().SetAccessCheck(func(operation, path string) error {
+			if operation == "write" {
+				delete(unreadablePaths, path)
+			} else if operation == "read" && unreadablePaths[path] {
+				return syscall.EIO
+			}
+			return nil
+		})
+		defer faulty.GetDisk().SetAccessCheck(nil)
+		faulty.Crash()
+		s.World.RunFor(time.Minute)
+		var violation error
+		if faulty.GetReplica() == nil {
+			violation = faulty.GetLastError()
+		}
+		testkit.ExpectFailure(s.t, violation)
+	})
+}
