@@ -23,8 +23,8 @@ Two cases remain:
 
 - No variant matches. The log then has a decision for a program that still runs, and `Apply` stops.
 - Only the leader had lost the value, or only the leader had not. The majority voided its step, and the next leader
-  logged another. When the second step arrives, the replica records the first in a file, restarts and voids it. The
-  reverse order would need an outvoted replica to win an election while the transaction is open.
+  logged another. When the second step arrives, the replica records the first in a file, restarts and voids it.
+  A [later check](checking-the-map-repair.md) found faults in the first form of this detection.
 
 ## Snapshots and backups
 
@@ -60,7 +60,7 @@ snapshot has its amount only as a term of a hash.
 
 ## Cost and tests
 
-Under version 3 each step hashes its record twice, and a transaction that writes a map decodes its record once. Under
+Under version 3 each step scans its record for large values, and a transaction that writes a map decodes its record once. Under
 version 4 only a check of the version remains. Neither was measured.
 
 `internal/replica/lost_values_test.go` writes logs and snapshots with a model of the defect, and requires equal history

@@ -16,7 +16,7 @@ import (
 )
 
 // Apply implements consensus.Application. It has three phases: decodeEntry, applyToState and distributeResult.
-func (r *Replica) Apply(index, _ uint64, data []byte) {
+func (r *Replica) Apply(index, term uint64, data []byte) {
 	if r.isStopped || r.divergence.hasApplyFailed() {
 		return
 	}
@@ -41,6 +41,7 @@ func (r *Replica) Apply(index, _ uint64, data []byte) {
 	if r.machine.state.BeginsBackupEpoch(entry) {
 		r.checkpoints.handleCut(index-1, entry, r.configuration.getConfiguration().GetRetention(), r.estimateTime())
 	}
+	r.machine.state.SetLogTerm(term)
 	result := r.applyToState(index, entry)
 	// No component may see a result that rests on a failed read of the data store or on a wrong shard map.
 	if err := r.machine.data.Err(); err != nil {

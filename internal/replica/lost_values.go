@@ -77,17 +77,17 @@ func (h *lostValueHandler) RecordSupersededStep(step engine.StepID) error {
 	return disk.WriteChecksummedFile(h.fileSystem, path, supersededStepsFileVersion, encoded)
 }
 
-func (h *lostValueHandler) readSupersededSteps() error {
-	path := filepath.Join(h.directory, supersededStepsFileName)
-	encoded, _, err := disk.ReadChecksummedFile(h.fileSystem, path, supersededStepsFileVersion)
+func readSupersededSteps(fileSystem platform.FileSystem, directory string) ([]engine.StepID, error) {
+	path := filepath.Join(directory, supersededStepsFileName)
+	encoded, _, err := disk.ReadChecksummedFile(fileSystem, path, supersededStepsFileVersion)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	h.supersededSteps = make([]engine.StepID, len(encoded)/binary.Size(engine.StepID{}))
-	_, err = binary.Decode(encoded, binary.LittleEndian, h.supersededSteps)
-	return err
+	steps := make([]engine.StepID, len(encoded)/binary.Size(engine.StepID{}))
+	_, err = binary.Decode(encoded, binary.LittleEndian, steps)
+	return steps, err
 }
 
 // acceptRepair returns an error unless a replica can replay its log on the loaded state. It stores the report of a

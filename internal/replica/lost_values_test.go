@@ -69,17 +69,18 @@ type lossyGroup struct {
 	data    *lossyData
 	state   *engine.State
 	version uint32
-	// log, hashes and blocks have one element per entry.
-	log, blocks [][]byte
-	hashes      []uint64
-	config      Config
-	messages    strings.Builder
+	term    uint64
+	// log, blocks, hashes and terms have one element per entry.
+	log, blocks   [][]byte
+	hashes, terms []uint64
+	config        Config
+	messages      strings.Builder
 }
 
 func newLossyGroup(t *testing.T) *lossyGroup {
 	g := &lossyGroup{
 		T: t, data: &lossyData{visible: map[string][]byte{}, database: map[string][]byte{}}, state: engine.New(0, 1),
-		version: formatversion.MinActive,
+		version: formatversion.MinActive, term: 1,
 	}
 	g.state.AttachData(g.data)
 	g.config = Config{
@@ -95,13 +96,13 @@ func newValue(byteCount int) []byte { return bytes.Repeat([]byte{byte(byteCount)
 
 func (g *lossyGroup) applyEntry(entry *enginepb.Entry) {
 	entry.FormatVersion, entry.Time = g.version, 1_800_000_000_000_000+int64(len(g.log))
-	g.log = append(g.log, wire.Encode(entry))
+	g.log, g.terms = append(g.log, wire.Encode(entry)), append(g.terms, g.term)
 	g.blocks = append(g.blocks, g.state.Apply(entry).EncodedBlock)
 	g.hashes = append(g.hashes, g.state.GetAttestedHash())
 }
 
-func (g *lossyGroup) startTransaction(operation *programpb.Operation) (number uint64) {
-	id, step := fmt.Sprint("transaction-", len(g.log)), &programpb.Step{Operations: []*programpb.Operation{operation}}
+func (g *lossyGroup) startTransaction(operations ...*programpb.Operation) (number uint64) {
+	id, step := fmt.Sprint("transaction-", len(g.log)), &programpb.Step{Operations: operations}
 	g.applyEntry(&enginepb.Entry{Starts: []*enginepb.Start{{Id: id, Step: &enginepb.Step{Progress: wire.Encode(step)}}}})
 	number, _ = g.state.FindTransactionNumber(id)
 	return number
@@ -189,6 +190,7 @@ func (g *lossyGroup) replayEntries(machine stateMachine, firstIndex, endIndex in
 	for index := firstIndex; index < endIndex; index++ {
 		var entry enginepb.Entry
 		testkit.RequireNoError(g, engine.DecodeEntry(&entry, g.log[index]))
+		machine.state.SetLogTerm(g.terms[index])
 		if !bytes.Equal(machine.state.Apply(&entry).EncodedBlock, g.blocks[index]) {
 			g.Fatalf("entry %d has other outcomes than on the leader", index)
 		}
@@ -340,6 +342,7 @@ func TestStepOfOutvotedLeaderIsVoidAfterRestart(t *testing.T) {
 		}
 		number := g.lockEntry("lost")
 		g.logLastStep(number, engine.AppendChoice(nil, choice))
+		g.term++
 		g.finishTransaction(number)
 		g.decideTransaction(number)
 		failure, _ := g.replayEntries(g.loadReplica(""), 0, len(g.log)).(error)

@@ -30,6 +30,8 @@ type indexedHash struct{ Index, Hash uint64 }
 type confirmedState struct {
 	State             indexedHash
 	DurableBlockCount uint64
+	// SupersededStepCount is the number of superseded steps that the replay voided. One more invalidates State.
+	SupersededStepCount uint64
 }
 
 func (s confirmedState) encodeRecord() []byte {
@@ -55,6 +57,8 @@ type replayCheck struct {
 	// confirmed is the latest hash that a peer has had too, and stored the latest one in the file.
 	confirmed, stored indexedHash
 	durableBlockCount uint64
+	// supersededStepCount is constant, because the replica restarts when it records a superseded step.
+	supersededStepCount uint64
 	// nextRecord is the record that does not hold stored.
 	nextRecord int
 	isWriting  bool
@@ -69,6 +73,12 @@ func openReplayCheck(env environment, fileSystem platform.FileSystem, directory 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	// The stateLoader reports a damaged file, for which the replica is rebuilt.
+	supersededSteps, err := readSupersededSteps(fileSystem, directory)
+	if err != nil && !errors.Is(err, platform.ErrCorrupt) {
+		return nil, err
+	}
+	c.supersededStepCount = uint64(len(supersededSteps))
 	recordBytes := len(confirmedState{}.encodeRecord())
 	for record := range confirmedStateRecordCount {
 		encoded := content[min(record*confirmedStateBlockBytes, len(content)):]
@@ -77,7 +87,7 @@ func openReplayCheck(env environment, fileSystem platform.FileSystem, directory 
 		if err == nil {
 			_, err = binary.Decode(payload, binary.LittleEndian, &decoded)
 		}
-		if err == nil && decoded.State.Index > c.stored.Index {
+		if err == nil && decoded.SupersededStepCount == c.supersededStepCount && decoded.State.Index > c.stored.Index {
 			c.stored, c.nextRecord = decoded.State, (record+1)%confirmedStateRecordCount
 			c.durableBlockCount = decoded.DurableBlockCount
 		}
@@ -145,7 +155,7 @@ func (c *replayCheck) handleTick(durableBlockCount uint64) {
 		return
 	}
 	c.isWriting = true
-	confirmed, record := confirmedState{c.confirmed, durableBlockCount}, c.nextRecord
+	confirmed, record := confirmedState{c.confirmed, durableBlockCount, c.supersededStepCount}, c.nextRecord
 	c.loop.Submit(platform.QueueMaintenance, func() func() {
 		err := c.writeRecord(record, confirmed)
 		return func() {
@@ -162,7 +172,7 @@ func (c *replayCheck) storeLastHash() error {
 	if c.confirmed == c.stored {
 		return nil
 	}
-	return c.writeRecord(c.nextRecord, confirmedState{c.confirmed, c.durableBlockCount})
+	return c.writeRecord(c.nextRecord, confirmedState{c.confirmed, c.durableBlockCount, c.supersededStepCount})
 }
 
 func (c *replayCheck) writeRecord(record int, confirmed confirmedState) error {

@@ -72,7 +72,7 @@ func (l *stateLoader) loadAndRepairState(
 		fileSystem: l.storeConfig.FileSystem, directory: l.dataDirectory, logger: l.logger, state: state, data: data,
 	}
 	state.TrackLostValues(lostValues)
-	err = lostValues.readSupersededSteps()
+	lostValues.supersededSteps, err = readSupersededSteps(l.storeConfig.FileSystem, l.dataDirectory)
 	if err == nil && directory != "" {
 		err = l.loadMemory(&machine, directory)
 	}

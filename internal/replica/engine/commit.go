@@ -79,6 +79,7 @@ func (s *State) applyDecision(decision *enginepb.Decision) {
 		s.applyFetchMismatch(decision)
 		return
 	}
+	s.checkDecision(decision.Transaction)
 	t := s.expireOrModifyTransaction(decision.Transaction)
 	s.checkProgramEnded(t)
 	if t == nil || t.Phase != phaseFinished {
@@ -222,6 +223,7 @@ func (s *State) recordOutcome(t *Transaction, outcome *historypb.Outcome) {
 	}
 	s.result.Block.Outcomes = append(s.result.Block.Outcomes, outcome)
 	s.result.Block.Audits = append(s.result.Block.Audits, s.blockBuilder.addOutcome(outcome, audit))
+	s.deleteStepHistory(t.Number)
 	s.transactions.deleteRecord(t)
 	s.ended.addTransaction(t)
 }

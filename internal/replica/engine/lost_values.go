@@ -2,15 +2,14 @@ package engine
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
+	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
-	"github.com/gendry-freight/reprise/internal/platform"
 )
 
 // The release of format version 3 could lose a map value from its cache when the value's length needed a longer varint
@@ -27,9 +26,8 @@ const LostMapValuesRemedy = `see "Lost map values" in docs/upgrade.md`
 const (
 	// minLostValueBytes is the smallest length with a varint of two bytes.
 	minLostValueBytes = 128
-	// The tracker forgets all older values or all alternative steps at these limits.
-	maxOlderValueBytes  = 32 << 20
-	maxAlternativeSteps = 1 << 16
+	// The tracker forgets all older values at this limit.
+	maxOlderValueBytes = 32 << 20
 	// olderValueOverheadBytes estimates the memory of an element of olderValues, apart from the value.
 	olderValueOverheadBytes = 64
 	// maxOlderValueCount bounds the older values of one value, which several addresses may have.
@@ -68,15 +66,18 @@ type lostValueTracker struct {
 	// olderValues maps the hash of each value that may have been lost to the values that it has replaced.
 	olderValues     map[uint64][][]byte
 	olderValueBytes int
-	// alternativeSteps maps each step, without its time, that a replica with another view of those values would have
-	// logged to the step that was accepted instead.
-	alternativeSteps map[StepID]StepID
+	// suspectCounters has the addresses of the counters that a lost value may have overwritten.
+	suspectCounters map[string]bool
+	// stepHistories is indexed by transaction number. term is the Raft term of the present entry.
+	stepHistories map[uint64]*stepHistory
+	term          uint64
 }
 
 // TrackLostValues must precede Load and Apply for data that the release of format version 3 may have written.
 func (s *State) TrackLostValues(handler LostValueHandler) {
 	s.accounts.lostValues = &lostValueTracker{
-		state: s, handler: handler, olderValues: map[uint64][][]byte{}, alternativeSteps: map[StepID]StepID{},
+		state: s, handler: handler, olderValues: map[uint64][][]byte{}, suspectCounters: map[string]bool{},
+		stepHistories: map[uint64]*stepHistory{},
 	}
 }
 
@@ -112,18 +113,24 @@ func (s *State) resetHashesAtVersion4(entry *enginepb.Entry) {
 	s.root.OutputHash = 0
 	if tracker := s.accounts.lostValues; tracker != nil {
 		tracker.handler.ResetDataHash()
-		tracker.olderValues, tracker.alternativeSteps = nil, nil
+		tracker.olderValues, tracker.suspectCounters, tracker.stepHistories = nil, nil, nil
 	}
 }
 
 // observeWrite is called before the data store gets the value of a modified map entry.
 func (l *lostValueTracker) observeWrite(a *account) {
 	getVarintSize := func(value []byte) int { return protowire.SizeVarint(uint64(len(value))) }
-	if l.state.HasVersion4() || getVarintSize(a.value) <= getVarintSize(a.stored.value) {
+	growth := getVarintSize(a.value) - getVarintSize(a.stored.value)
+	if l.state.HasVersion4() || growth <= 0 {
 		return
 	}
 	l.isSuspect = true
 	l.addOlderValue(a.value, a.stored.value)
+	// The last bytes of the length overwrote the first bytes of the address.
+	length := protowire.AppendVarint(nil, uint64(len(a.value)))
+	if prefix := length[len(length)-growth:]; keyspace.GetKind(prefix) == keyspace.Counter {
+		l.suspectCounters[string(prefix)+string(a.address[growth:])] = true
+	}
 }
 
 func (l *lostValueTracker) addOlderValue(value, olderValue []byte) {
@@ -146,75 +153,6 @@ func (s *State) NoteLostValue(value, olderValue []byte) {
 	s.accounts.lostValues.addOlderValue(value, olderValue)
 }
 
-// reconcileRecord changes the record of t, which is runnable, to the misread that has recordHash, if there is one. It
-// returns false for a superseded step.
-func (s *State) reconcileRecord(t *Transaction, recordHash uint64) (mayAccept bool) {
-	tracker := s.getLostValueTracker()
-	if tracker == nil {
-		return true
-	}
-	step, currentHash := StepID{t.Number, recordHash, s.root.Time}, t.HashRecord(t.Record)
-	if tracker.handler.IsStepSuperseded(step) {
-		return false
-	}
-	if recordHash == currentHash && !tracker.isSuspect {
-		return true
-	}
-	hashes := []uint64{currentHash}
-	for variant := range tracker.visitMisreadRecords(t.Record, recordHash != currentHash) {
-		hashes = append(hashes, t.HashRecord(variant))
-		if hashes[len(hashes)-1] == recordHash {
-			t.Record, t.recordBuffer = slices.Clip(variant), nil
-			tracker.isDamaged, tracker.isSuspect = true, true
-			tracker.handler.ReportMisread(t.Id)
-			break
-		}
-	}
-	if slices.Contains(hashes, recordHash) {
-		tracker.addAlternativeSteps(step, hashes)
-	}
-	return true
-}
-
-func (l *lostValueTracker) addAlternativeSteps(accepted StepID, recordHashes []uint64) {
-	if len(l.alternativeSteps) > maxAlternativeSteps {
-		clear(l.alternativeSteps)
-	}
-	for _, hash := range recordHashes {
-		if hash != accepted.RecordHash {
-			l.alternativeSteps[StepID{Transaction: accepted.Transaction, RecordHash: hash}] = accepted
-		}
-	}
-}
-
-// checkRepeatedStep panics if a step of t, which is open, repeats an accepted one with another value of a map entry.
-// The first step's leader then differed from the majority, which voided that step and replaced the leader. The replica
-// restarts from its snapshot, and voids it too.
-func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
-	if t == nil || !s.mayHaveLostMapValues() {
-		return
-	}
-	tracker := s.accounts.lostValues
-	accepted, isRepeated := tracker.alternativeSteps[StepID{Transaction: t.Number, RecordHash: recordHash}]
-	if !isRepeated {
-		return
-	}
-	if err := tracker.handler.RecordSupersededStep(accepted); err != nil {
-		panic(fmt.Errorf("%w: recording a superseded step of transaction %q: %w", platform.ErrDamagedMemory, t.Id, err))
-	}
-	panic(fmt.Errorf("%w: the log repeats a step of transaction %q with another map value; the next replay voids the first",
-		platform.ErrDamagedMemory, t.Id))
-}
-
-// checkProgramEnded is called for a command that a leader logs only after the program of t has ended. t may be nil. If
-// the program still runs, a step was void that was accepted before, and executing it again could change its outcome.
-func (s *State) checkProgramEnded(t *Transaction) {
-	if t != nil && t.Phase == phaseRunning && s.mayHaveLostMapValues() {
-		s.failAssertion("the log ends transaction %q, but this replica cannot derive the values that it has read; %s",
-			t.Id, LostMapValuesRemedy)
-	}
-}
-
 // adoptMisreadValues is called when the program of t has ended. Each map entry that t writes after a misread gets the
 // misread value while its account is in use, because the state hash of the other release covers that value.
 func (s *State) adoptMisreadValues(t *Transaction) {
@@ -231,17 +169,17 @@ func (s *State) adoptMisreadValues(t *Transaction) {
 	// An executable without the SDK can repeat an operation ID, which then identifies no address.
 	reads, readCounts := listValueReads(t.Record), map[uint32]int{}
 	for _, read := range reads {
-		readCounts[read.choice.Operation]++
+		readCounts[read.Operation]++
 	}
 	for _, read := range reads {
-		h := t.local.findHold(read.choice.Operation)
-		if h == nil || h.kind != operationLock || read.choice.Kind != operationLock || !h.exclusive ||
+		h := t.local.findHold(read.Operation)
+		if h == nil || h.kind != operationLock || read.Kind != operationLock || !h.exclusive ||
 			readCounts[h.id] > 1 || !isWritten[string(h.address)] {
 			continue
 		}
 		a := s.accounts.getAccount(h.address)
-		if len(a.value) >= minLostValueBytes && !a.isModified() && !bytes.Equal(a.value, read.choice.Value) {
-			a.value, a.isMisread = bytes.Clone(read.choice.Value), true
+		if len(a.value) >= minLostValueBytes && !a.isModified() && !bytes.Equal(a.value, read.Value) {
+			a.value, a.isMisread = bytes.Clone(read.Value), true
 			a.stored = a.accountValue
 		}
 	}

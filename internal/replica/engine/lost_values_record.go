@@ -5,102 +5,188 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/format/wire"
 )
 
-// The misread variants of one record are bounded in number and in total size.
 const (
+	// The variants of one record are bounded in number and in total size.
 	maxVariantCount = 4096
 	maxVariantBytes = 8 << 20
+	// maxSingleVariantBytes bounds the variants with one misread instead, which are the most probable.
+	maxSingleVariantBytes = 256 << 20
 )
 
-// valueRead is a granted LOCK or an answered READ, with its offsets in the record.
-type valueRead struct {
+// suspectChoice is a choice that a replica with a lost value may have recorded differently.
+type suspectChoice struct {
+	// start and end are offsets in the record.
 	start, end int
-	choice     *programpb.Choice
-	// values has the recorded value, then nil, then any older ones. selectedIndex selects one of them.
-	values        [][]byte
-	selectedIndex int
+	// alternatives has that replica's possible choices. The first is an absent value or a refused reservation.
+	alternatives []*programpb.Choice
+	// isRegrown is set for a value that has replaced one with a shorter length varint.
+	isRegrown bool
 }
 
-func listValueReads(record []byte) (reads []valueRead) {
-	reader := wire.NewReader(record)
-	for reader.Next() {
-		choice := &programpb.Choice{}
-		if reader.Tag != recordChoicesField*wire.TagStride+wire.BytesTag || choice.UnmarshalVTUnsafe(reader.Bytes) != nil {
-			continue
-		}
-		isRead := choice.Kind == operationLock || choice.Kind == operationRead
-		if isRead && choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK {
-			reads = append(reads, valueRead{start: reader.Start, end: reader.End, choice: choice})
+// decodeChoice returns an empty choice unless the present field of reader is a valid one.
+func decodeChoice(reader *wire.Reader) *programpb.Choice {
+	choice := &programpb.Choice{}
+	if reader.Tag != recordChoicesField*wire.TagStride+wire.BytesTag || choice.UnmarshalVTUnsafe(reader.Bytes) != nil {
+		choice.Reset()
+	}
+	return choice
+}
+
+// isValueRead reports whether choice is a granted LOCK or an answered READ.
+func isValueRead(choice *programpb.Choice) bool {
+	return (choice.Kind == operationLock || choice.Kind == operationRead) &&
+		choice.Status == programpb.ChoiceStatus_CHOICE_STATUS_OK
+}
+
+func listValueReads(record []byte) (reads []*programpb.Choice) {
+	for reader := wire.NewReader(record); reader.Next(); {
+		if choice := decodeChoice(&reader); isValueRead(choice) {
+			reads = append(reads, choice)
 		}
 	}
 	return reads
 }
 
-// visitMisreadRecords yields the variants of record in which map values are absent or older. Each is valid until the
-// next. includesUnknown also varies the values whose write the tracker has not seen.
-func (l *lostValueTracker) visitMisreadRecords(record []byte, includesUnknown bool) iter.Seq[[]byte] {
-	var reads []valueRead
-	// order has the indexes of reads, of which the first varies fastest: the latest values that are known as suspect.
-	var order, unknownOrder []int
-	for _, read := range listValueReads(record) {
-		if len(read.choice.Value) == 0 {
-			continue
-		}
-		olderValues, isKnown := l.olderValues[xxh3.Hash(read.choice.Value)]
-		if isKnown {
-			order = append(order, len(reads))
-		} else if includesUnknown && len(read.choice.Value) >= minLostValueBytes {
-			unknownOrder = append(unknownOrder, len(reads))
-		} else {
-			continue
-		}
-		read.values = [][]byte{read.choice.Value, nil}
-		for _, value := range olderValues {
-			if len(value) > 0 {
-				read.values = append(read.values, value)
+// visitSuspectChoices yields each read of a value that may have been lost, and each reservation among reservationIDs,
+// with its start and end in record.
+func visitSuspectChoices(record []byte, reservationIDs []uint32) iter.Seq2[*programpb.Choice, [2]int] {
+	return func(yield func(*programpb.Choice, [2]int) bool) {
+		for reader := wire.NewReader(record); reader.Next(); {
+			if len(reader.Bytes) < minLostValueBytes && len(reservationIDs) == 0 {
+				continue
 			}
-		}
-		reads = append(reads, read)
-	}
-	order = append(unknownOrder, order...)
-	slices.Reverse(order)
-	return func(yield func([]byte) bool) {
-		var variant []byte
-		for range min(maxVariantCount, maxVariantBytes/max(1, len(record))) {
-			if !selectNextVariant(reads, order) {
-				return
-			}
-			variant = appendVariant(variant[:0], record, reads)
-			if !yield(variant) {
+			choice := decodeChoice(&reader)
+			isSuspect := isValueRead(choice) && len(choice.Value) >= minLostValueBytes ||
+				choice.Kind == operationReserve && slices.Contains(reservationIDs, choice.Operation)
+			if isSuspect && !yield(choice, [2]int{reader.Start, reader.End}) {
 				return
 			}
 		}
 	}
 }
 
-// selectNextVariant returns false after the last variant.
-func selectNextVariant(reads []valueRead, order []int) bool {
-	for _, index := range order {
-		read := &reads[index]
-		read.selectedIndex = (read.selectedIndex + 1) % len(read.values)
-		if read.selectedIndex != 0 {
-			return true
-		}
+func hasSuspectChoice(record []byte, reservationIDs []uint32) bool {
+	for range visitSuspectChoices(record, reservationIDs) {
+		return true
 	}
 	return false
 }
 
-func appendVariant(buffer, record []byte, reads []valueRead) []byte {
-	offset := 0
-	for i := range reads {
-		if read := &reads[i]; read.selectedIndex != 0 {
-			read.choice.Value = read.values[read.selectedIndex]
-			buffer, offset = AppendChoice(append(buffer, record[offset:read.start]...), read.choice), read.end
+// listSuspectChoices returns the suspect choices of record at or after offset, in order.
+func (l *lostValueTracker) listSuspectChoices(record []byte, offset int, reservationIDs []uint32) (list []suspectChoice) {
+	for choice, bounds := range visitSuspectChoices(record[offset:], reservationIDs) {
+		suspect := suspectChoice{start: offset + bounds[0], end: offset + bounds[1]}
+		olderValues := l.olderValues[xxh3.Hash(choice.Value)]
+		choice.Value = nil
+		if choice.Kind == operationReserve {
+			choice.Status = programpb.ChoiceStatus_CHOICE_STATUS_INSUFFICIENT_FUNDS
+		}
+		suspect.alternatives = []*programpb.Choice{choice}
+		for _, value := range olderValues {
+			if len(value) > 0 {
+				alternative := proto.CloneOf(choice)
+				alternative.Value = value
+				suspect.alternatives, suspect.isRegrown = append(suspect.alternatives, alternative), true
+			}
+		}
+		list = append(list, suspect)
+	}
+	return list
+}
+
+// variantSearch enumerates the variants of a record in which suspect choices are replaced by their alternatives.
+type variantSearch struct {
+	record  []byte
+	choices []suspectChoice
+	isMatch func(variant []byte) bool
+	// order has the indexes of choices, regrown values first. selected has an alternative or nil per choice.
+	order          []int
+	selected       []*programpb.Choice
+	remainingCount int
+	variant        []byte
+}
+
+// findVariant returns the first variant of record that isMatch accepts, or nil, and whether it refuses a reservation. It
+// tries the absence of all values, and then 1, 2, ... misreads. searchCount searches share the bounds.
+func findVariant(
+	record []byte, choices []suspectChoice, searchCount int, isMatch func(variant []byte) bool,
+) (variant []byte, hasRefusal bool) {
+	if len(choices) == 0 {
+		return nil, false
+	}
+	v := &variantSearch{record: record, choices: choices, isMatch: isMatch}
+	var otherIndexes []int
+	for index, choice := range choices {
+		v.selected = append(v.selected, choice.alternatives[0])
+		if choice.isRegrown {
+			v.order = append(v.order, index)
+		} else {
+			otherIndexes = append(otherIndexes, index)
 		}
 	}
-	return append(buffer, record[offset:]...)
+	v.order = append(v.order, otherIndexes...)
+	isFound := v.testSelection()
+	for count := 1; count <= len(choices) && !isFound; count++ {
+		clear(v.selected)
+		switch count {
+		case 1:
+			v.remainingCount = maxSingleVariantBytes / len(record) / searchCount
+		case 2:
+			v.remainingCount = min(maxVariantCount, maxVariantBytes/len(record)) / searchCount
+		}
+		isFound = v.selectAlternatives(v.order, count)
+	}
+	if !isFound {
+		return nil, false
+	}
+	return v.variant, slices.ContainsFunc(v.selected, func(c *programpb.Choice) bool { return c.GetKind() == operationReserve })
+}
+
+// selectAlternatives tests each way to replace count more of the choices at indexes, and stops at the first match.
+func (v *variantSearch) selectAlternatives(indexes []int, count int) (isFound bool) {
+	if count == 0 {
+		v.remainingCount--
+		return v.testSelection()
+	}
+	for ; len(indexes) >= count && v.remainingCount > 0; indexes = indexes[1:] {
+		for _, alternative := range v.choices[indexes[0]].alternatives {
+			v.selected[indexes[0]] = alternative
+			if v.selectAlternatives(indexes[1:], count-1) {
+				return true
+			}
+		}
+		v.selected[indexes[0]] = nil
+	}
+	return false
+}
+
+func (v *variantSearch) testSelection() bool {
+	buffer, offset := v.variant[:0], 0
+	for index, alternative := range v.selected {
+		if choice := &v.choices[index]; alternative != nil {
+			buffer, offset = AppendChoice(append(buffer, v.record[offset:choice.start]...), alternative), choice.end
+		}
+	}
+	v.variant = append(buffer, v.record[offset:]...)
+	return v.isMatch(v.variant)
+}
+
+// findRecordPrefix returns the length of the prefix of record that ends with a choice after offset and has the xxh3 hash
+// expectedHash, or zero.
+func findRecordPrefix(record []byte, offset int, expectedHash uint64) int {
+	var hasher xxh3.Hasher
+	_, _ = hasher.Write(record[:offset]) // It cannot fail.
+	for reader := wire.NewReader(record[offset:]); reader.Next(); {
+		_, _ = hasher.Write(record[offset+reader.Start : offset+reader.End])
+		if hasher.Sum64() == expectedHash {
+			return offset + reader.End
+		}
+	}
+	return 0
 }

@@ -149,6 +149,7 @@ func (s *State) cancelOperation(t *Transaction, id uint32) {
 	groups := t.Participants
 	if pending := t.FindPending(id); pending != nil {
 		groups = pending.Groups
+		s.observeCancellation(t)
 		s.removePending(t, pending)
 	}
 	s.sendReleases(t, id, groups, noGroup)

@@ -90,16 +90,14 @@ func (s *State) applySteps(steps []*enginepb.Step) {
 
 func (s *State) applyStep(step *enginepb.Step, decoded *decodedStep) {
 	t := s.expireOrModifyTransaction(step.Transaction)
-	s.checkRepeatedStep(t, step.RecordHash)
-	if t == nil || !t.IsRunnable() || s.IsPaused(t.Deployment) {
-		return
-	}
-	isCurrent := step.Deployment == t.Deployment && t.matchesInputHash(step)
-	if isCurrent && s.reconcileRecord(t, step.RecordHash) && step.RecordHash == t.HashRecord(t.Record) {
-		s.advanceTransaction(t, step.Failure, decoded)
-	} else {
+	if t != nil && t.IsRunnable() && !s.IsPaused(t.Deployment) {
+		if step.Deployment == t.Deployment && t.matchesInputHash(step) && s.reconcileRecord(t, step) {
+			s.advanceTransaction(t, step.Failure, decoded)
+			return
+		}
 		s.reportRunnable(t)
 	}
+	s.checkRepeatedStep(t, step.RecordHash)
 }
 
 // advanceTransaction applies a step that ran on the transaction's present record.

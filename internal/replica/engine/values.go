@@ -62,6 +62,7 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 	s.accounts.assertValid(a)
 	if h.kind == operationReserve && h.amount >= 0 && h.amount <= a.amount-a.reserved {
 		a.reserved += h.amount
+		s.observeReservation(p, h)
 		s.removeWaiter(p, h)
 		p.grantHold(h, 0)
 		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)

@@ -1,0 +1,242 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
+	"github.com/gendry-freight/reprise/internal/platform"
+)
+
+// A step that this replica accepts may have been void for a majority of the previous release:
+//   - Only its leader had lost a value, or only its leader had not. A leader of a later term then repeats the step.
+//   - It was predicted for a granted reservation, which an overwritten counter refused. Its leader then repeats it.
+//
+// The repetition precedes the transaction's Decision, so the replica restarts or stops before it has an outcome.
+
+// stepHistory exists for an open transaction with a suspect choice.
+type stepHistory struct {
+	// steps has each accepted step that was the first to run on a suspect choice.
+	steps []acceptedStep
+	// reservationIDs has the operations that were granted an amount of a suspect counter.
+	reservationIDs []uint32
+	// coveredLength is the length of the record, and term the Raft term, of the last accepted step.
+	coveredLength int
+	term          uint64
+	// isContradicted is set if no leader that has accepted the same steps can log a Decision next.
+	isContradicted bool
+	// hasUnverifiableGrant is set if a step on a suspect reservation has cancelled pending operations. The hash of a
+	// repetition may cover their answers, which this replica lacks.
+	hasUnverifiableGrant bool
+	// supersededTerm is the latest term whose leader was outvoted, or zero. All its further steps are void.
+	supersededTerm uint64
+}
+
+type acceptedStep struct {
+	id StepID
+	// start and end are the offsets of the choices on which no earlier step ran. originalChoices is nil unless a misread
+	// has replaced them.
+	start, end      int
+	originalChoices []byte
+	// The counts are those of the transaction before the step.
+	operationCount, cancellationCount uint32
+}
+
+// removeCounts returns the xxh3 hash of the record of a step with recordHash and the counts of a.
+func (a *acceptedStep) removeCounts(recordHash uint64) uint64 {
+	return recordHash - (hashRecord(nil, a.operationCount, a.cancellationCount) - hashRecord(nil, 0, 0))
+}
+
+// SetLogTerm sets the Raft term of the entries that follow. Only the checks for lost map values use it.
+func (s *State) SetLogTerm(term uint64) {
+	if tracker := s.getLostValueTracker(); tracker != nil {
+		tracker.term = term
+	}
+}
+
+// findStepHistory may return nil.
+func (s *State) findStepHistory(number uint64) *stepHistory {
+	if tracker := s.getLostValueTracker(); tracker != nil {
+		return tracker.stepHistories[number]
+	}
+	return nil
+}
+
+func (l *lostValueTracker) findOrCreateHistory(number uint64) *stepHistory {
+	if l.stepHistories[number] == nil {
+		l.stepHistories[number] = &stepHistory{term: l.term}
+	}
+	return l.stepHistories[number]
+}
+
+// deleteStepHistory is called for a transaction with an outcome. It keeps what checkDecision needs.
+func (s *State) deleteStepHistory(number uint64) {
+	if history := s.findStepHistory(number); history != nil && !history.isContradicted {
+		delete(s.accounts.lostValues.stepHistories, number)
+	}
+}
+
+// observeReservation is called when the RESERVE h of p is granted.
+func (s *State) observeReservation(p *participation, h *hold) {
+	if l := s.getLostValueTracker(); l != nil && p.transaction != nil && l.suspectCounters[string(h.address)] {
+		history := l.findOrCreateHistory(p.number)
+		history.reservationIDs = append(history.reservationIDs, h.id)
+	}
+}
+
+// reconcileRecord reports whether step ran on the record of t, which is runnable. Before format version 4 it changes
+// the record to the misread that has the hash of step, if there is one, and returns false for a superseded step.
+func (s *State) reconcileRecord(t *Transaction, step *enginepb.Step) (isAccepted bool) {
+	tracker, isMatch := s.getLostValueTracker(), step.RecordHash == t.HashRecord(t.Record)
+	if tracker == nil {
+		return isMatch
+	}
+	accepted := acceptedStep{
+		id:             StepID{t.Number, step.RecordHash, s.root.Time},
+		operationCount: t.OperationCount, cancellationCount: t.CancellationCount,
+	}
+	if tracker.handler.IsStepSuperseded(accepted.id) {
+		tracker.findOrCreateHistory(t.Number).supersededTerm = tracker.term
+		return false
+	}
+	var reservationIDs []uint32
+	history := tracker.stepHistories[t.Number]
+	if history != nil {
+		if history.supersededTerm != 0 && history.supersededTerm == tracker.term {
+			return false
+		}
+		accepted.start, reservationIDs = history.coveredLength, history.reservationIDs
+	}
+	isSuspect := hasSuspectChoice(t.Record[accepted.start:], reservationIDs)
+	if !isMatch && (!isSuspect || !tracker.adoptMisreadRecord(t, &accepted, reservationIDs)) {
+		return false
+	}
+	if isSuspect {
+		history, accepted.end = tracker.findOrCreateHistory(t.Number), len(t.Record)
+		history.steps = append(history.steps, accepted)
+	}
+	if history != nil {
+		history.coveredLength, history.term, history.isContradicted = len(t.Record), tracker.term, step.Failure != nil
+	}
+	return true
+}
+
+// observeCancellation is called when a step of t cancels a pending operation.
+func (s *State) observeCancellation(t *Transaction) {
+	if history := s.findStepHistory(t.Number); history != nil && len(history.reservationIDs) > 0 {
+		history.hasUnverifiableGrant = true
+	}
+}
+
+// adoptMisreadRecord reports whether it has replaced the record of t by a variant with the hash of step.
+func (l *lostValueTracker) adoptMisreadRecord(t *Transaction, step *acceptedStep, reservationIDs []uint32) bool {
+	// Most void steps ran before the latest answers.
+	if findRecordPrefix(t.Record, step.start, step.removeCounts(step.id.RecordHash)) > 0 {
+		return false
+	}
+	choices := l.listSuspectChoices(t.Record, step.start, reservationIDs)
+	variant, hasRefusal := findVariant(t.Record, choices, 1, func(variant []byte) bool {
+		return t.HashRecord(variant) == step.id.RecordHash
+	})
+	if hasRefusal {
+		l.failForOverwrittenCounter(t)
+	}
+	if variant == nil || hasRefusal {
+		return false
+	}
+	step.originalChoices = bytes.Clone(t.Record[step.start:])
+	t.Record, t.recordBuffer = slices.Clip(variant), nil
+	l.isDamaged, l.isSuspect = true, true
+	l.handler.ReportMisread(t.Id)
+	return true
+}
+
+func (l *lostValueTracker) failForOverwrittenCounter(t *Transaction) {
+	l.state.failAssertion("the previous release has overwritten a counter, which refused a reservation of transaction %q; "+
+		"restore a backup, and %s", t.Id, LostMapValuesRemedy)
+}
+
+// checkRepeatedStep is called for a void step of t, which may be nil. It panics if the step repeats an accepted one with
+// other suspect choices. For a map value, the replica then restarts from its snapshot and voids the accepted step.
+func (s *State) checkRepeatedStep(t *Transaction, recordHash uint64) {
+	if t == nil {
+		return
+	}
+	tracker, history := s.accounts.lostValues, s.findStepHistory(t.Number)
+	if history == nil || history.term == tracker.term && len(history.reservationIDs) == 0 {
+		return
+	}
+	// A leader applies all earlier terms first, so it logs no step for a program that has ended in one of them.
+	if history.term != tracker.term || history.hasUnverifiableGrant {
+		history.isContradicted = true
+	}
+	for index := range history.steps {
+		if !tracker.isStepRepeated(t, history, index, recordHash) {
+			continue
+		}
+		if err := tracker.handler.RecordSupersededStep(history.steps[index].id); err != nil {
+			panic(fmt.Errorf("%w: recording a superseded step of transaction %q: %w", platform.ErrDamagedMemory, t.Id, err))
+		}
+		panic(fmt.Errorf("%w: the log repeats a step of transaction %q with another map value; the next replay voids the first",
+			platform.ErrDamagedMemory, t.Id))
+	}
+}
+
+// isStepRepeated reports whether recordHash is that of a replica whose record first differs in history.steps[index].
+func (l *lostValueTracker) isStepRepeated(t *Transaction, history *stepHistory, index int, recordHash uint64) bool {
+	step, record := &history.steps[index], history.restoreRecord(t.Record, index)
+	expectedHash, length := step.removeCounts(recordHash), 0
+	isMatch := func(variant []byte) bool {
+		length = findRecordPrefix(variant, step.start, expectedHash)
+		return length > 0
+	}
+	if !isMatch(record) {
+		var hasRefusal bool
+		choices := l.listSuspectChoices(record, step.start, history.reservationIDs)
+		record, hasRefusal = findVariant(record, choices, len(history.steps), isMatch)
+		if hasRefusal {
+			l.failForOverwrittenCounter(t)
+			return false
+		}
+	}
+	return !bytes.HasPrefix(t.Record, record[:min(length, step.end)])
+}
+
+// restoreRecord returns record as if h.steps[index] and all later steps had been void: without their misreads, and
+// without the answers to their operations.
+func (h *stepHistory) restoreRecord(record []byte, index int) []byte {
+	for _, step := range slices.Backward(h.steps[index:]) {
+		if step.originalChoices != nil {
+			record = slices.Concat(record[:step.start], step.originalChoices, record[step.end:])
+		}
+	}
+	first := &h.steps[index]
+	restored, choices := slices.Clip(record[:first.start]), record[first.start:]
+	for reader := wire.NewReader(choices); reader.Next(); {
+		if decodeChoice(&reader).Operation < first.operationCount {
+			restored = append(restored, choices[reader.Start:reader.End]...)
+		}
+	}
+	return restored
+}
+
+// checkDecision stops the replica if a Decision may concern another execution than the one that it has accepted. Of
+// two competing steps, the second is certain to be the majority's only if its own leader has collected the attestations.
+func (s *State) checkDecision(number uint64) {
+	history := s.findStepHistory(number)
+	if history != nil && (history.isContradicted || history.supersededTerm != 0 && history.term != s.accounts.lostValues.term) {
+		s.failAssertion("the log has competing steps of transaction number %d, so this replica cannot derive the values "+
+			"that it has read; restore a backup, and %s", number, LostMapValuesRemedy)
+	}
+}
+
+// checkProgramEnded is called for a command that a leader logs only after the program of t has ended. t may be nil. If
+// the program still runs, a step was void that was accepted before, and executing it again could change its outcome.
+func (s *State) checkProgramEnded(t *Transaction) {
+	if t != nil && t.Phase == phaseRunning && s.mayHaveLostMapValues() {
+		s.failAssertion("the log ends transaction %q, but this replica cannot derive the values that it has read; "+
+			"restore a backup, and %s", t.Id, LostMapValuesRemedy)
+	}
+}
