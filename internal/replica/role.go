@@ -68,7 +68,7 @@ func (r *Replica) startLeading(term uint64) {
 	l.leader = leader.New(leader.Config{
 		SchedulerConfig: leader.SchedulerConfig{
 			ClusterID: clusterid.GetOrigin(config.ClusterID), Self: config.Self, GroupCount: config.GroupCount,
-			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(),
+			Settings: config.Settings, FormatVersion: r.Upgrades.selectFormatVersion(config.InitialFormatVersion),
 			Logger: config.Logger, Log: newObservedLog(proposer, config.Observer),
 			Executor: config.SchedulingExecutor, Fetcher: config.Fetcher, MemoryBytes: config.MemoryBytes,
 		},

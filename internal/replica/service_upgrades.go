@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/request"
 	"github.com/gendry-freight/reprise/internal/platform"
@@ -21,12 +23,12 @@ func newUpgradeService(
 }
 
 // selectFormatVersion returns the version of a new leader's entries. A group that has never applied an entry
-// starts at the highest version that its running nodes support.
-func (s *UpgradeService) selectFormatVersion() uint32 {
+// starts at the highest version that its running nodes support, up to initialVersion unless that is zero.
+func (s *UpgradeService) selectFormatVersion(initialVersion uint32) uint32 {
 	if !s.machine.isNewGroup() {
 		return s.machine.state.GetFormatVersion()
 	}
-	version := formatversion.GetMax()
+	version := cmp.Or(initialVersion, formatversion.GetMax())
 	for _, status := range s.statuses.listStatuses() {
 		version = min(version, status.MaxFormatVersion)
 	}

@@ -81,7 +81,7 @@ func (n *Node) openReplica(_ platform.Loop, network platform.Network) (simulatio
 		SegmentBytes:     c.options.SegmentBytes,
 		DataCacheBytes:   n.getDataCacheBytes(),
 		MarkerFileSystem: n.GetMarkerFileSystem(), MarkerPath: markerPath, BootID: n.GetBootID(),
-		AddressHashBits: c.options.AddressHashBits,
+		AddressHashBits: c.options.AddressHashBits, InitialFormatVersion: c.options.InitialFormatVersion,
 	})
 	if err != nil {
 		c.logEvent("replica does not open", "node", n.ID, "error", err)
