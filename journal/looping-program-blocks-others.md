@@ -14,8 +14,8 @@ and one queue for isolated workers. Each answer to a branch queued another execu
 - The task queue asks every 250 ms whether a waiting task is still needed, and withdraws it from the pool otherwise.
   That covers ended transactions, outdated records, paused deployments, changed routes, writes that have waited for
   30 s, decided replays and the end of a term.
-- The limit of queued steps applies to each program. A program with 256 slow tasks gets no further ones: its starts are
-  refused and its steps wait, without counting against other programs.
+- The limit of queued steps applies to each program. Slow tasks do not count against other programs. The first form of
+  this limit [stopped the program's fast steps too](slow-steps-block-their-program.md).
 - Isolated workers serve programs in turn.
 - A transaction has one step in progress.
 - Once three replays of a migration's chunk have exhausted their workers, those that still wait after 10 s are reported

@@ -80,3 +80,18 @@ func TestLongTransactionWithSlowStepsIsExecutedInLinearTime(t *testing.T) {
 		t.Errorf("the program has started in the processes %q, expected three starts", strings.Fields(string(content)))
 	}
 }
+
+func TestWithdrawnTaskEndsWhileIsolatedWorkersAreBusy(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, Config{CPULimit: 500 * time.Millisecond, MaxIsolatedWorkers: 1})
+	loops := slices.Repeat([]*programpb.Task{h.newTask("delay", faultyInput{Text: "1h"})}, 500)
+	call, withdraw := h.submitWithdrawable(loops...)
+	h.waitUntil("a loop has failed", func() bool { return call.results[0] != nil })
+	h.mutex.Lock()
+	h.config.MaxIsolatedWorkers = 0 // No further job leaves the queue.
+	h.mutex.Unlock()
+	withdraw(len(loops) - 1)
+	h.waitUntil("the task is withdrawn", func() bool {
+		return call.results[len(loops)-1].GetFailureCode() == platform.CodeWithdrawn
+	})
+}

@@ -52,6 +52,17 @@ func (q *isolationQueue) takeJob(filter func(*job) *job) (taken *job) {
 	return taken
 }
 
+// filterJobs replaces each job by the result of filter, and removes it if that is nil.
+func (q *isolationQueue) filterJobs(filter func(*job) *job) {
+	q.queues = slices.DeleteFunc(q.queues, func(queue *programQueue) bool {
+		for i, j := range queue.jobs {
+			queue.jobs[i] = filter(j)
+		}
+		queue.jobs = slices.DeleteFunc(queue.jobs, func(j *job) bool { return j == nil })
+		return len(queue.jobs) == 0
+	})
+}
+
 func (q *isolationQueue) listJobs() (jobs []*job) {
 	for _, queue := range q.queues {
 		jobs = append(jobs, queue.jobs...)

@@ -85,7 +85,7 @@ func (p *Pool) dispatchIsolatedLocked() {
 	}
 }
 
-// maintainWorkers enforces the start, heartbeat and idle timeouts.
+// maintainWorkers enforces the start, heartbeat and idle timeouts, and frees the withdrawn tasks.
 func (p *Pool) maintainWorkers() {
 	p.mutex.Lock()
 	defer p.unlockAndPost()
@@ -93,6 +93,7 @@ func (p *Pool) maintainWorkers() {
 		return
 	}
 	p.maintenanceTimer.Reset(maintenanceInterval)
+	p.isolationQueue.filterJobs(p.dropWithdrawnLocked)
 	p.stopRetainedLocked(func(w *worker) bool {
 		w.silentTime += maintenanceInterval
 		return w.silentTime > p.config.IdleTimeout

@@ -31,14 +31,23 @@ func (bound boundPool) ExecuteTasks(
 	}
 }
 
-// dropWithdrawnLocked answers the withdrawn tasks of a job that has left its queue. It returns a job with the other
+func (j *job) hasWithdrawnTask() bool {
+	for index := j.answeredCount; j.batch.withdrawn != nil && index < j.taskCount; index++ {
+		if j.batch.withdrawn[j.getBatchIndex(index)] {
+			return true
+		}
+	}
+	return false
+}
+
+// dropWithdrawnLocked answers the withdrawn tasks of a job that has no worker. It returns a job with the other
 // tasks, or nil if there are none or the batch is finished.
 func (p *Pool) dropWithdrawnLocked(j *job) *job {
 	b := j.batch
 	if b.finished {
 		return nil
 	}
-	if b.withdrawn == nil {
+	if !j.hasWithdrawnTask() {
 		return j
 	}
 	dropped := &job{batch: b, isolated: j.isolated}
@@ -49,9 +58,6 @@ func (p *Pool) dropWithdrawnLocked(j *job) *job {
 		}
 		return b.withdrawn[task.batchIndex]
 	})
-	if dropped.answeredCount == 0 {
-		return j
-	}
 	p.deliverResultsLocked(b)
 	if len(needed) == 0 {
 		return nil

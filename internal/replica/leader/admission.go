@@ -32,6 +32,7 @@ type stepPredictor interface {
 	predictStep(t *stateview.Transaction, isConfirmed bool) *stepRun
 	confirmRun(*stepRun)
 	discardRun(*stepRun)
+	hasSlowBacklog(deployment uint32, program string) bool
 }
 
 type admissionConfig struct {

@@ -43,6 +43,8 @@ type fakePredictor struct {
 	isConfirmed, isDiscarded bool
 }
 
+func (*fakePredictor) hasSlowBacklog(uint32, string) bool { return false }
+
 func (p *fakePredictor) predictStep(*stateview.Transaction, bool) *stepRun { return &p.run }
 func (p *fakePredictor) confirmRun(run *stepRun)                           { p.isConfirmed = p.isConfirmed || run != nil }
 func (p *fakePredictor) discardRun(run *stepRun)                           { p.isDiscarded = p.isDiscarded || run != nil }

@@ -112,7 +112,7 @@ func newScheduler(c SchedulerConfig, stage platform.Stage, initial initialState)
 func (s *scheduler) createExecutionComponents(c SchedulerConfig) {
 	s.steps = newStepScheduler(stepConfig{
 		state: s.state, link: s.link, tasks: s.tasks, proposals: s.proposals, congestion: s.congestion,
-		lookahead: s.lookahead, predictWakeBudget: s.predictWakeBudget,
+		lookahead: s.lookahead, maxBacklog: c.Settings.MaxBacklog, predictWakeBudget: s.predictWakeBudget,
 	})
 	s.collector = attestation.NewCollector(attestation.CollectorConfig{
 		Self: c.Self, Loop: s.stage, Logger: c.Logger, State: s.state, RequestReplay: s.requestReplay,

@@ -18,27 +18,43 @@ type programQueue struct {
 	numbers    fifo.Queue[uint64]
 }
 
-// getBacklog returns the number of transactions that wait for a step. It omits slow tasks and the queues of congested
-// programs, for which admission refuses only the starts of those programs.
+type programQueueList []*programQueue
+
+func (l programQueueList) findQueue(deployment uint32, program string) *programQueue {
+	for _, queue := range l {
+		if queue.deployment == deployment && queue.program == program {
+			return queue
+		}
+	}
+	return nil
+}
+
+func (l *programQueueList) pushNumber(deployment uint32, program string, number uint64) {
+	queue := l.findQueue(deployment, program)
+	if queue == nil {
+		queue = &programQueue{deployment: deployment, program: program}
+		*l = append(*l, queue)
+	}
+	queue.numbers.Push(number)
+}
+
+// getBacklog returns the number of transactions that wait for a step. It omits slow steps, for which admission refuses
+// only the starts of their program.
 func (s *stepScheduler) getBacklog() int {
 	count := max(0, s.runs.Len()-s.tasks.GetSlowCount()) + s.deferred.Len() + s.loadingCount
 	for _, queue := range s.programQueues {
-		if !s.getProgramLoad(queue.deployment, queue.program).IsCongested() {
-			count += queue.numbers.Len()
-		}
+		count += queue.numbers.Len()
 	}
 	return count
 }
 
-func (s *stepScheduler) getProgramLoad(deployment uint32, program string) taskqueue.ProgramLoad {
-	return s.tasks.GetProgramLoad(deployment, programpb.TaskKind_TASK_KIND_STEP, program)
+func (s *stepScheduler) getProgramLoad(deployment uint32, program string, class taskqueue.Class) taskqueue.ProgramLoad {
+	return s.tasks.GetProgramLoad(deployment, programpb.TaskKind_TASK_KIND_STEP, program, class)
 }
 
 func (s *stepScheduler) getFreeTaskCount(deployment uint32, program string) int {
-	if load := s.getProgramLoad(deployment, program); !load.IsCongested() {
-		return maxQueuedTasks - load.TaskCount
-	}
-	return 0
+	load := s.getProgramLoad(deployment, program, taskqueue.ClassStep)
+	return maxQueuedTasks - (load.TaskCount - load.IsolatedCount)
 }
 
 func (s *stepScheduler) hasFreeBytes() bool {
@@ -48,17 +64,6 @@ func (s *stepScheduler) hasFreeBytes() bool {
 
 func (s *stepScheduler) hasCapacity(t *stateview.Transaction) bool {
 	return s.hasFreeBytes() && s.getFreeTaskCount(t.Deployment, t.Program) > 0
-}
-
-func (s *stepScheduler) waitForProgram(t *stateview.Transaction) {
-	index := slices.IndexFunc(s.programQueues, func(queue *programQueue) bool {
-		return queue.deployment == t.Deployment && queue.program == t.Program
-	})
-	if index < 0 {
-		index = len(s.programQueues)
-		s.programQueues = append(s.programQueues, &programQueue{deployment: t.Deployment, program: t.Program})
-	}
-	s.programQueues[index].numbers.Push(t.Number)
 }
 
 // popWaitingNumbers returns the waiting transactions for which their programs now have capacity.

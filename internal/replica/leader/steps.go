@@ -35,6 +35,7 @@ type stepConfig struct {
 	proposals  *proposalQueue
 	congestion *congestionControl
 	lookahead  *lookahead
+	maxBacklog int
 	// predictWakeBudget returns engine.Prediction.WakeBudget for one query.
 	predictWakeBudget func() int
 }
@@ -53,7 +54,11 @@ type stepScheduler struct {
 	deferred     fifo.Queue[uint64]
 	loadingCount int
 	// programQueues holds the transactions whose program had no capacity. No queue is empty.
-	programQueues []*programQueue
+	programQueues programQueueList
+	// slowQueues holds the transactions whose slow step was withdrawn. slowNumbers omits those that were scheduled since.
+	slowQueues         programQueueList
+	slowNumbers        map[uint64]bool
+	isLoadingSlowSteps bool
 	// slowRuns waits for the next call of flushQueries.
 	slowRuns []*stepRun
 	// blockedSteps has an element for each transaction in blocked.
@@ -85,6 +90,7 @@ type stepRun struct {
 	isOutdated bool
 	// isSlow is set once the task is older than taskqueue.WithdrawalInterval.
 	isSlow bool
+	class  taskqueue.Class
 	// needsWakeBudget is from stateview.Transaction.
 	needsWakeBudget bool
 	// source is what the run executes. It is kept only for predictSuccessor.
@@ -97,7 +103,7 @@ type stepRun struct {
 }
 
 func newStepScheduler(config stepConfig) *stepScheduler {
-	return &stepScheduler{stepConfig: config, blockedSteps: map[uint64]blockedStep{}}
+	return &stepScheduler{stepConfig: config, blockedSteps: map[uint64]blockedStep{}, slowNumbers: map[uint64]bool{}}
 }
 
 func (s *stepScheduler) findRun(transaction uint64) *stepRun {
@@ -110,7 +116,8 @@ func (s *stepScheduler) removeRun(run *stepRun) {
 }
 
 // scheduleStep makes sure that a step runs on the record of t, which is runnable in the present state.
-func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
+func (s *stepScheduler) scheduleStep(t *stateview.Transaction, class taskqueue.Class) {
+	delete(s.slowNumbers, t.Number)
 	if s.isBlocked(t) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return
 	}
@@ -126,10 +133,12 @@ func (s *stepScheduler) scheduleStep(t *stateview.Transaction) {
 		}
 	}
 	switch {
-	case s.getFreeTaskCount(t.Deployment, t.Program) <= 0:
-		s.waitForProgram(t)
+	case class == taskqueue.ClassStep && s.getFreeTaskCount(t.Deployment, t.Program) <= 0:
+		s.programQueues.pushNumber(t.Deployment, t.Program, t.Number)
 	case s.hasFreeBytes() && !t.IsPartial:
-		s.executeStep(t, true).source = t
+		s.executeStep(t, class, true).source = t
+	case class == taskqueue.ClassSlowStep:
+		s.pushSlowNumber(t.Deployment, t.Program, t.Number)
 	default:
 		s.deferStep(t.Number)
 	}
@@ -144,7 +153,7 @@ func (s *stepScheduler) predictStep(t *stateview.Transaction, isConfirmed bool) 
 	if t.IsPartial || s.findRun(t.Number) != nil || !s.hasCapacity(t) || s.state.GetDeployment(t.Deployment).IsPaused {
 		return nil
 	}
-	return s.executeStep(t, isConfirmed)
+	return s.executeStep(t, taskqueue.ClassStep, isConfirmed)
 }
 
 // predictAnswers is called for a chunk that is queued for the log.
@@ -156,6 +165,9 @@ func (s *stepScheduler) predictAnswers(chunk *enginepb.Chunk) {
 func (s *stepScheduler) flushQueries() {
 	if s.deferred.Len()+len(s.programQueues) > 0 && s.loadingCount == 0 && s.hasFreeBytes() {
 		s.loadDeferred()
+	}
+	if len(s.slowQueues) > 0 && !s.isLoadingSlowSteps && s.hasFreeBytes() {
+		s.loadSlowSteps()
 	}
 	if len(s.slowRuns) > 0 {
 		s.querySlowRuns()
@@ -189,7 +201,7 @@ func (s *stepScheduler) loadDeferred() {
 
 func (s *stepScheduler) scheduleSteps(runnable []stateview.Transaction) {
 	for i := range runnable {
-		s.scheduleStep(&runnable[i])
+		s.scheduleStep(&runnable[i], taskqueue.ClassStep)
 	}
 }
 
@@ -217,25 +229,30 @@ func (s *stepScheduler) predictSuccessor(run *stepRun) {
 			t := *source
 			t.Record = record
 			t.OperationCount++
-			s.executeStep(&t, true).predecessorHash = run.recordHash
+			s.executeStep(&t, taskqueue.ClassStep, true).predecessorHash = run.recordHash
 		}
 	})
 }
 
-func (s *stepScheduler) executeStep(t *stateview.Transaction, isConfirmed bool) *stepRun {
-	task := t.NewTask()
+func (s *stepScheduler) executeStep(t *stateview.Transaction, class taskqueue.Class, isConfirmed bool) *stepRun {
+	delete(s.slowNumbers, t.Number)
+	task, program := t.NewTask(), t.Program
 	run := s.newRuns.New()
 	run.transaction, run.deployment, run.isConfirmed = t.Number, t.Deployment, isConfirmed
-	run.recordHash = engine.HashTask(task)
+	run.class, run.recordHash = class, engine.HashTask(task)
 	run.step.InputHash = t.HashInput()
 	run.isLatest, run.needsWakeBudget = true, t.NeedsWakeBudget
 	if replaced := s.runs.Put(flatmap.HashNumber(t.Number), t.Number, run); replaced != nil {
 		replaced.isLatest = false
 	}
-	options := taskqueue.Options{IsNeeded: func(time.Duration) bool { return s.checkSlowRun(run) }}
+	options := taskqueue.Options{Class: class, IsNeeded: func(time.Duration) bool { return s.checkSlowRun(run) }}
 	s.tasks.AddWithOptions(t.Deployment, task, options, func(result *programpb.TaskResult) {
-		if run.isOutdated || result.FailureCode == taskqueue.CodeWithdrawn {
+		if run.isOutdated {
 			s.abandonRun(run)
+			return
+		}
+		if result.FailureCode == taskqueue.CodeWithdrawn {
+			s.queueSlowStep(run, program)
 			return
 		}
 		fillStep(&run.step, result)
@@ -333,15 +350,12 @@ func (s *stepScheduler) isBlocked(t *stateview.Transaction) bool {
 
 // isStalled reports whether a transaction's next step waits for slow code of its program, or for a congested group.
 func (s *stepScheduler) isStalled(number uint64, deployment uint32, program string) bool {
-	load := s.getProgramLoad(deployment, program)
-	if load.IsCongested() {
-		return true
-	}
 	if run := s.findRun(number); run != nil {
-		return run.isSlow && load.SlowCount > 0
+		return run.class == taskqueue.ClassSlowStep ||
+			run.isSlow && s.getProgramLoad(deployment, program, run.class).SlowCount > 0
 	}
 	_, isBlocked := s.blockedSteps[number]
-	return isBlocked
+	return isBlocked || s.slowNumbers[number]
 }
 
 // handleTick rotates blocked, so that it drops ended transactions and resumes the others at a bounded rate.

@@ -17,14 +17,15 @@ const writeTaskTimeout = 30 * time.Second
 // route. A refused child start is admitted again while it is still requested.
 func (a *admission) runTask(w *write, deployment uint32, task *programpb.Task, done func(*programpb.TaskResult)) {
 	kind, name := task.Kind, task.Name
-	if a.tasks.GetProgramLoad(deployment, kind, name).IsCongested() {
+	if a.tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() ||
+		w.start != nil && a.steps.hasSlowBacklog(deployment, name) {
 		// The callers expect no result before they have returned.
 		a.term.scheduleCallback(0, func() { a.refuseSlowWrite(w, name) })
 		return
 	}
 	route, isCongested := a.state.FindRoute(kind, name), false
 	options := taskqueue.Options{IsNeeded: func(age time.Duration) bool {
-		if !isCongested && a.tasks.GetProgramLoad(deployment, kind, name).IsCongested() {
+		if !isCongested && a.tasks.GetProgramLoad(deployment, kind, name, taskqueue.ClassDefault).IsCongested() {
 			isCongested = true
 			a.congestedCount++
 		}

@@ -6,30 +6,46 @@ import (
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 )
 
-// maxSlowTasks is the number of slow tasks from which a program is congested.
-const maxSlowTasks = 256
+// MaxSlowTasks is the limit of slow tasks for each program and Class.
+const MaxSlowTasks = 256
+
+// Class separates the loads of one program.
+type Class uint8
+
+const (
+	// ClassDefault is for all tasks except the steps of open transactions.
+	ClassDefault Class = iota
+	// ClassStep ends with CodeWithdrawn if it outlasts its batch while MaxSlowTasks others already do.
+	ClassStep
+	// ClassSlowStep repeats such a task. It shares no batch with another class, because an executor may isolate the
+	// rest of a batch together with its slow tasks.
+	ClassSlowStep
+)
 
 // programKey identifies the user code of a task.
 type programKey struct {
-	kind programpb.TaskKind
-	name string
+	kind  programpb.TaskKind
+	name  string
+	class Class
 }
 
-// ProgramLoad counts the unfinished tasks of one deployment that have the same kind and name.
+// ProgramLoad counts the unfinished tasks of one deployment that have the same kind, name and Class.
 type ProgramLoad struct {
 	// TaskCount omits the tasks under review.
 	TaskCount int
 	// SlowCount covers the tasks that outlast their batch, and those whose failure code is under review.
 	SlowCount int
+	// IsolatedCount covers only the tasks that outlast their batch.
+	IsolatedCount int
 }
 
-// IsCongested reports whether the program should get no further task for now.
-func (l ProgramLoad) IsCongested() bool { return l.SlowCount >= maxSlowTasks }
+// IsCongested reports whether the program has MaxSlowTasks slow tasks in this Class.
+func (l ProgramLoad) IsCongested() bool { return l.SlowCount >= MaxSlowTasks }
 
-// GetProgramLoad returns the load of the tasks with the given kind and name.
-func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name string) ProgramLoad {
+// GetProgramLoad returns the load of the tasks with the given kind, name and class.
+func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name string, class Class) ProgramLoad {
 	if d := q.findDeploymentQueue(deployment); d != nil {
-		if load := d.programs[programKey{kind, name}]; load != nil {
+		if load := d.programs[programKey{kind, name, class}]; load != nil {
 			return *load
 		}
 	}
@@ -39,16 +55,29 @@ func (q *Queue) GetProgramLoad(deployment uint32, kind programpb.TaskKind, name 
 // GetSlowCount returns the sum of ProgramLoad.SlowCount.
 func (q *Queue) GetSlowCount() int { return q.slowCount }
 
-func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string) *ProgramLoad {
-	load := d.programs[programKey{kind, name}]
+func (d *deploymentQueue) ensureProgram(kind programpb.TaskKind, name string, class Class) *ProgramLoad {
+	load := d.programs[programKey{kind, name, class}]
 	if load == nil {
 		if d.programs == nil {
 			d.programs = map[programKey]*ProgramLoad{}
 		}
 		load = &ProgramLoad{}
-		d.programs[programKey{kind, strings.Clone(name)}] = load
+		d.programs[programKey{kind, strings.Clone(name), class}] = load
 	}
 	return load
+}
+
+// recordIsolation counts the task at index, which outlasts b.
+func (q *Queue) recordIsolation(b *batch, index int) {
+	task := &b.tasks[index]
+	if task.isSlow {
+		return
+	}
+	q.setSlow(task, true)
+	task.program.IsolatedCount++
+	if task.options.Class == ClassStep && task.program.IsolatedCount > MaxSlowTasks && b.withdraw != nil {
+		b.withdraw(index)
+	}
 }
 
 func (q *Queue) setSlow(task *queuedTask, isSlow bool) {

@@ -151,8 +151,11 @@ func (q *Queue) addTask(deployment uint32, task *programpb.Task, queued queuedTa
 		isObsolete := func(d *deploymentQueue) bool { return d.taskCount == 0 && q.config.IsRemoved(d.deployment) }
 		q.queues = append(slices.DeleteFunc(q.queues, isObsolete), d)
 	}
+	if open := d.open.tasks; len(open) > 0 && (open[0].options.Class == ClassSlowStep) != (queued.options.Class == ClassSlowStep) {
+		d.sealBatch()
+	}
 	d.taskCount++
-	queued.program, queued.isSlow = d.ensureProgram(task.Kind, task.Name), false
+	queued.program, queued.isSlow = d.ensureProgram(task.Kind, task.Name, queued.options.Class), false
 	queued.program.TaskCount++
 	previousSize := len(d.open.encoded)
 	// Unlike wire.AppendField, these direct calls let the caller's task stay on its stack.
@@ -284,8 +287,11 @@ func (q *Queue) deliverResults(d *deploymentQueue, b *batch, results []*programp
 			continue
 		}
 		if result == nil {
-			q.setSlow(&b.tasks[i], true)
+			q.recordIsolation(b, i)
 			continue
+		}
+		if task.isSlow {
+			task.program.IsolatedCount--
 		}
 		q.setSlow(&task, false)
 		b.tasks[i] = queuedTask{}

@@ -19,6 +19,7 @@ type Options struct {
 	IsNeeded func(age time.Duration) bool
 	// IsSuspect keeps a machine fault of the task from GetFailure, because the task has failed on another machine too.
 	IsSuspect bool
+	Class     Class
 }
 
 // AddWithOptions is Add for a task with options.

@@ -143,3 +143,46 @@ func TestMachineFaultMovesLeadershipOnlyIfAnotherMachineSucceeds(t *testing.T) {
 		s.requireOutcome(ids[1], committed)
 	})
 }
+
+func TestSlowStepsBlockNoFastStepOfTheirProgram(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulator.WorkerFaults){
+		"slow":   func(faults *simulator.WorkerFaults) { faults.IsQueuedForever = isBurstTask },
+		"killed": func(faults *simulator.WorkerFaults) { faults.KillsWorker = isBurstTask },
+	} {
+		runSchedule(t, name, simulator.Options{}, func(s *scenario) {
+			id, ids := s.startSuspended(0, newReceive("key")), s.startBurst(1000, burstSubscription)
+			injectFault(&s.WorkerFaults)
+			s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+			s.World.RunFor(2 * time.Second)
+			s.WaitForResult(s.Send(newMessage(script.JobsChannel, "key", "proof")))
+			s.Cancel(id)
+			s.requireOutcome(id, committed)
+			s.commitTransactions(0, 1)
+			s.WorkerFaults = simulator.WorkerFaults{}
+			for _, id := range ids {
+				s.requireOutcome(id, committed)
+			}
+		})
+	}
+}
+
+func TestSlowStepsAreBoundedAndRefuseStartsAtTheBacklogLimit(t *testing.T) {
+	runSchedule(t, "", simulator.Options{Settings: topology.Settings{MaxBacklog: 1500}}, func(s *scenario) {
+		ids := s.startBurst(2000, burstSubscription)
+		queuedIDs := map[string]bool{}
+		s.WorkerFaults.IsQueuedForever = func(node *simulator.Node, task *programpb.Task) bool {
+			queuedIDs[task.TransactionId] = true
+			return isBurstTask(node, task)
+		}
+		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+		s.World.RunFor(2 * time.Second)
+		clear(queuedIDs)
+		s.World.RunFor(time.Second)
+		s.require(len(queuedIDs) <= 512, "the executor has %d tasks, expected at most 512", len(queuedIDs))
+		id := s.startScript(0, s.newTallyCredit(0))
+		s.World.RunFor(time.Second)
+		s.require(!queuedIDs[id], "the start of %s was admitted", id)
+		s.cancelBurst(ids)
+		s.requireOutcome(id, committed)
+	})
+}
