@@ -15,6 +15,7 @@ their transactions' next steps. A failure in such a worker is repeated in a new 
 
 The watchdog is a part of each program's executable, which must be rebuilt.
 
-**Cost.** One task can occupy a worker for the sum of its steps. Up to eight more processes are idle.
+**Cost.** One task can occupy a worker for the sum of its steps. Up to eight more processes are idle. A
+[later fix](long-replay-blocks-its-batch.md) confines such tasks to isolated workers, and retains 32.
 
 **Test.** `TestLongTransactionWithSlowStepsIsExecutedInLinearTime`.

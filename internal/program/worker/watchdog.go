@@ -35,8 +35,8 @@ type watchdog struct {
 
 	// observing is false if no task was in progress at the previous sample.
 	observing bool
-	// progressCount counts the finished tasks and the delivered choices. The time limits apply between two of them,
-	// because a task may repeat all earlier steps of its transaction.
+	// progressCount counts the finished tasks and, with IsTimeLimitPerStep, the delivered choices. The time limits
+	// apply between two of them.
 	progressCount uint64
 	// processCPUTime is the previous sample's. cpuTime and blockedTime count from the last progress.
 	processCPUTime time.Duration
@@ -73,7 +73,11 @@ func (d *watchdog) inspectWorker() bool {
 		return false
 	}
 	processCPUTime := getCPUTime()
-	if count := w.finishedCount + w.runtime.GetDeliveredCount(); !d.observing || d.progressCount != count {
+	count := w.finishedCount
+	if d.settings.IsTimeLimitPerStep {
+		count += w.runtime.GetDeliveredCount()
+	}
+	if !d.observing || d.progressCount != count {
 		d.observing, d.progressCount = true, count
 		d.processCPUTime, d.cpuTime, d.blockedTime = processCPUTime, 0, 0
 	}

@@ -72,6 +72,8 @@ func (c Config) applyDefaults() Config {
 // getSettings returns the limits of a worker that executes one task alone, or several tasks.
 func (c Config) getSettings(isSingleTask bool) protocol.Settings {
 	settings := protocol.Settings{TimeLimit: c.CPULimit, MemoryLimitBytes: c.MemoryLimitBytes, StackLimitBytes: c.StackLimitBytes}
+	// A task may repeat all earlier steps of its transaction. Their sum must isolate it, but must not fail it.
+	settings.IsTimeLimitPerStep = isSingleTask
 	if !isSingleTask {
 		settings.TimeLimit /= sharedTimeDivisor
 	}

@@ -8,10 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/platform"
-	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
 )
 
@@ -58,23 +56,14 @@ func TestLongTransactionWithSlowStepsIsExecutedInLinearTime(t *testing.T) {
 	// Each step exceeds the limit of a shared worker, and together they exceed CPULimit.
 	h := newHarness(t, Config{CPULimit: 400 * time.Millisecond, IdleTimeout: time.Hour})
 	input := faultyInput{Text: "60ms", SuspensionCount: suspensionCount, MarkerPath: filepath.Join(t.TempDir(), "marker")}
-	model := execution.NewRuntime(reprise.NewProgram("delay", func(tx *reprise.Tx, _ faultyInput) (string, error) {
-		for range suspensionCount {
-			tx.Now()
-		}
-		return "", nil
-	}))
-	transaction := executiontest.Start(t, model, "long", "delay", input)
-	for operation := range suspensionCount {
-		transaction.Answer(operation, &programpb.Choice{Number: 1})
-	}
+	tasks := listStepTasks(t, "long", input)
 	// The pool begins without a cached execution, like a new leader.
-	for _, task := range transaction.Tasks[firstCachedStep:suspensionCount] {
+	for _, task := range tasks[firstCachedStep:suspensionCount] {
 		call := h.submitTasks(task)
 		h.waitUntil("the step is done", func() bool { return call.done })
 		executiontest.DecodeResult(t, call.results[0])
 	}
-	h.requireOutcomes(h.submitTasks(transaction.Tasks[suspensionCount]), input.Text)
+	h.requireOutcomes(h.submitTasks(tasks[suspensionCount]), input.Text)
 	// The program starts in a shared worker, in an isolated one, and once more for its completion.
 	if content, _ := os.ReadFile(input.MarkerPath); len(strings.Fields(string(content))) > 3 {
 		t.Errorf("the program has started in the processes %q, expected three starts", strings.Fields(string(content)))

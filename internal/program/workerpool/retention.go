@@ -12,7 +12,7 @@ import (
 // retains the isolated worker that has that execution, and gives it the transaction's further steps.
 
 // maxRetainedWorkers bounds Pool.retainedWorkers.
-const maxRetainedWorkers = 8
+const maxRetainedWorkers = 32
 
 // retainWorkerLocked keeps an isolated worker that has finished j, if it may have cached the execution.
 func (p *Pool) retainWorkerLocked(w *worker, j *job, result *programpb.TaskResult) (isRetained bool) {

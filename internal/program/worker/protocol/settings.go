@@ -10,10 +10,12 @@ import (
 
 // Settings are the limits that a worker enforces on itself.
 type Settings struct {
-	// TimeLimit bounds both the CPU time and the blocked time of a task between two choices.
+	// TimeLimit bounds both the CPU time and the blocked time of one task.
 	TimeLimit        time.Duration `json:"time_limit_ns"`
 	MemoryLimitBytes int64         `json:"memory_limit_bytes"`
 	StackLimitBytes  int           `json:"stack_limit_bytes"`
+	// IsTimeLimitPerStep restarts both times at each delivered choice.
+	IsTimeLimitPerStep bool `json:"is_time_limit_per_step,omitempty"`
 	// AddressSpaceCutBytes lowers the limit of the address space, which stays far above MemoryLimitBytes.
 	AddressSpaceCutBytes int64 `json:"address_space_cut_bytes,omitempty"`
 }
