@@ -14,7 +14,7 @@ replica is skipped as early as before. The waiting transactions count in `max_ba
 
 An excluded replica is not ready, which `/safe-to-stop` of its peers follows. Its exclusion ends only after it has agreed again.
 
-**Cost.** Under load, commits wait for the slowest replica within that factor. If a follower fails between applying an entry
-and attesting it, and no later transaction ends, that entry waits for the allowance, at most until the follower counts as down.
+**Cost.** Under load, commits wait for the slowest replica within that factor. At first a follower that
+[failed during its replay](stopped-follower-gets-allowance.md) got the allowance too.
 
 **Tests.** `TestEquallyLoadedReplicasAreAllAwaited`, `TestExcludedReplicaIsNotReadyUntilItAgreesAgain`.

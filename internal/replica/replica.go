@@ -79,6 +79,8 @@ type Replica struct {
 	handover      *handoverPolicy
 	lostState     *lostStateDetector
 	checkpoints   *checkpointer
+
+	isHeartbeatScheduled bool
 }
 
 // Open starts a replica from its directory. It is called on the loop.
@@ -277,6 +279,7 @@ func (r *Replica) Flush() {
 		return
 	}
 	r.replayTasks.Flush()
+	r.scheduleReplayHeartbeat()
 	if r.IsLeading() {
 		r.leadership.leader.SetAcceptsWrites(r.IsServing())
 		r.leadership.leader.Flush()

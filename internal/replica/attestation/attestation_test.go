@@ -152,6 +152,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 func (f *fixture) finishTransaction(followerStateHash uint64) {
 	f.index++
 	replays := []stateview.Transaction{f.state.fetch.Transaction}
+	replays[0].Number = f.index
 	applied := &stateview.AppliedEntry{Index: f.index, StateHash: leaderStateHash, Replays: replays}
 	f.collector.HandleApplied(&enginepb.Entry{}, applied)
 	for _, replayer := range f.replayers[1:] {

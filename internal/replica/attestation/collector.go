@@ -68,8 +68,7 @@ type Collector struct {
 	// undecidedCount covers activeRounds.
 	undecidedCount int
 	attesters      attesterSet
-	// confirmedIndexes and confirmationTimes describe the last call of RecordConfirmation for each replica.
-	confirmedIndexes  [platform.GroupSize]uint64
+	// confirmationTimes holds the time of the last call of RecordConfirmation for each replica.
 	confirmationTimes [platform.GroupSize]time.Duration
 	// timedRounds lists the rounds whose wait has begun, until each replica has answered or timed out.
 	timedRounds  []*attestationRound
@@ -196,7 +195,7 @@ func (c *Collector) ReceiveAttestation(slot int, attestation *peerpb.Attestation
 		c.rememberMismatches(r, slot)
 	}
 	if r.undecidedCount == 0 {
-		c.reviewLateAttestation(r, attestation)
+		c.reviewLateAttestation(r)
 		return
 	}
 	if !hadMajority && (r.hasMajority() || (!r.isTimed && len(attestation.Mismatches) > 0)) {
@@ -235,7 +234,7 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 		if (r.answered | r.timedOut).containsSlot(slot) || lag < c.attesters.getTimeout(slot) {
 			continue
 		}
-		if lag < c.attesters.getTimeout(slot)+r.loadAllowance && c.isResponsive(slot, r) {
+		if lag < c.attesters.getTimeout(slot)+r.loadAllowance && c.isResponsive(slot, expiryTime) {
 			continue
 		}
 		r.timedOut |= 1 << slot
@@ -250,15 +249,12 @@ func (c *Collector) checkTimeouts(r *attestationRound, expiryTime time.Duration)
 	return !r.isTimed
 }
 
-// RecordConfirmation notes that the replica in slot has applied the entry at index.
-func (c *Collector) RecordConfirmation(slot int, index uint64) {
-	c.confirmedIndexes[slot], c.confirmationTimes[slot] = index, c.config.Loop.Now()
-}
+// RecordConfirmation notes that the replica in slot has applied an entry, or is still replaying.
+func (c *Collector) RecordConfirmation(slot int) { c.confirmationTimes[slot] = c.config.Loop.Now() }
 
-// isResponsive reports whether a replica has begun the replays of r, or is on its way there.
-func (c *Collector) isResponsive(slot int, r *attestationRound) bool {
-	return slot == c.config.Self.Slot || c.confirmedIndexes[slot] >= r.index ||
-		c.lastTickTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
+// isResponsive reports whether a replica has been silent for less than its timeout at expiryTime.
+func (c *Collector) isResponsive(slot int, expiryTime time.Duration) bool {
+	return slot == c.config.Self.Slot || expiryTime-c.confirmationTimes[slot] < c.attesters.getTimeout(slot)
 }
 
 func (c *Collector) decideRound(r *attestationRound) {
@@ -272,8 +268,8 @@ func (c *Collector) decideRound(r *attestationRound) {
 			continue
 		}
 		matching, mismatching := r.countAttestations(position)
+		c.exclusion.recordAttestations(r, position, matching, mismatching)
 		if mismatching != 0 {
-			c.exclusion.recordMismatch(r, position, matching, mismatching)
 			mismatching &^= c.exclusion.getExcluded(candidate.deployment)
 		}
 		decision := c.newDecisions.New()
@@ -298,12 +294,10 @@ func (c *Collector) decideRound(r *attestationRound) {
 }
 
 // reviewLateAttestation lets a replica that always answers after the decision be excluded and reported too.
-func (c *Collector) reviewLateAttestation(r *attestationRound, attestation *peerpb.Attestation) {
-	for _, mismatch := range attestation.Mismatches {
-		if position := int(mismatch.Position); position < len(r.candidates) {
-			matching, mismatching := r.countAttestations(position)
-			c.exclusion.recordMismatch(r, position, matching, mismatching)
-		}
+func (c *Collector) reviewLateAttestation(r *attestationRound) {
+	for position := range r.candidates {
+		matching, mismatching := r.countAttestations(position)
+		c.exclusion.recordAttestations(r, position, matching, mismatching)
 	}
 	c.exclusion.recordAgreements(r)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/platform"
+	"github.com/gendry-freight/reprise/internal/replica/fifo"
 	"github.com/gendry-freight/reprise/internal/replica/stateview"
 )
 
@@ -15,6 +16,8 @@ const (
 	// Another kind of mismatch ends the series, and so does a matching replay of the program on which the replica last
 	// mismatched.
 	maxSoleMismatches = 3
+	// maxCountedTransactions bounds exclusionPolicy.countedTransactions.
+	maxCountedTransactions = 32_768
 	// minExclusionTime keeps a nondeterministic program from moving the exclusion, and with it the
 	// leadership, from replica to replica.
 	minExclusionTime = time.Minute
@@ -31,6 +34,10 @@ type exclusionPolicy struct {
 	reserveEntry func(done func(isApplied bool)) *enginepb.Entry
 
 	soleMismatches map[uint32]*soleMismatchCount
+	// countedTransactions holds those whose sole mismatch was counted, because one replay answers several rounds.
+	// countedQueue has its keys, the oldest first.
+	countedTransactions map[uint64]bool
+	countedQueue        fifo.Queue[uint64]
 	// lastMismatchTime concerns the excluded replica. hasAgreed is set if it has attested a transaction since.
 	lastMismatchTime time.Duration
 	hasAgreed        bool
@@ -40,8 +47,14 @@ type exclusionPolicy struct {
 // soleMismatchCount is the present series of sole mismatches on one deployment.
 type soleMismatchCount struct {
 	slot, count int
-	// lastIndex and programHash belong to the last mismatch.
-	lastIndex, programHash uint64
+	last        soleMismatch
+}
+
+type soleMismatch struct {
+	transaction, programHash uint64
+	// index is that of the entry, and position that of the transaction among the entry's replays.
+	index    uint64
+	position int
 }
 
 func newExclusionPolicy(
@@ -50,7 +63,7 @@ func newExclusionPolicy(
 ) *exclusionPolicy {
 	return &exclusionPolicy{
 		loop: loop, logger: logger, state: state, reserveEntry: reserveEntry,
-		soleMismatches: map[uint32]*soleMismatchCount{}, lastMismatchTime: loop.Now(),
+		soleMismatches: map[uint32]*soleMismatchCount{}, countedTransactions: map[uint64]bool{}, lastMismatchTime: loop.Now(),
 	}
 }
 
@@ -89,45 +102,63 @@ func (e *exclusionPolicy) recordMismatch(r *attestationRound, position int, matc
 		}
 		return
 	}
-	e.recordSoleMismatch(slot, deployment, r.index, r.candidates[position].programHash)
+	c := &r.candidates[position]
+	e.recordSoleMismatch(slot, deployment, soleMismatch{c.transaction, c.programHash, r.index, position})
 }
 
-func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, index, programHash uint64) {
+func (e *exclusionPolicy) recordSoleMismatch(slot int, deployment uint32, mismatch soleMismatch) {
 	if e.getExcluded(deployment).containsSlot(slot) {
 		e.lastMismatchTime, e.hasAgreed = e.loop.Now(), false
 		return
 	}
+	if e.countedTransactions[mismatch.transaction] {
+		return
+	}
+	if e.countedQueue.Len() == maxCountedTransactions {
+		delete(e.countedTransactions, e.countedQueue.Pop())
+	}
+	e.countedTransactions[mismatch.transaction] = true
+	e.countedQueue.Push(mismatch.transaction)
 	soleMismatches := e.soleMismatches[deployment]
 	if soleMismatches == nil || soleMismatches.slot != slot {
 		soleMismatches = &soleMismatchCount{slot: slot}
 		e.soleMismatches[deployment] = soleMismatches
 	}
-	if index != soleMismatches.lastIndex {
-		soleMismatches.lastIndex, soleMismatches.programHash = index, programHash
+	if mismatch.index != soleMismatches.last.index {
 		soleMismatches.count++
 	}
+	soleMismatches.last = mismatch
 	if soleMismatches.count >= maxSoleMismatches {
 		e.excludeReplica(slot, deployment)
 	}
 }
 
-// recordAgreements ends the series of a replica that has attested a later entry's transaction, so that the rare
-// mismatches of a nondeterministic program never add up to an exclusion, which would hide the next ones. It follows
-// recordMismatch, because an entry with a mismatch continues the series.
+// recordMatch ends the series of a replica that has attested a later transaction, so that the rare mismatches of a
+// nondeterministic program never add up to an exclusion, which would hide the next ones.
+func (e *exclusionPolicy) recordMatch(r *attestationRound, position int, matching slotSet) {
+	c := &r.candidates[position]
+	series := e.soleMismatches[c.deployment]
+	if series == nil || series.last.programHash != c.programHash || !matching.containsSlot(series.slot) {
+		return
+	}
+	if series.last.index < r.index || series.last.index == r.index && series.last.position < position {
+		delete(e.soleMismatches, c.deployment)
+	}
+}
+
+// recordAttestations must be called for the candidates of r in their order.
+func (e *exclusionPolicy) recordAttestations(r *attestationRound, position int, matching, mismatching slotSet) {
+	e.recordMatch(r, position, matching)
+	if mismatching != 0 {
+		e.recordMismatch(r, position, matching, mismatching)
+	}
+}
+
+// recordAgreements notes whether the excluded replica has agreed in r.
 func (e *exclusionPolicy) recordAgreements(r *attestationRound) {
 	if exclusion := e.state.Exclusion; exclusion != nil && len(r.attestations[exclusion.Slot].GetMismatches()) == 0 {
 		matching, _ := r.countAttestations(0)
 		e.hasAgreed = e.hasAgreed || matching.containsSlot(int(exclusion.Slot))
-	}
-	for position := 0; position < len(r.candidates) && len(e.soleMismatches) > 0; position++ {
-		c := &r.candidates[position]
-		series := e.soleMismatches[c.deployment]
-		if series == nil || series.lastIndex >= r.index || series.programHash != c.programHash {
-			continue
-		}
-		if matching, _ := r.countAttestations(position); matching.containsSlot(series.slot) {
-			delete(e.soleMismatches, c.deployment)
-		}
 	}
 }
 

@@ -34,9 +34,10 @@ const (
 //
 // A machine fault of the leader is checked too. It moves leadership only once a follower has executed the task.
 type FailureGate struct {
-	config *CollectorConfig
-	peers  Peers
-	tasks  *taskqueue.Queue
+	config    *CollectorConfig
+	attesters *attesterSet
+	peers     Peers
+	tasks     *taskqueue.Queue
 	// isMalformed reports whether Apply would abort the transaction for an encoded programpb.Step.
 	isMalformed func(step []byte) bool
 
@@ -64,7 +65,8 @@ func NewFailureGate(
 	collector *Collector, peers Peers, tasks *taskqueue.Queue, isMalformed func(step []byte) bool,
 ) *FailureGate {
 	g := &FailureGate{
-		config: &collector.config, peers: peers, tasks: tasks, isMalformed: isMalformed, checks: map[uint64]*taskCheck{},
+		config: &collector.config, attesters: &collector.attesters, peers: peers, tasks: tasks, isMalformed: isMalformed,
+		checks: map[uint64]*taskCheck{},
 	}
 	tasks.SetReviewer(g)
 	return g
@@ -87,7 +89,7 @@ func (g *FailureGate) ReviewResult(task taskqueue.HeldTask, result *programpb.Ta
 	task.Encoded = bytes.Clone(task.Encoded)
 	check := &taskCheck{
 		request: &peerpb.TaskCheck{Id: id, Deployment: task.Deployment, Task: task.Encoded}, task: task,
-		result: result, summary: summarizeResult(id, result), lastSlot: g.lastSlot, delay: taskCheckDelay,
+		result: result, summary: summarizeResult(id, result), lastSlot: g.selectInitialSlot(), delay: taskCheckDelay,
 		startTime: now, nextWithdrawalTime: now + taskqueue.WithdrawalInterval,
 	}
 	if result.FailureCode == abortcode.CPULimit {
@@ -96,6 +98,17 @@ func (g *FailureGate) ReviewResult(task taskqueue.HeldTask, result *programpb.Ta
 	g.checks[id] = check
 	g.timers.Push(id)
 	g.askNextFollower(check)
+}
+
+// selectInitialSlot returns the slot before the next follower that decisions await. A skipped one may have just failed.
+func (g *FailureGate) selectInitialSlot() int {
+	awaited := g.attesters.getAwaited() &^ (1 << g.config.Self.Slot)
+	for slot := g.lastSlot; slot < g.lastSlot+platform.GroupSize; slot++ {
+		if awaited.containsSlot((slot + 1) % platform.GroupSize) {
+			return slot % platform.GroupSize
+		}
+	}
+	return g.lastSlot
 }
 
 func (g *FailureGate) askNextFollower(check *taskCheck) {

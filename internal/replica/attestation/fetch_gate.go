@@ -3,6 +3,7 @@ package attestation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -355,7 +356,7 @@ func (g *FetchGate[Job]) abortTransaction(held heldFetch[Job]) {
 		isMajorityUnanimous := held.mismatching.getCount() >= platform.Majority && !held.hasMixedMismatches
 		if held.matching.getCount() == 1 && isMajorityUnanimous {
 			slot, index := held.matching.getFirstSlot(), cmp.Or(held.index, g.appliedIndex)
-			g.exclusion.recordSoleMismatch(slot, t.Deployment, index, xxh3.HashString(t.Program))
+			g.exclusion.recordSoleMismatch(slot, t.Deployment, soleMismatch{t.Number, xxh3.HashString(t.Program), index, math.MaxInt})
 		}
 	})
 }

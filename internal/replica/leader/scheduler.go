@@ -285,7 +285,7 @@ func (s *scheduler) receiveFrame(from platform.NodeID, frame *peerpb.Frame) {
 	}
 	if frame.Confirmation != nil && from != s.self {
 		s.outputs.ReceiveConfirmation(frame.Confirmation.Index, frame.Confirmation.Hash)
-		s.collector.RecordConfirmation(from.Slot, frame.Confirmation.Index)
+		s.collector.RecordConfirmation(from.Slot)
 	}
 	for _, received := range frame.FetchAttestations {
 		s.fetches.getGate().ReceiveAttestation(from.Slot, received)

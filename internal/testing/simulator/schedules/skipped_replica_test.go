@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
+	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
 	"github.com/gendry-freight/reprise/internal/testing/simulator"
 	"github.com/gendry-freight/reprise/internal/testing/simulator/script"
 )
@@ -39,5 +40,45 @@ func TestExcludedReplicaIsNotReadyUntilItAgreesAgain(t *testing.T) {
 		}
 		s.payWithMismatch(account, committed)
 		s.runUntil("the replica is ready", isReady)
+	})
+}
+
+func TestFollowerThatStopsDuringItsReplayGetsNoLoadAllowance(t *testing.T) {
+	const taskDuration, maxDelay = 300 * time.Millisecond, 80 * time.Millisecond
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		id, followers := s.startSuspended(0, newReceive("key")), s.listPeers(s.FindLeader(0))
+		for _, follower := range followers {
+			follower.TaskDuration = taskDuration
+		}
+		s.WaitForResult(s.Send(newMessage(script.JobsChannel, "key", "proof")))
+		startTime := s.World.Now()
+		s.World.RunFor(taskDuration - 10*time.Millisecond)
+		stopNodes(followers[0])
+		s.runUntil("the transaction has ended", func() bool { return s.findOpen(0, id) == nil })
+		delay := s.World.Now() - startTime - taskDuration
+		s.require(delay <= maxDelay, "the commit is %v behind the majority, expected at most %v", delay, maxDelay)
+		s.setTaskDuration(0)
+		restartNodes(followers[0])
+		s.requireOutcome(id, committed)
+	})
+}
+
+func TestTaskCheckAvoidsASkippedFollower(t *testing.T) {
+	runSchedule(t, "", simulator.Options{}, func(s *scenario) {
+		ids, leader := s.startBurst(8, burstSubscription), s.FindLeader(0)
+		follower, checkedIDs := s.listPeers(leader)[0], map[string]bool{}
+		stopNodes(follower)
+		s.commitTransactions(0, 1)
+		s.WorkerFaults.KillsWorker = func(node *simulator.Node, task *programpb.Task) bool {
+			if node != leader && isBurstTask(node, task) {
+				checkedIDs[task.TransactionId] = true
+			}
+			return isBurstTask(node, task)
+		}
+		s.WaitForResult(s.Publish(newMessage(script.NewsTopic, burstKey, "publication")))
+		s.World.RunFor(80 * time.Millisecond)
+		s.require(len(checkedIDs) == len(ids), "followers have executed %d tasks, expected %d", len(checkedIDs), len(ids))
+		restartNodes(follower)
+		s.cancelBurst(ids)
 	})
 }
