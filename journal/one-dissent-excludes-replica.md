@@ -10,6 +10,9 @@ did not end the series if its entry had a mismatch, and a burst has entries with
 
 **Fix.** Each transaction counts once, and matches and mismatches count in their order within an entry.
 
+**Failed attempt.** The first version counted the match of a dissenting leader with its own execution, so that it was never excluded.
+`TestDivergingReplicaIsRefusedAndThenExcluded` caught that. A match now needs a matching majority.
+
 **Cost.** The leader remembers up to 32,768 transaction numbers. A machine that differs only on some transactions of a program
 is excluded later under load, so more of them are refused.
 

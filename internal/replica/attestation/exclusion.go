@@ -148,7 +148,10 @@ func (e *exclusionPolicy) recordMatch(r *attestationRound, position int, matchin
 
 // recordAttestations must be called for the candidates of r in their order.
 func (e *exclusionPolicy) recordAttestations(r *attestationRound, position int, matching, mismatching slotSet) {
-	e.recordMatch(r, position, matching)
+	// A leader matches its own logged execution even if it is the dissenter.
+	if matching.getCount() >= platform.Majority {
+		e.recordMatch(r, position, matching)
+	}
 	if mismatching != 0 {
 		e.recordMismatch(r, position, matching, mismatching)
 	}
@@ -173,8 +176,14 @@ func (e *exclusionPolicy) excludeReplica(slot int, deployment uint32) {
 }
 
 func (e *exclusionPolicy) handleTick(now time.Duration) {
-	if e.state.Exclusion != nil && e.hasAgreed && now-e.lastMismatchTime >= exclusionTimeout {
+	isRemoved := func(deployment uint32) bool { return e.state.GetDeployment(deployment).Number != deployment }
+	switch present := e.state.Exclusion; {
+	case present == nil:
+	case e.hasAgreed && now-e.lastMismatchTime >= exclusionTimeout:
 		e.proposeExclusion(&enginepb.Exclusion{})
+	case slices.ContainsFunc(present.Deployments, isRemoved):
+		remaining := slices.DeleteFunc(slices.Clone(present.Deployments), isRemoved)
+		e.proposeExclusion(&enginepb.Exclusion{Slot: present.Slot, Deployments: remaining})
 	}
 }
 

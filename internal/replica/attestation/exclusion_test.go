@@ -57,3 +57,12 @@ func TestExclusionCountsTransactionsInTheirOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestExclusionEndsWithItsDeployment(t *testing.T) {
+	f := newFixture(replayResults{})
+	f.state.Exclusion = &enginepb.Exclusion{Slot: 4, Deployments: []uint32{7}}
+	f.advanceTime(testTimeout)
+	if f.entry.Exclusion == nil || len(f.entry.Exclusion.Deployments) > 0 {
+		t.Errorf("the leader proposes the exclusion %v, expected one without deployments", f.entry.Exclusion)
+	}
+}
