@@ -13,10 +13,18 @@
 
 - A connection is shared only by an endpoint that is signed and idempotent. It is closed after an invalid signature or a refusal.
 - Errors have no signature, so a surplus 400 made the next request fail with certainty although it was processed. The reports had missed this;
-  the new test showed it. A final refusal on a shared connection is now repeated on a new one. It counts only if that gives the same status.
-- A 2xx body without a length counts only with a valid signature, or if it is JSON that does not end in a digit.
+  the new test showed it. A final refusal on a shared connection is now retried on a new one. The failure is certain only if that gives the same status.
+- A 2xx body without a length or a valid signature is lost if it is the beginning of a longer JSON value.
 - The search for secrets compares directly at the bytes that can begin an occurrence. A socket returns input that has arrived, also after the deadline.
 - The status line of oversized headers is parsed alone.
+
+## First version
+
+An independent check of the fix, by a model, found two regressions:
+
+- Every body that was not complete JSON counted as lost. A webhook that answers with an empty body or `OK` and no length aborted 20 of 20 transactions.
+- The client repeated a refused request within the same timeout, and reported anything but the same status as lost. A slow 402, or a 429 for the
+  repetition, became `ErrOutcomeUnknown`. The leader now confirms the status with an ordinary retry.
 
 ## Rejected
 
@@ -27,15 +35,16 @@
 ## What remains
 
 On a shared connection, a surplus 401, 429 or 5xx after a valid reply is taken for the next request's, which is then sent again with its key. The
-body of an error without a length is passed on although it may be truncated; its status is certain.
+body of an error without a length is passed on although it may be truncated; its status is certain. A 2xx reply without a length that is cut before
+its first byte looks like an empty one, and gives `ErrUndecodableReply` instead of a retry. The leader does not know the reply type.
 
 ## Cost
 
-Endpoints that are unsigned or not idempotent pay a TCP handshake, and any TLS handshake, per request, and unsigned ones lose pipelining. Not
-measured. A signed idempotent service sees most refused requests twice. The freight feed is signed and idempotent. `BenchmarkSecretSearch`
+Endpoints that are unsigned or not idempotent pay a TCP handshake, and any TLS handshake, per request, and unsigned ones lose pipelining. For 40,000
+payments over HTTPS on three busy cores, the leader needed 34 s of CPU time instead of 7.7 s (two runs each). A signed idempotent service sees most refused requests twice. The freight feed is signed and idempotent. `BenchmarkSecretSearch`
 fell from 4.6 ms to 0.13 ms per 60 kB, in one run each on a busy machine.
 
 ## Tests
 
-`internal/node/fetch/attribution_test.go`. The tests of reuse and pipelining now use a signed endpoint, so that they still reach shared
+`internal/node/fetch/attribution_test.go` and `TestRefusalFromASharedConnectionIsConfirmed`. The tests of reuse and pipelining now use a signed endpoint, so that they still reach shared
 connections. `TestRepliesAreClassified` expected oversized headers to be lost, contrary to the manual.

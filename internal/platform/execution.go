@@ -52,6 +52,8 @@ type FetchRequest struct {
 	// MaySend, unless nil, is called on any goroutine immediately before the request is written. If it returns false,
 	// the attempt ends with FetchRevoked.
 	MaySend func() bool
+	// NeedsOwnConnection excludes FetchResult.IsConnectionShared.
+	NeedsOwnConnection bool
 }
 
 // FetchStatus classifies the end of one attempt.
@@ -83,6 +85,8 @@ type FetchResult struct {
 	Signature  []byte
 	// RetryAfter is the delay that a reply other than 2xx asks for, or zero.
 	RetryAfter time.Duration
+	// IsConnectionShared means that a reply without a signature may belong to another request.
+	IsConnectionShared bool
 	// Detail explains a failure. It contains no URL, header value or other secret.
 	Detail string
 }

@@ -116,7 +116,7 @@ func TestUnusableIdleConnectionIsDetectedBeforeWriting(t *testing.T) {
 }
 
 func TestRepliesAreClassified(t *testing.T) {
-	largestBody := `"` + strings.Repeat("x", limits.MaxPayloadBytes-2) + `"`
+	largestBody := strings.Repeat("x", limits.MaxPayloadBytes)
 	const chunked = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
 	for _, test := range []struct {
 		name, reply  string

@@ -37,7 +37,7 @@ type connection struct {
 	requestCount int
 	// hasInvalidSignature is set by the verification of any reply on socket. Later replies may then be out of step.
 	hasInvalidSignature *atomic.Bool
-	// mayBeTruncated is set if nothing in the last reply shows that its body is complete.
+	// mayBeTruncated is set if the last body had no length, and can be the beginning of a longer value.
 	mayBeTruncated bool
 
 	requestBuffer []byte

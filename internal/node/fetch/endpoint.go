@@ -121,11 +121,11 @@ func (e *endpoint) dispatchCall(dispatched *inFlightRequest) error {
 	e.inFlightCount++
 	dispatched.pendingVerifier, dispatched.deadline = e.verifier, time.Now().Add(e.Timeout)
 	requestBytes := len(e.target.requestPrefix) + len(dispatched.request.IdempotencyKey) + len(dispatched.request.Body)
-	if e.openPipelineBytes+requestBytes > maxPipelineBytes {
+	if e.openPipelineBytes+requestBytes > maxPipelineBytes || dispatched.request.NeedsOwnConnection {
 		e.sendPipelineLocked()
 	}
 	e.openPipeline, e.openPipelineBytes = append(e.openPipeline, dispatched), e.openPipelineBytes+requestBytes
-	if len(e.openPipeline) >= e.pipelineDepth {
+	if len(e.openPipeline) >= e.pipelineDepth || dispatched.request.NeedsOwnConnection {
 		e.sendPipelineLocked()
 	}
 	isFirst := len(e.openPipeline) == 1
@@ -201,19 +201,12 @@ func (e *endpoint) runWorker(w *worker) {
 }
 
 func (e *endpoint) runPipeline(w *worker, connection *connection) {
-	remainingCount, keepsConnection := len(w.pipeline), e.reusesConnections
-	finishCall := func(call *inFlightRequest) {
-		// A surplus copy of a refusal would tell the next request that it was not processed.
-		status := call.result.HTTPStatus
-		keepsConnection = keepsConnection && !httpstatus.IsFinalRefusal(status) && !httpstatus.IsTemporaryRefusal(status)
-		// The request is released before its result is known, so the caller's next one finds room.
-		remainingCount--
-		e.releaseRequest(w, remainingCount == 0)
-		e.client.results.addCall(call)
+	calls, keepsConnection := w.pipeline, e.reusesConnections
+	if calls[0].request.NeedsOwnConnection {
+		connection.releaseSocket()
 	}
-	var refusedCalls []*inFlightRequest
-	failure, isSent := e.sendRequests(connection, w.pipeline)
-	for _, call := range w.pipeline {
+	failure, isSent := e.sendRequests(connection, calls)
+	for index, call := range calls {
 		switch {
 		case call.result.Status == platform.FetchRevoked:
 		case isSent:
@@ -221,15 +214,12 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 		default:
 			call.result = failure
 		}
-		if httpstatus.IsFinalRefusal(call.result.HTTPStatus) && connection.requestCount > 1 {
-			refusedCalls = append(refusedCalls, call)
-		} else {
-			finishCall(call)
-		}
-	}
-	for _, call := range refusedCalls {
-		e.confirmRefusal(connection, call)
-		finishCall(call)
+		// A surplus copy of a refusal would tell the next request that it was not processed.
+		status := call.result.HTTPStatus
+		keepsConnection = keepsConnection && !httpstatus.IsFinalRefusal(status) && !httpstatus.IsTemporaryRefusal(status)
+		// The request is released before its result is known, so the caller's next one finds room.
+		e.releaseRequest(w, index == len(calls)-1)
+		e.client.results.addCall(call)
 	}
 	if !keepsConnection {
 		connection.releaseSocket()
@@ -238,25 +228,9 @@ func (e *endpoint) runPipeline(w *worker, connection *connection) {
 
 func (e *endpoint) receiveReply(connection *connection, call *inFlightRequest) {
 	call.result = connection.readReply()
-	call.mayBeTruncated = connection.mayBeTruncated
+	call.mayBeTruncated, call.result.IsConnectionShared = connection.mayBeTruncated, connection.requestCount > 1
 	if call.mayBeTruncated && e.verifier == nil && httpstatus.IsSuccess(call.result.HTTPStatus) {
 		call.result = truncatedResult
-	}
-}
-
-// confirmRefusal repeats call alone on a new connection. A refusal has no signature, so on a shared connection it may
-// belong to another request, and call may have been processed.
-func (e *endpoint) confirmRefusal(connection *connection, call *inFlightRequest) {
-	refusalStatus := call.result.HTTPStatus
-	connection.releaseSocket()
-	if _, isSent := e.sendRequests(connection, []*inFlightRequest{call}); isSent && call.result.Status != platform.FetchRevoked {
-		e.receiveReply(connection, call)
-		if status := call.result.HTTPStatus; status == refusalStatus || httpstatus.IsSuccess(status) {
-			return
-		}
-	}
-	call.result = platform.FetchResult{
-		Status: platform.FetchLost, Detail: fmt.Sprint("a new connection did not confirm the status ", refusalStatus),
 	}
 }
 

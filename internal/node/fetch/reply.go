@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"reflect"
 	"strings"
@@ -82,7 +83,7 @@ func (c *connection) readResponse() error {
 	if contentLength == chunkedContentLength {
 		return header.ReadTrailer(c.reader)
 	}
-	c.mayBeTruncated = contentLength < 0 && !isCompleteJSON(c.response.Body())
+	c.mayBeTruncated = contentLength < 0 && isJSONPrefix(c.response.Body())
 	return nil
 }
 
@@ -99,9 +100,13 @@ func (c *connection) parseBufferedStatusLine() bool {
 		checkStatusLine(header) == nil && header.StatusCode() >= http.StatusOK
 }
 
-// isCompleteJSON reports whether body is a JSON value that is not the beginning of another.
-func isCompleteJSON(body []byte) bool {
-	return json.Valid(body) && !unicode.IsDigit(rune(body[len(body)-1]))
+// isJSONPrefix reports whether body is not empty, and is the beginning of a longer JSON value. An empty body or
+// plain text is what many services answer to the reply type struct{}, and no other type decodes it.
+func isJSONPrefix(body []byte) bool {
+	if json.Valid(body) {
+		return unicode.IsDigit(rune(body[len(body)-1]))
+	}
+	return json.NewDecoder(bytes.NewReader(body)).Decode(new(json.RawMessage)) == io.ErrUnexpectedEOF
 }
 
 var statusCodeField, _ = reflect.TypeFor[fasthttp.ResponseHeader]().FieldByName("statusCode")

@@ -53,7 +53,7 @@ func (f *fetchScheduler) sendAttempt(job *fetchJob, endpoint *platform.Endpoint)
 	job.attempt = attempt
 	job.queue.usedSlotCount++
 	attempt.request = f.newRequest(job)
-	attempt.request.MaySend = attempt.maySend
+	attempt.request.MaySend, attempt.request.NeedsOwnConnection = attempt.maySend, job.unconfirmedStatus != 0
 	if f.outputs.IsConfirmed(max(job.index, f.configurationIndex)) {
 		f.fetcher.Fetch(attempt.request, attempt.done)
 	} else {

@@ -28,6 +28,7 @@ const (
 // handleResult proposes statusFetchFailed only if it is certain that the service has processed no attempt.
 func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.FetchResult) {
 	job := attempt.job
+	job.compareWithUnconfirmedStatus(result)
 	switch status := result.HTTPStatus; {
 	case job.isOperationEnded:
 		f.endJob(job)
@@ -45,6 +46,9 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 		f.retryFetch(job, result)
 	case httpstatus.IsSuccess(status): // The request was processed, but its reply cannot be recorded.
 		f.proposeResult(job, statusOutcomeUnknown, result)
+	case httpstatus.IsFinalRefusal(status) && result.IsConnectionShared:
+		job.unconfirmedStatus, job.unconfirmedSendTime = status, attempt.sendTime
+		f.retryFetch(job, result)
 	case httpstatus.IsFinalRefusal(status) && job.firstSendTime == 0:
 		f.proposeResult(job, statusFetchFailed, result)
 	case status == httpstatus.Conflict && !f.hasConflictPeriodEnded(job):
@@ -58,6 +62,16 @@ func (f *fetchScheduler) handleResult(attempt *fetchAttempt, result platform.Fet
 	default:
 		job.firstSendTime = cmp.Or(job.firstSendTime, attempt.sendTime)
 		f.retryFetch(job, result)
+	}
+}
+
+// compareWithUnconfirmedStatus counts the earlier attempt as possibly processed if the service now treats the request
+// otherwise.
+func (j *fetchJob) compareWithUnconfirmedStatus(result platform.FetchResult) {
+	isUnprocessed := result.Status == platform.FetchNotSent || result.Status == platform.FetchRevoked ||
+		httpstatus.IsTemporaryRefusal(result.HTTPStatus)
+	if !isUnprocessed && result.HTTPStatus != j.unconfirmedStatus {
+		j.firstSendTime = cmp.Or(j.firstSendTime, j.unconfirmedSendTime)
 	}
 }
 

@@ -122,6 +122,9 @@ type fetchJob struct {
 	hasUnknownHistory bool
 	// firstSendTime is like FirstSendTime, but does not cover an attempt that is in flight or yet to come.
 	firstSendTime int64
+	// unconfirmedStatus is a final refusal from a shared connection, and unconfirmedSendTime the time of its attempt.
+	unconfirmedStatus   int
+	unconfirmedSendTime int64
 	// retry is nil until the job has had to wait.
 	retry *fetchRetry
 }

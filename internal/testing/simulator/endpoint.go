@@ -40,6 +40,8 @@ type FetchFaults struct {
 	FailureProbability, SlowProbability float64
 	// HTTPStatus, unless zero, is the status of every reply.
 	HTTPStatus int
+	// SurplusHTTPStatus, unless zero, is read from a shared connection in place of the reply.
+	SurplusHTTPStatus int
 }
 
 // endpoints have few slots, so that requests queue.
@@ -134,6 +136,9 @@ func (f fetcher) serveRequest(request platform.FetchRequest) platform.FetchResul
 		c.logDetail("fetch", "node", f.node.ID, "request", string(request.Body), "status", result.Status, "http_status", result.HTTPStatus)
 		c.Checker.ObserveFetch(f.node.ID, request, isIdempotent, result)
 		f.runHook(FetchServed, request)
+	}
+	if status := c.FetchFaults.SurplusHTTPStatus; status != 0 && isIdempotent && !request.NeedsOwnConnection {
+		return platform.FetchResult{Status: platform.FetchReplied, HTTPStatus: status, IsConnectionShared: true}
 	}
 	return result
 }
