@@ -15,4 +15,93 @@ the [manual](../README.md#documentation) has the current ones. "The starting des
 | Performance | [data-path-results](data-path-results.md), [reference](reference.md), [baseline](baseline.md), [version-3-cost](version-3-cost.md), [apply-cost](apply-cost.md), [apply-cache-misses](apply-cache-misses.md), [batch-interval](batch-interval.md), [self-clocked-entries](self-clocked-entries.md), [tail-latency](tail-latency.md), [event-loop-timers](event-loop-timers.md), [wake-ups](wake-ups.md), [scale-out](scale-out.md) |
 | Developer tools | [program-test-kit](program-test-kit.md), [determinism-analyzer](determinism-analyzer.md), [audit-file](audit-file.md), [releases](releases.md), [migration-readings](migration-readings.md), [release-archives](release-archives.md), [developer-trial](developer-trial.md) |
 | Operations | [credentials](credentials.md), [diagnostics](diagnostics.md), [cluster-registry](cluster-registry.md), [bring-up-and-reload](bring-up-and-reload.md), [shard-map](shard-map.md), [replicated-configuration](replicated-configuration.md), [machine-replacement](machine-replacement.md), [backup-cut](backup-cut.md), [restore-pause](restore-pause.md), [format-versions](format-versions.md), [version-2-conversion](version-2-conversion.md), [monitoring](monitoring.md), [inspection](inspection.md), [web-console](web-console.md) |
-| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [freight-at-scale](freight-at-scale.md), [feed-cost](feed-cost.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md) |
+| Testing | [cluster-simulator](cluster-simulator.md), [simulated-disk](simulated-disk.md), [scripted-schedules](scripted-schedules.md), [order-checks](order-checks.md), [recorded-format-log](recorded-format-log.md), [recorded-version-3-log](recorded-version-3-log.md), [promise-check](promise-check.md), [check-review](check-review.md), [storage-assumptions](storage-assumptions.md), [network-assumptions](network-assumptions.md), [local-cluster-processes](local-cluster-processes.md), [freight-player](freight-player.md), [freight-checker](freight-checker.md), [freight-at-scale](freight-at-scale.md), [feed-cost](feed-cost.md), [soak-run](soak-run.md), [standard-profile](standard-profile.md) |
+
+## Bugs
+
+These entries say who found a bug, how it showed, its cause, its fix and its test.
+
+- [Backups chose unusable followers, and empty nodes could neither be restored nor go back](backup-and-restore-refusals.md)
+- [A blocked log stopped a group](blocked-log.md)
+- [One entry needed gigabytes on every replica](bounded-entry-output.md)
+- [Searches for a message stopped a group](bounded-message-search.md)
+- [A cancellation reported an unknown outcome that it knew](cancellation-after-lost-answer.md)
+- [A cancelled transaction was still open](cancellation-before-outcome.md)
+- [A cancellation overtook an acknowledged proof](cancellation-behind-backlog.md)
+- [A step's requests preceded its cancellations](cancellations-before-requests.md)
+- [A call at a shutdown was answered with `canceled`](cancelled-before-handler.md)
+- [Values changed instead of being refused](changed-values.md)
+- [Five faults in the repair of lost map values](checking-the-map-repair.md)
+- [A rollback aborted contracts that start others](child-start-after-rollback.md)
+- [A fast clock let a timeout win against an acknowledged message](clock-skew-and-short-timeouts.md)
+- [The upgrade from format version 2 stranded transactions](converted-waiters-and-proofs.md)
+- [One wrong clock decided about credentials](credentials-and-wrong-clocks.md)
+- [Three ways in which a damaged node cost the group more than itself](damage-and-the-majority.md)
+- [Deadlock detection missed cycles and chose wrong victims](deadlock-victims.md)
+- [The default deadline cut short a longer wait](default-deadline-and-long-waits.md)
+- [Diagnostics and secrets reached the wrong readers](diagnostics-and-secrets.md)
+- [A distant leader never sent a fetch](distant-leader.md)
+- [Map.Set erased undeclared fields](erased-undeclared-fields.md)
+- [An exclusion outlived its deployment](exclusion-outlives-deployment.md)
+- [Expired lock waits blocked others, or got the lock](expired-lock-waits.md)
+- [A node deleted and moved files that were not its own](foreign-files-in-data-directory.md)
+- [A request was sent after the service had forgotten its key](forgotten-idempotency-key.md)
+- [One transaction moved leadership every 2 s](handover-for-one-transaction.md)
+- [A restore changed idempotency keys](idempotency-key-after-restore.md)
+- [Results did not expire in an idle group](idle-retention.md)
+- [A program's invalid message committed and was never delivered](invalid-program-message.md)
+- [A kept message outlived the deduplication of its ID](kept-message-deduplication.md)
+- [A leader that could not serve kept leading](leader-that-cannot-serve.md)
+- [A lease outlasted the suspension of its machine](lease-during-suspension.md)
+- [The limits of one step applied to a whole record](limits-of-long-replays.md)
+- [A transaction of many short steps blocked its batch](long-replay-blocks-its-batch.md)
+- [A looping program blocked all others](looping-program-blocks-others.md)
+- [The losing case of a Select hid its message](losing-select-case.md)
+- [Admission ignored the node's memory](memory-limits.md)
+- [The message of a reported commit was not there yet](message-of-a-reported-commit.md)
+- [A migration dropped a recorded price](migration-ignored-fields.md)
+- [A wrongly predicted step blocked a local transaction](mispredicted-blocked-step.md)
+- [One dissent behind a backlog excluded a replica](one-dissent-excludes-replica.md)
+- [One node's configuration decided outcomes](one-nodes-configuration.md)
+- [Starts that damaged other files, failed after a move, or raised an old alarm](operator-mistakes-at-start.md)
+- [A growing map value overwrote its key](overwritten-map-key.md)
+- [Work that bypassed admission stopped a group](paced-chunks-and-child-starts.md)
+- [A paused deployment's code still decided outcomes](paused-code.md)
+- [A rebuilt node became a voter while two nodes had the history](promotion-without-history.md)
+- [A publication's TTL was wrong across groups](publication-ttl-across-groups.md)
+- [A read across groups ended the leader's process](read-reply-size.md)
+- [A short retention made the files of message IDs grow without bound](receipt-segments.md)
+- [Refused starts kept the Go client from sending others](refused-writes-block-the-queue.md)
+- [Initialized disks gave a healthy group without its commits](reinitialized-disks.md)
+- [Upgrading data with lost map values](repairing-lost-map-values.md)
+- [A repeated rollback reactivated the faulty release](repeated-rollback.md)
+- [A start that is repeated after a restore sends its request again](repeated-start-after-restore.md)
+- [A burst of resumptions stopped a group's commits](replay-livelock.md)
+- [Load alone made the leader skip replicas](replicas-skipped-under-load.md)
+- [Programs got truncated replies, other requests' replies, and false timeouts](reply-attribution.md)
+- [Fetch sent another amount than the program passed](request-encoding.md)
+- [A reservation's result depended on the holder's home](reservation-and-undecided-holder.md)
+- [The restore procedure aborted or stranded contracts](restore-procedure.md)
+- [Restored results stayed on the disk after they had expired](restored-results-stay-on-disk.md)
+- [Retired credentials kept working](retired-credentials.md)
+- [A second restore dropped message IDs and skipped outcomes](second-restore.md)
+- [A Select with two filters on one key skipped publications](select-with-two-filters.md)
+- [A defect that all replicas share could destroy a group](shared-defect-destroys-group.md)
+- [A graceful stop lost the replies to payments](shutdown-lost-replies.md)
+- [The simulator ran no upgrade](simulated-upgrades.md)
+- [A clock 1.9 s behind made deadlines late](slightly-slow-clock.md)
+- [On a slow link, streams delivered nothing and writes hardly drained](slow-client-links.md)
+- [256 slow steps stopped every transaction of their program](slow-steps-block-their-program.md)
+- [Installing a snapshot discarded acknowledged history](snapshot-discards-acknowledged-history.md)
+- [A cached execution outlived two migrations](stale-execution-after-migration.md)
+- [Idle requests made a node refuse all writes and reads](stalled-requests.md)
+- [A stopped follower delayed a commit beyond the documented bound](stopped-follower-gets-allowance.md)
+- [Retransmissions saturated the link between two groups](stream-retransmissions.md)
+- [A large backlog left a group without a serving leader](takeover-in-one-event.md)
+- [A torn 4 KiB sector destroyed synced log records](torn-physical-sector.md)
+- [The error of a transfer depended on the order of a loop](transfer-error-order.md)
+- [A flipped bit in a cache flag or in the map of accounts hid a value](unchecked-cache-flags.md)
+- [One replica's failed step aborted transactions](unconfirmed-step-failure.md)
+- [`verify` accepted a changed outcome, and refused genuine exports](verify-claims.md)
+- [Watches lost their cursor, and waits hid or ignored a change of token](waits-and-watches.md)
+- [Fault tests that had become weaker](weakened-fault-tests.md)
