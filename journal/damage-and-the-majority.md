@@ -8,4 +8,7 @@
 | A working node discarded its data while two others were down, and the group stopped. | Unreachable nodes counted as voters. | Three peers must answer, with a valid copy. | `TestDamagedReplicaKeepsVotingWhileTwoPeersAreDown` |
 | `/safe-to-stop` agreed while two nodes could not start the executable, and commits stopped. | Readiness ignored whether a replica can attest, and the failure of the first worker was only logged. | A node is not ready while an active executable is missing or does not start. The latter raises `executor`, and that alarm makes it unsafe to stop a peer. | `TestReplicaThatLacksAnExecutableIsNotReady`, `TestNoPeerOfAReplicaThatCannotRunProgramsIsSafeToStop` |
 
+A random schedule then showed a related hang: a leader with a damaged snapshot kept leading, and kept a follower from catching up, because no peer preferred to lead.
+It now hands over to any voter, at most five times: `TestDamagedLeaderHandsOverAlthoughNoPeerPrefersToLead`.
+
 **Cost.** A node that has missed a deployment is not ready during its download.

@@ -6,10 +6,11 @@
 
 **Cause.** An initialized disk counts as a disk with data in the rounds that verify a disk without a marker.
 
-**Fix.** If a peer has a log entry, a majority has once voted. An initialized disk therefore waits if a peer has an entry and fewer than three peers have a term.
-That covers `restore node` too. Asking the peers in `node init` was rejected, because they need not run then.
+**Fix.** Each node stores the slots in whose logs it has seen entries, within about 2 s. An initialized disk waits if its peers' records prove the loss of three disks.
+That covers `restore node` too. Asking the peers in `node init` was rejected, because they need not run then. The cost is one small file.
 
-**Cost.** If two nodes miss a new group's first election, and a reboot and a lost disk follow, an operator must vouch for those two.
+**Failed attempt.** The first rule stored nothing: wait if a peer has an entry and fewer than three peers have a term. It passed the default seeds, but 17 of 3,000 further
+random schedules failed, against none before. Nodes that had missed the first election looked like lost disks, so the group stopped within its fault model.
 
 **Test.** `TestReinitializedMajorityElectsNoLeader`.
 

@@ -68,6 +68,7 @@ type Node struct {
 	readiness  readinessState
 	writer     logWriter
 	recovery   recoveryState
+	usedSlots  usedSlots
 	rebuild    rebuildState
 	election   electionState
 	reads      readQueue
@@ -123,6 +124,7 @@ func newNode(config Config, state *durableState, receive func(delivery)) *Node {
 func (n *Node) resumeFromDisk(state *durableState) {
 	n.writer = logWriter{marker: state.marker, durableState: decodeHardState(state.log.GetHardState()), durableLast: getLastPosition(state.log)}
 	n.recovery.isMarkedCurrent = state.diskState == diskCurrent && state.marker.stored.Kind == markerSetByOperator
+	n.loadUsedSlots()
 	n.setLatestSnapshot(state.latestSnapshot)
 	for _, name := range state.obsoleteSnapshots {
 		n.removeSnapshot(name)
@@ -300,7 +302,9 @@ func (n *Node) handleTick() {
 	n.updateReadiness()
 	n.checkDisk()
 	n.tickElection()
+	n.handOverIfDamaged()
 	n.sendProbes()
+	n.tickUsedSlots()
 	n.proposeMembershipChange()
 	n.expireReads()
 	n.tickSnapshots()

@@ -21,6 +21,9 @@ import (
 // replayRetryDelay is the time after which a node that met platform.ErrIrreproducibleState reads its data again.
 const replayRetryDelay = 30 * time.Second
 
+// maxDamageTransferCount keeps leadership from moving in circles if all nodes are damaged.
+const maxDamageTransferCount = 5
+
 // rebuildState tracks the damage of a node, and the copies of its peers.
 type rebuildState struct {
 	// cause is not nil once the node has halted and waits for the survey.
@@ -30,6 +33,7 @@ type rebuildState struct {
 	// zero if a file has failed its checksum, which does not suggest a shared defect.
 	requiredSnapshotIndex uint64
 	survey                copySurvey
+	damageTransferCount   int
 	// hasRemovedDamagedCopy means that this process has deleted the data that was quarantined, if any.
 	hasRemovedDamagedCopy bool
 }
@@ -98,6 +102,18 @@ func (n *Node) reportDamage(err error) {
 	if n.damageReason == "" {
 		n.logger.Error("stored data is corrupt; the replica will be rebuilt", "error", err)
 		n.damageReason = err.Error()
+	}
+}
+
+// handOverIfDamaged accepts any voter as successor, because a damaged leader may keep a follower from catching up.
+func (n *Node) handOverIfDamaged() {
+	e := &n.election
+	if n.damageReason == "" || e.isTransferring || n.tickCount < e.nextTransferTick || n.rebuild.damageTransferCount >= maxDamageTransferCount {
+		return
+	}
+	n.transferLeadership(true, platform.NoSlot)
+	if e.isTransferring {
+		n.rebuild.damageTransferCount++
 	}
 }
 

@@ -49,6 +49,21 @@ func TestDamagedReplicaKeepsVotingWhileTwoPeersAreDown(t *testing.T) {
 	})
 }
 
+func TestDamagedLeaderHandsOverAlthoughNoPeerPrefersToLead(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, smallSnapshotInterval)
+		leader, followers := c.waitForLeader(), c.listFollowers()
+		c.compactPastFollower(followers[0])
+		c.world.RunFor(time.Second)
+		c.flipByte(leader, tableFileName, 5000)
+		for _, slot := range followers {
+			c.cannotLead[slot] = true
+		}
+		c.startNodes(followers[0])
+		c.requireRecovery()
+	})
+}
+
 func (c *testCluster) reinstateReplica(slot int) error {
 	return ReinstateReplica(c.getMachine(slot).GetFileSystem(), testDirectory, testClusterID, getNodeID(slot))
 }

@@ -143,7 +143,7 @@ func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 		// Entries that are not applied yet may promote this node.
 		MayBeVoter:  n.membership.isVoter(n.identity.RaftId) || n.applied.index < n.hardState.commit || n.membership.index < n.identity.ClaimIndex,
 		AppliedTerm: n.applied.term, AppliedIndex: n.applied.index,
-		Membership: n.membership.encodeMembership(),
+		Membership: n.membership.encodeMembership(), UsedSlots: uint32(n.usedSlots.known),
 	}
 	n.describeCopy(reply)
 	if n.raft != nil {
@@ -157,6 +157,7 @@ func (n *Node) buildProbeReply() *consensuspb.ProbeReply {
 
 func (n *Node) receiveProbeReply(slot int, reply *consensuspb.ProbeReply) {
 	r := &n.recovery
+	n.recordUsedSlot(slot, reply)
 	peerMembership, err := decodeMembership(reply.Membership)
 	if reply.Nonce != r.round.nonce || n.softState.Lead != raft.None || err != nil {
 		return
@@ -263,21 +264,6 @@ func (n *Node) finishProbeRound() {
 	if n.diskState == diskUnverified && r.leaderlessRounds > 0 {
 		n.sendProbes()
 	}
-}
-
-// isReinitialized reports whether a complete round shows that this disk was initialized although its group had run.
-// A peer has an entry then, so a majority has voted for a leader, but no majority has a trace of that.
-func (n *Node) isReinitialized() bool {
-	// InitializeFromSnapshot leaves a snapshot at index 1, and Initialize none.
-	initial := getSnapshotPosition(n.snapshots.latest)
-	if n.diskState != diskUnverified || initial.index > 1 || n.hardState.term != initial.term || n.writer.durableLast != initial {
-		return false
-	}
-	usedSlots := n.listPeerSlots(func(reply *consensuspb.ProbeReply) bool {
-		return reply.DiskState >= diskUnverified && reply.Term > initial.term
-	})
-	return len(usedSlots) < platform.Majority &&
-		len(n.listPeerSlots(func(reply *consensuspb.ProbeReply) bool { return reply.LastIndex > initial.index })) > 0
 }
 
 // adoptFloor admits an unverified disk. Later rounds replace the floor, because the log that set it may

@@ -20,6 +20,7 @@ func (c *testCluster) replaceAndInitialize(slots ...int) {
 func TestReinitializedMajorityElectsNoLeader(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, noSnapshots)
+		c.world.RunFor(3 * time.Second)
 		survivors := c.listFollowers()[:1+seed%2]
 		lostSlots := listOtherSlots(survivors...)
 		c.crashNodes(survivors...)
@@ -28,6 +29,18 @@ func TestReinitializedMajorityElectsNoLeader(t *testing.T) {
 		c.startNodes(allSlots...)
 		c.requireNever("a leader serves without the last commits", c.hasLeader)
 		c.requireReason(lostSlots[0], "newly initialized")
+	})
+}
+
+func TestNodesThatMissedTheFirstElectionDoNotCountAsReinitialized(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newStoppedCluster(t, seed)
+		c.markDisksCurrent(0, 1, 2)
+		c.commitEntries(3)
+		c.world.RunFor(3 * time.Second)
+		c.replaceAndInitialize(0)
+		c.startNodes(allSlots...)
+		c.requireRecovery()
 	})
 }
 

@@ -552,8 +552,10 @@ type ProbeReply struct {
 	LacksValidState bool `protobuf:"varint,13,opt,name=lacks_valid_state,json=lacksValidState,proto3" json:"lacks_valid_state,omitempty"`
 	// The index of the sender's latest snapshot if the sender has proven that it loads, and 0 otherwise.
 	VerifiedSnapshotIndex uint64 `protobuf:"varint,14,opt,name=verified_snapshot_index,json=verifiedSnapshotIndex,proto3" json:"verified_snapshot_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The bit 1<<slot for each peer in whose log the sender has ever seen entries.
+	UsedSlots     uint32 `protobuf:"varint,15,opt,name=used_slots,json=usedSlots,proto3" json:"used_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
@@ -680,6 +682,13 @@ func (x *ProbeReply) GetLacksValidState() bool {
 func (x *ProbeReply) GetVerifiedSnapshotIndex() uint64 {
 	if x != nil {
 		return x.VerifiedSnapshotIndex
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetUsedSlots() uint32 {
+	if x != nil {
+		return x.UsedSlots
 	}
 	return 0
 }
@@ -1153,7 +1162,7 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"disk_state\x18\x02 \x01(\x0e2\x1f.reprise.consensus.v1.DiskStateR\tdiskState\x12\x17\n" +
 	"\ajoin_id\x18\x03 \x01(\x06R\x06joinId\x126\n" +
-	"\x17required_snapshot_index\x18\x04 \x01(\x04R\x15requiredSnapshotIndex\"\xac\x04\n" +
+	"\x17required_snapshot_index\x18\x04 \x01(\x04R\x15requiredSnapshotIndex\"\xcb\x04\n" +
 	"\n" +
 	"ProbeReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12>\n" +
@@ -1175,7 +1184,9 @@ const file_reprise_consensus_v1_consensus_proto_rawDesc = "" +
 	"membership\x18\f \x01(\v2 .reprise.consensus.v1.MembershipR\n" +
 	"membership\x12*\n" +
 	"\x11lacks_valid_state\x18\r \x01(\bR\x0flacksValidState\x126\n" +
-	"\x17verified_snapshot_index\x18\x0e \x01(\x04R\x15verifiedSnapshotIndex\"\xd8\x01\n" +
+	"\x17verified_snapshot_index\x18\x0e \x01(\x04R\x15verifiedSnapshotIndex\x12\x1d\n" +
+	"\n" +
+	"used_slots\x18\x0f \x01(\rR\tusedSlots\"\xd8\x01\n" +
 	"\x0eSnapshotReport\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12@\n" +

@@ -389,6 +389,11 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UsedSlots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedSlots))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.VerifiedSnapshotIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedSnapshotIndex))
 		i--
@@ -1040,6 +1045,9 @@ func (m *ProbeReply) SizeVT() (n int) {
 	}
 	if m.VerifiedSnapshotIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedSnapshotIndex))
+	}
+	if m.UsedSlots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedSlots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2364,6 +2372,25 @@ func (m *ProbeReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerifiedSnapshotIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedSlots", wireType)
+			}
+			m.UsedSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedSlots |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4477,6 +4504,25 @@ func (m *ProbeReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerifiedSnapshotIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsedSlots", wireType)
+			}
+			m.UsedSlots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UsedSlots |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
