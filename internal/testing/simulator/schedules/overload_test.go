@@ -216,8 +216,11 @@ func TestFailingReadsLeaveNoSessionsInOtherGroups(t *testing.T) {
 			peakCount = max(peakCount, openCount)
 			return true
 		})
-		failed := s.waitForRead(s.readOnce(s.listPeers(s.WaitForLeader(0))[0], accounts...))
-		s.require(strings.Contains(failed.err.GetMessage(), "group 1 cannot serve"), "the read ends with %+v", failed)
+		// The number of attempts of one read depends on the seed.
+		for readCount := 0; readCount < 5 && len(sessionIDs) <= 5; readCount++ {
+			failed := s.waitForRead(s.readOnce(s.listPeers(s.WaitForLeader(0))[0], accounts...))
+			s.require(strings.Contains(failed.err.GetMessage(), "group 1 cannot serve"), "the read ends with %+v", failed)
+		}
 		s.require(len(sessionIDs) > 5 && peakCount <= 2, "%d of %d sessions are open at one time", peakCount, len(sessionIDs))
 	})
 }
