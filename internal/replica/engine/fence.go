@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/gendry-freight/reprise/internal/format/pb/enginepb"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
@@ -14,7 +15,7 @@ import (
 //   - A tentative grant, to a SELECT with cases in several groups. The message returns if another case has won.
 //
 // No later message of that key is delivered, and no later timeout is confirmed, until the fence is removed.
-// State.fences holds (fence key, rank of the message, accept time).
+// State.fences holds (fence key, rank of the message, accept time). latentfence.go has those that delay nothing yet.
 
 // getFenceKey is a cryptographic hash, so that the users of a fence need not compare addresses.
 func getFenceKey(address []byte) uint64 {
@@ -64,13 +65,19 @@ func (position messagePosition) newFence(address []byte) memory.Item {
 	return memory.Item{Key: getFenceKey(address), Rank: position.rank, Value: uint64(position.acceptTime)}
 }
 
+// decodeFilterFields returns the fields of a message effect that matchesCase compares.
+func (e *effect) decodeFilterFields() *enginepb.MessageContent {
+	details := e.decodeDetails()
+	return &enginepb.MessageContent{Address: e.address, Sender: details.Sender, Attributes: details.Attributes}
+}
+
 // prepareMessages reserves a position for each message among the effects of p.
 func (s *State) prepareMessages(p *participation) {
 	var encoded []byte
 	for i := range p.effects {
 		if e := &p.effects[i]; e.kind == effectMessage && s.HasVersion4() {
 			position := s.takeMessagePosition(e.address, 0)
-			s.fences.Insert(position.newFence(e.address))
+			s.addFence(position, e.decodeFilterFields())
 			encoded = appendWord(appendNumber(appendNumber(encoded, position.number), position.rank), position.acceptTime)
 		}
 	}
@@ -95,7 +102,7 @@ func (s *State) endPreparedMessages(p *participation, committed bool) bool {
 	for i := range p.effects {
 		if e := &p.effects[i]; e.kind == effectMessage {
 			position := messagePosition{positions.readNumber(), positions.readNumber(), int64(positions.readWord())}
-			s.fences.Delete(position.newFence(e.address))
+			s.removeFence(position, e.decodeFilterFields())
 			if committed {
 				s.acceptEffectMessage(e, position)
 			}
@@ -116,7 +123,7 @@ func newTentativeItem(p *participation, h *hold) memory.Item {
 func (s *State) addTentativeGrant(p *participation, h *hold, m *storedMessage) {
 	if h.needsConfirmation() && s.HasVersion4() {
 		s.tentativeGrants.Insert(newTentativeItem(p, h))
-		s.fences.Insert(messagePosition{m.Number, m.Number, m.AcceptTime}.newFence(m.Content.Address))
+		s.addFence(messagePosition{m.Number, m.Number, m.AcceptTime}, m.Content)
 	}
 }
 
@@ -136,7 +143,7 @@ func (s *State) removeTentativeGrant(p *participation, h *hold) (address []byte)
 		content, acceptTime = m.Content, m.AcceptTime
 	}
 	if !hasKey(&s.tentativeGrants, h.message) {
-		s.fences.Delete(messagePosition{h.message, h.message, acceptTime}.newFence(content.Address))
+		s.removeFence(messagePosition{h.message, h.message, acceptTime}, content)
 	}
 	return content.Address
 }

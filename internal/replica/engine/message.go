@@ -159,6 +159,10 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 		}
 		if waking := s.findPrecedingWakeUp(m); waking != nil {
 			waking.deferWaiter(cmp.Or(h.position, s.root.Sequence+1))
+			if h.isScanning() && waking.Number == m.Number {
+				// The wake-up of m may have passed over h, and deferWaiter affects only the later messages.
+				s.queueMessage(m, h.position)
+			}
 			result = receiveDeferred
 			continue
 		}
@@ -172,6 +176,9 @@ func (s *State) tryReceive(p *participation, h *hold, cases []selectCase) (resul
 func (s *State) requestMessage(p *participation, h *hold, cases []selectCase) {
 	result, skewedStartTime := receiveIncomplete, h.skewedStartTime
 	h.skewedStartTime = 0
+	for i := range cases {
+		s.activateFences(&cases[i])
+	}
 	if !s.hasScanningWaiter(cases) {
 		result = s.tryReceive(p, h, cases)
 	}

@@ -82,6 +82,8 @@ type State struct {
 	// a reference to the positions of its messages.
 	fences, tentativeGrants memory.Set
 	preparedMessages        memory.Table
+	// latentFences holds (fence key or term, rank of the message, accept time); see latentfence.go.
+	latentFences memory.Set
 	// fenceWaiters holds (fence key, timeout time, sequence), and suspendedExpiries maps that sequence to an EXPIRE
 	// whose transaction is a reference.
 	fenceWaiters      memory.Set
@@ -162,7 +164,7 @@ func (s *State) listSets() []*memory.Set {
 	sets := []*memory.Set{
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
-		&s.retained, &s.fences, &s.tentativeGrants, &s.fenceWaiters, &s.undecidedAccounts,
+		&s.retained, &s.fences, &s.tentativeGrants, &s.fenceWaiters, &s.undecidedAccounts, &s.latentFences,
 	}
 	if !s.HasVersion4() {
 		return sets[:version3Count]

@@ -14,6 +14,10 @@ import (
 // subscriptionIdleTimeout keeps a subscription, and its copies, for the next waiter of the same key.
 const subscriptionIdleTimeout = 10 * time.Second
 
+// stoppedSubscriberTime is the StartTime of a subscriber that had caught up before a fence stopped it. It has preceded
+// every publication that it lacks, so it gets them regardless of their expiry.
+const stoppedSubscriberTime = 1
+
 // addSubscriptionWaiter subscribes this group to a topic key when it gets its first waiter.
 func (s *State) addSubscriptionWaiter(address []byte) {
 	var subscription enginepb.Subscription
@@ -151,7 +155,8 @@ func (s *State) sendPublicationsFrom(c continuation, subscriber *enginepb.Subscr
 		m := s.messages.findRecord(item.Value)
 		// The TTL counts as of the subscription. The publication's timer follows the continuation.
 		wasAvailable := !s.hasExpired(m) || (c.acceptTime != 0 && c.isResumed && m.ExpiryTime > c.acceptTime) ||
-			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m)
+			(subscriber.StartTime != 0 && s.precedesExpiry(subscriber.StartTime, m)) || s.isKeptForGracePeriod(m) ||
+			subscriber.StartTime == stoppedSubscriberTime
 		if wasAvailable && bytes.Equal(m.Content.Address, c.address) {
 			s.usedWork += s.getByteWork(m.Content.SizeVT())
 			s.sendPublication(subscriber, m)
@@ -179,7 +184,7 @@ func (s *State) forwardPublication(m *storedMessage) {
 		case subscriber.NextSequence != 0:
 		case isBehindFence:
 			fence, _ := s.findFirstFence(m.Content.Address)
-			subscriber.NextSequence = fence.Rank
+			subscriber.NextSequence, subscriber.StartTime = fence.Rank, stoppedSubscriberTime
 			s.storeRecord(&s.subscribers, m.Content.Address, &list)
 		default:
 			s.sendPublication(subscriber, m)
