@@ -14,3 +14,7 @@ whole key, because the delayed receiver competes with the others for later messa
 **Cost.** One index item per latent fence and term, and up to eight waiters are compared with each new fence.
 
 **Tests.** `TestTentativeGrantDelaysNoReceiverWithAnotherFilter` and `TestPreparedMessageDelaysNoReceiverWithAnotherFilter`.
+
+**Still open.** Such receivers with overlapping filters take one message per round trip
+(`TestKnownIssueCompetingSelectsAcrossGroupsTakeOneMessagePerRoundTrip`). Serving the next waiter at once was rejected: if the earlier
+message then returned, that receiver would have passed over it.

@@ -57,6 +57,7 @@ func (s *State) finishTransaction(t *Transaction, step *decodedStep) {
 	}
 	s.retainAccounts(&t.local)
 	s.markUndecided(t)
+	s.recordMessageOwners(t, step.effects, owners)
 	s.adoptMisreadValues(t)
 	awaitsStartChecks := s.prepareStarts(&t.local)
 	if !awaitsStartChecks {
@@ -133,6 +134,11 @@ func (s *State) commitIfReady(t *Transaction) {
 		s.abortTransaction(t, failure.Code, failure.Message)
 		return
 	}
+	if t.hasWithdrawnPositions() {
+		s.renewPositions(t)
+		return
+	}
+	s.stopWithdrawalTimer(t)
 	commit := s.newGroupMessage(kindCommit, t.Number)
 	commit.timestamp, commit.mayHaveRunInSource = max(t.Ending.Timestamp, s.root.Clock+1), s.mayHaveCommittedInSource(t)
 	s.sendOutcome(t, commit)
@@ -162,6 +168,7 @@ func (s *State) abortTransaction(t *Transaction, code, message string) {
 	if t.Ending == nil {
 		t.Ending = t.resetEnding()
 	}
+	s.stopWithdrawalTimer(t)
 	t.Phase = phaseAborting
 	t.Ending.Failure = &enginepb.Failure{Code: code, Message: message}
 	t.awaitParticipants()

@@ -58,15 +58,18 @@ func (s *State) continueOutcome(number uint64) {
 	}
 }
 
+func (p *participation) sumEffectBytes() (byteCount int) {
+	for i := range p.effects {
+		byteCount += len(p.effects[i].encoded)
+	}
+	return byteCount
+}
+
 // handleOutcome applies a COMMIT or an ABORT from the group source, or defers it for lack of budget.
 func (s *State) handleOutcome(source int, message *groupMessage) {
 	transaction := newReference(source, message.transaction)
 	if p := s.participations.findRecord(transaction); p != nil && s.HasVersion4() {
-		byteCount := 0
-		for i := range p.effects {
-			byteCount += len(p.effects[i].encoded)
-		}
-		if !s.takeWork(max(0, len(p.holds)+len(p.effects)-freeOutcomeWork) + s.getByteWork(byteCount)) {
+		if !s.takeWork(max(0, len(p.holds)+len(p.effects)-freeOutcomeWork) + s.getByteWork(p.sumEffectBytes())) {
 			c := s.newContinuation(timerRemoteOutcome, message.encodeStored())
 			c.group = uint32(source)
 			s.deferContinuation(c)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/gendry-freight/reprise"
 	"github.com/gendry-freight/reprise/internal/format/formatversion"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // newFilteredReceiverBody commits if the Select returns expectedIndex: 0 for a message of sender, 1 for the timeout.
@@ -105,4 +107,126 @@ func TestSubscriptionOfVersion3GetsAPublicationThatExpiresBehindAFence(t *testin
 		c.advanceTime(time.Second)
 		c.requireOutcome(receiver, "committed")
 	})
+}
+
+func TestUnreachableParticipantOfASenderDelaysNoReceiver(t *testing.T) {
+	for _, kind := range []keyspace.Kind{keyspace.Channel, keyspace.Topic} {
+		runForEachGroup(t, func(c placementCluster, home int) {
+			key, account := c.findKey("key", 1), c.findKey("account", 2)
+			c.isCutOff[2] = true
+			sender := c.runBody(0, func(tx *reprise.Tx) error {
+				return errors.Join(orderFunds.Add(tx, account, 1), newSenderBody(kind, key, "program")(tx))
+			})
+			c.sendOrder(kind, key, "client")
+			receiver := c.runBody(home, newReceiverBody(kind, key, 0, "client", "timeout"))
+			c.advanceTime(3 * time.Second)
+			c.requireOutcome(receiver, "committed")
+
+			// The sender must not commit while its message has no position.
+			c.isCutOff[1], c.isCutOff[2] = true, false
+			c.advanceTime(10 * time.Second)
+			c.requireOutcome(sender, "")
+			c.isCutOff[1] = false
+			c.runUntilIdle()
+			c.requireOutcome(sender, "committed")
+			c.requireOutcome(c.runBody(home, newFilteredReceiverBody(kind, key, "program", 0)), "committed")
+		})
+	}
+}
+
+func TestRenewedMessagesPrecedeLaterTimeouts(t *testing.T) {
+	const senderCount, messageCount = 3, 2 * freeOutcomeWork
+	c := newPlacementCluster(t, 3)
+	c.states[1].workBudget = 1
+	key, account := c.findKey("key", 1), c.findKey("account", 2)
+	c.isCutOff[2] = true
+	for range senderCount {
+		c.queueBody(0, func(tx *reprise.Tx) error {
+			for range messageCount {
+				orderChannel.Key(key).Send(tx, orderPayload{}, reprise.WithSender("program"))
+			}
+			return orderFunds.Add(tx, account, 1)
+		})
+	}
+	c.advanceTime(3 * time.Second)
+	early := c.runBody(1, newReceiverBody(keyspace.Channel, key, 0, "timeout"))
+	c.advanceTime(time.Second)
+	c.requireOutcome(early, "committed")
+	c.isCutOff[2] = false
+	for round := 0; round < 100 && len(c.outcomes) == 1; round++ {
+		c.runRound()
+	}
+	c.isCutOff[0] = true
+	late := c.runBody(1, newReceiverBody(keyspace.Channel, key, 0, "program"))
+	c.advanceTime(time.Second)
+	c.isCutOff[0] = false
+	c.advanceTime(time.Second)
+	c.requireOutcome(late, "committed")
+	c.requireCommitCount(senderCount + 2)
+	c.requireNoLeak()
+}
+
+func TestUndecidedTransactionDelaysOnlyReservationsThatItCanSatisfy(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	fees, account := c.findKey("fees", 1), c.findKey("account", 2)
+	newReserverBody := func(amount int64) func(*reprise.Tx) error {
+		return func(tx *reprise.Tx) error {
+			_, err := orderFunds.Reserve(tx, fees, amount)
+			return err
+		}
+	}
+	c.isCutOff[2] = true
+	c.runBody(1, func(tx *reprise.Tx) error {
+		return errors.Join(orderFunds.Add(tx, fees, 10), orderFunds.Add(tx, account, 1))
+	})
+	c.withholdDecisions = true
+	prepared := c.runBody(0, func(tx *reprise.Tx) error { return orderFunds.Add(tx, fees, 2) })
+	c.withholdDecisions = false
+	dependent := c.runBody(1, newReserverBody(12))
+	excessive := c.runBody(1, newReserverBody(13))
+	covered := c.runBody(1, newReserverBody(2))
+	reader := c.runBody(1, func(tx *reprise.Tx) error {
+		orderFunds.Get(tx, fees)
+		return nil
+	})
+	c.certifyTransaction(prepared)
+	c.requireOutcome(reader, "committed")
+	c.requireOutcome(covered, "committed")
+	c.requireOutcome(excessive, "insufficient_funds")
+	c.requireOutcome(dependent, "")
+	c.isCutOff[2] = false
+	c.advanceTime(time.Second)
+	c.requireOutcome(dependent, "committed")
+	c.requireNoLeak()
+}
+
+// Only the home group knows whether the commit has been reported, and the owner does not know the filters on a topic.
+func TestKnownIssueUnreachableHomeOfAPublisherDelaysItsKey(t *testing.T) {
+	c := newPlacementCluster(t, 3)
+	key := c.findKey("key", 1)
+	c.commitUnnoticed(newSenderBody(keyspace.Topic, key, "program"))
+	c.sendOrder(keyspace.Topic, key, "client")
+	receiver := c.runBody(1, newFilteredReceiverBody(keyspace.Topic, key, "client", 0))
+	c.advanceTime(10 * time.Second)
+	testkit.ExpectFailure(t, c.checkCommit(receiver))
+}
+
+func TestKnownIssueCompetingSelectsAcrossGroupsTakeOneMessagePerRoundTrip(t *testing.T) {
+	const selectorCount = 40
+	c := newPlacementCluster(t, 2)
+	key, cancellation := c.findKey("key", 1), c.findKey("cancellation", 0)
+	var lastID string
+	for range selectorCount {
+		lastID = c.runBody(0, func(tx *reprise.Tx) error {
+			tx.Select(orderChannel.Key(key), orderChannel.Key(cancellation))
+			return nil
+		})
+	}
+	for range selectorCount {
+		c.sendOrder(keyspace.Channel, key, "client")
+	}
+	for range selectorCount / 2 {
+		c.runRound()
+	}
+	testkit.ExpectFailure(t, c.checkCommit(lastID))
 }

@@ -103,7 +103,7 @@ func (c *invariantChecker) checkTransaction(t *Transaction) {
 		"transaction %q is aborted, but has %d holds", t.Id, len(t.local.holds))
 	c.expected.retainAccounts(&t.local)
 	if t.Ending.GetSequence() != 0 {
-		c.expected.updateUndecidedItems(t, (*memory.Set).Insert)
+		c.expected.insertMarks(t)
 	}
 	c.checkParticipation(&t.local)
 }
@@ -194,7 +194,8 @@ func (c *invariantChecker) checkWaiter(p *participation, h *hold) {
 	default:
 		c.expected.addKeyWaiter(p, h)
 		_, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp)
-		c.requireCondition(isBlocked || s.awaitsUndecided(h) || s.hasContinuations(),
+		isBlocked = isBlocked || (h.blockingTimestamp == noBlockingTimestamp && s.awaitsUndecided(h, 1))
+		c.requireCondition(isBlocked || s.hasContinuations(),
 			"reference %#x waits on %s, which has no prepare at or below %d",
 			p.getReference(), describeAddress(h.address), h.blockingTimestamp)
 	}
@@ -285,6 +286,7 @@ func (c *invariantChecker) compareContainers() {
 	compare("scanningWaiters", &a.scanningWaiters, &e.scanningWaiters)
 	compare("scannedAddresses", &a.scannedAddresses, &e.scannedAddresses)
 	compare("undecidedAccounts", &a.undecidedAccounts, &e.undecidedAccounts)
+	compare("undecidedWaiters", &a.undecidedWaiters, &e.undecidedWaiters)
 	compare("blockedWaiters", &a.blockedWaiters, &e.blockedWaiters)
 	for i, index := range a.indexes.listHashed() {
 		compare(fmt.Sprint("index ", i), index, e.indexes.listHashed()[i])

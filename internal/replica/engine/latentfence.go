@@ -77,11 +77,12 @@ func (s *State) activateFences(c *selectCase) {
 		keys = append(keys, fence.Key)
 	}
 	// Each pass skips only fences that lack a key. It deletes one item, so the total work is linear in the items.
-	for ; ; fence.Rank++ {
+	for {
 		var item memory.Item
 		for _, key := range keys {
 			var exists bool
-			if item, exists = s.latentFences.SeekKey(key, fence.Rank); !exists {
+			item, exists = s.latentFences.SeekKey(key, fence.Rank)
+			if !exists {
 				return
 			}
 			fence.Rank, fence.Value = item.Rank, item.Value
@@ -91,5 +92,6 @@ func (s *State) activateFences(c *selectCase) {
 			s.latentFences.Delete(item)
 			s.fences.Insert(fence)
 		}
+		fence.Rank++
 	}
 }

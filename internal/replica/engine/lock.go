@@ -38,6 +38,10 @@ func (s *State) getFreeTime(lock *enginepb.LockState, p *participation, h *hold)
 		return s.getAcceptTime()
 	case lock.LastHolder == p.getReference():
 		return 0
+	case h.timeoutTime != 0 && h.timeoutTime <= lock.FirstGrantTime:
+		return 0
+	case lock.IdleStartTime < h.timeoutTime && h.timeoutTime <= lock.IdleEndTime:
+		return lock.IdleStartTime
 	case h.exclusive:
 		return lock.ReleaseTime
 	default:
@@ -63,6 +67,10 @@ func (s *State) tryLock(p *participation, h *hold) bool {
 	s.answerHold(p, h, choice, s.getAnswerTime(h, s.getFreeTime(&lock, p, h)))
 	s.removeWaiter(p, h)
 	p.grantHold(h, 0)
+	if lock.HoldCount == 0 && s.HasVersion4() {
+		s.endIdleInterval(&lock)
+		s.storeRecord(&s.locks, h.address, &lock)
+	}
 	s.addLockHold(p, h)
 	return true
 }
@@ -76,6 +84,16 @@ func (s *State) addLockHold(p *participation, h *hold) {
 		lock.ExclusiveHoldCount++
 	}
 	s.storeRecord(&s.locks, h.address, &lock)
+}
+
+// endIdleInterval is called when a lock without holders is granted.
+func (s *State) endIdleInterval(lock *enginepb.LockState) {
+	switch grantTime := s.getAcceptTime(); {
+	case lock.LastHolder == 0:
+		lock.FirstGrantTime = grantTime
+	case grantTime-lock.ReleaseTime > lock.IdleEndTime-max(lock.IdleStartTime, s.getPassedBarrierTime()):
+		lock.IdleStartTime, lock.IdleEndTime = lock.ReleaseTime, grantTime
+	}
 }
 
 // serveLockWaiters grants the lock in queue order, up to the first waiter that has to go on waiting.

@@ -132,6 +132,9 @@ func (s *State) handleGroupMessages(source int, messages []*groupMessage) {
 
 // handleGroupMessage never blocks the stream: a request that has to wait becomes a waiting Hold.
 func (s *State) handleGroupMessage(source int, message *groupMessage) {
+	if s.handlePositionsMessage(source, message) {
+		return
+	}
 	transaction := newReference(source, message.transaction)
 	switch message.kind {
 	case kindRequest:

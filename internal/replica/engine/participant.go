@@ -121,6 +121,9 @@ func (s *State) getKeyWaiters(h *hold) *memory.Set {
 	if h.kind == operationLock {
 		return &s.lockWaiters
 	}
+	if h.blockingTimestamp == noBlockingTimestamp {
+		return &s.undecidedWaiters
+	}
 	return &s.blockedWaiters
 }
 

@@ -88,9 +88,9 @@ type State struct {
 	// whose transaction is a reference.
 	fenceWaiters      memory.Set
 	suspendedExpiries memory.Table
-	// undecidedAccounts holds (fence key, Ending.sequence, 0) for each counter that the outcome of a finished
-	// transaction of this group can change.
-	undecidedAccounts memory.Set
+	// undecidedAccounts holds (fence key, Ending.sequence, amount) for each counter whose free amount the outcome of a
+	// finished transaction of this group can increase. undecidedWaiters has items like those of blockedWaiters.
+	undecidedAccounts, undecidedWaiters memory.Set
 
 	// The remaining fields are derived, or are empty between entries.
 	routes      map[route]uint32
@@ -165,6 +165,7 @@ func (s *State) listSets() []*memory.Set {
 		&s.timers, &s.lockWaiters, &s.blockedWaiters, &s.wakeUps, &s.wakingMessages, &s.lockHolders,
 		&s.answers.byHome, &s.answers.byTransaction, &s.answers.byValue, &s.scanningWaiters, &s.scannedAddresses,
 		&s.retained, &s.fences, &s.tentativeGrants, &s.fenceWaiters, &s.undecidedAccounts, &s.latentFences,
+		&s.undecidedWaiters,
 	}
 	if !s.HasVersion4() {
 		return sets[:version3Count]

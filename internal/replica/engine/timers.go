@@ -20,6 +20,7 @@ const (
 	timerDeadlock     timerKind = 6  // A transaction's next deadlock probe.
 	timerRetention    timerKind = 22 // The next visit of the retention queue.
 	timerLockWait     timerKind = 23 // The timeout of another group's wait for a lock, by reference.
+	timerWithdrawal   timerKind = 25 // The withdrawal of the positions of an undecided transaction's messages.
 
 	// The remaining kinds are continuations.
 	timerOutcome        timerKind = 7  // The local part of a transaction's commit or abort.
@@ -29,6 +30,7 @@ const (
 	timerLockWaiters    timerKind = 20 // The grants of a released lock.
 	timerRemoteOutcome  timerKind = 21 // The commit or abort of another group's transaction.
 	timerExpiries       timerKind = 24 // The confirmations of the timeouts that a fence has delayed.
+	timerPositions      timerKind = 26 // The withdrawal or renewal of the positions of prepared messages, by reference.
 )
 
 // Behind a backlog, the deadlines of the last recentDeadlineAge get 1/recentDeadlineDivisor of an entry's budget.
@@ -167,6 +169,10 @@ func (s *State) fireTimer(timer memory.Item) {
 		s.expireLockWait(s.modifyParticipation(subject), uint32(timer.Rank))
 	case timerExpiries:
 		s.resumeExpiries(s.takeContinuation(timer))
+	case timerWithdrawal:
+		s.withdrawPositions(s.transactions.modifyRecord(subject))
+	case timerPositions:
+		s.updatePositions(subject, uint32(timer.Rank))
 	case timerRetention:
 		s.visitRetained()
 	case timerCopies:
@@ -182,6 +188,9 @@ func (t *Transaction) visitTimers(yield func(memory.Item) bool) {
 		if isRunning && !yield(newTimer(pending.TimeoutTime, timerOperation, pending.Id, t.Number)) {
 			return
 		}
+	}
+	if dueTime := t.Ending.GetWithdrawalTime(); dueTime != 0 && !yield(newTimer(dueTime, timerWithdrawal, 0, t.Number)) {
+		return
 	}
 	if t.Phase == phaseAborting {
 		yield(newTimer(t.Ending.ReleaseTimeoutTime, timerRelease, 0, t.Number))

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
@@ -9,20 +11,50 @@ import (
 // not prepare. From format version 4 on it marks the counters of its finished transactions instead, so that the answer
 // does not depend on the home of such a transaction.
 
+const (
+	// noBlockingTimestamp is the blockingTimestamp of a reservation that waits only for marks. It is in
+	// State.undecidedWaiters, so that it delays no read and no other reservation.
+	noBlockingTimestamp = -1
+	// maxSummedMarks bounds the work of awaitsUndecided.
+	maxSummedMarks = 64
+)
+
 // markUndecided is called when the program of t has ended with effects.
 func (s *State) markUndecided(t *Transaction) {
 	if s.HasVersion4() {
 		t.Ending.Sequence = s.takeSequence()
-		s.updateUndecidedItems(t, (*memory.Set).Insert)
+		s.insertMarks(t)
 	}
 }
 
-func (s *State) updateUndecidedItems(t *Transaction, update func(*memory.Set, memory.Item)) {
-	for address := range t.local.visitAffectedAddresses {
-		if keyspace.GetKind(address) == keyspace.Counter {
-			update(&s.undecidedAccounts, memory.Item{Key: getFenceKey(address), Rank: t.Ending.Sequence})
+// insertMarks gives each mark an upper bound of the amount that the outcome of t can make available.
+func (s *State) insertMarks(t *Transaction) {
+	addAmount := func(address []byte, amount int64) {
+		mark := s.takeMark(t, address)
+		mark.Value = min(mark.Value+uint64(amount), math.MaxInt64)
+		s.undecidedAccounts.Insert(mark)
+	}
+	for i := range t.local.effects {
+		if e := &t.local.effects[i]; e.kind == effectAdd && e.delta > 0 {
+			addAmount(e.address, e.delta)
 		}
 	}
+	for _, h := range t.local.holds {
+		if h.isReservation() {
+			addAmount(h.address, h.amount)
+		}
+	}
+}
+
+// takeMark deletes and returns the mark of t on address. Its amount is zero if there is none.
+func (s *State) takeMark(t *Transaction, address []byte) memory.Item {
+	key := getFenceKey(address)
+	mark, exists := s.undecidedAccounts.SeekKey(key, t.Ending.Sequence)
+	if !exists || mark.Rank != t.Ending.Sequence {
+		return memory.Item{Key: key, Rank: t.Ending.Sequence}
+	}
+	s.undecidedAccounts.Delete(mark)
+	return mark
 }
 
 // unmarkUndecided follows the release of the local holds of t.
@@ -30,19 +62,37 @@ func (s *State) unmarkUndecided(t *Transaction) {
 	if t.Ending.Sequence == 0 {
 		return
 	}
-	s.updateUndecidedItems(t, (*memory.Set).Delete)
+	for address := range t.local.visitAffectedAddresses {
+		if keyspace.GetKind(address) == keyspace.Counter {
+			s.takeMark(t, address)
+		}
+	}
 	t.Ending.Sequence = 0
 	for address := range t.local.visitAffectedAddresses {
 		s.resumeBlockedWaiters(s.newContinuation(timerBlockedWaiters, address))
 	}
 }
 
-// awaitsUndecided reports whether h waits for a transaction of this group that had finished before its request. A read
-// does so only if it is queued anyway, so that the waiters of an address become ready in their order.
-func (s *State) awaitsUndecided(h *hold) bool {
-	if h.position == 0 && h.kind != operationReserve {
+// awaitsUndecided reports whether h is a reservation, and the transactions of this group that had finished before its
+// request may make missingAmount available.
+func (s *State) awaitsUndecided(h *hold, missingAmount int64) bool {
+	if h.kind != operationReserve || h.amount < 0 || s.undecidedAccounts.GetCount() == 0 {
 		return false
 	}
-	first, exists := s.undecidedAccounts.SeekKey(getFenceKey(h.address), 0)
-	return exists && (h.position == 0 || first.Rank < h.position)
+	mark, exists := s.undecidedAccounts.SeekKey(getFenceKey(h.address), 0)
+	for count := 1; exists && (h.position == 0 || mark.Rank < h.position); count++ {
+		missingAmount -= int64(mark.Value)
+		if missingAmount <= 0 || count == maxSummedMarks {
+			return true
+		}
+		mark, exists = s.undecidedAccounts.SeekKey(mark.Key, mark.Rank+1)
+	}
+	return false
+}
+
+// moveToUndecidedWaiters is called for a waiting reservation that no prepare blocks.
+func (s *State) moveToUndecidedWaiters(p *participation, h *hold) {
+	s.blockedWaiters.Delete(s.newWaiterItem(p, h))
+	h.blockingTimestamp, p.record.modified = noBlockingTimestamp, true
+	s.undecidedWaiters.Insert(s.newWaiterItem(p, h))
 }

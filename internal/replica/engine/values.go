@@ -6,6 +6,7 @@ import (
 
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/replica/memory"
 )
 
 // DecodeCounter returns the amount that a stored counter value holds. An absent value is zero.
@@ -53,6 +54,9 @@ func (s *State) requestCommittedValue(p *participation, h *hold) {
 		h.position, h.blockingTimestamp = s.takeSequence(), s.root.Clock
 		p.insertHold(h)
 		s.addKeyWaiter(p, h)
+		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); !isBlocked {
+			s.moveToUndecidedWaiters(p, h)
+		}
 	}
 }
 
@@ -68,7 +72,8 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 		s.answerHold(p, h, s.scratch.choices.allocateElement(), 0)
 		return true
 	}
-	if _, isBlocked := a.findPrepared(blockingTimestamp); isBlocked || s.awaitsUndecided(h) {
+	_, isBlocked := a.findPrepared(blockingTimestamp)
+	if isBlocked || s.awaitsUndecided(h, h.amount-(a.amount-a.reserved)) {
 		return false
 	}
 	choice := s.scratch.choices.allocateElement()
@@ -83,25 +88,36 @@ func (s *State) tryCommittedValue(p *participation, h *hold, blockingTimestamp i
 	return true
 }
 
-// resumeBlockedWaiters stops at the first waiter on address that is still blocked: the later ones have blocking
-// timestamps at least as high.
 func (s *State) resumeBlockedWaiters(c continuation) {
-	if s.blockedWaiters.GetCount() == 0 {
-		return
+	if hasBudget := s.resumeWaiterQueue(c, &s.undecidedWaiters); hasBudget {
+		s.resumeWaiterQueue(c, &s.blockedWaiters)
+	}
+}
+
+// resumeWaiterQueue stops at the first waiter on address that is still blocked: the later ones have blocking
+// timestamps at least as high, and follow the same marks.
+func (s *State) resumeWaiterQueue(c continuation, queue *memory.Set) (hasBudget bool) {
+	if queue.GetCount() == 0 {
+		return true
 	}
 	addressHash := s.hashAddress(c.address)
-	item, exists := s.blockedWaiters.SeekKey(addressHash, 0)
-	for ; exists; item, exists = s.blockedWaiters.SeekKey(addressHash, item.Rank+1) {
+	item, exists := queue.SeekKey(addressHash, 0)
+	for ; exists; item, exists = queue.SeekKey(addressHash, item.Rank+1) {
 		p, h := s.findWaiter(item)
 		if !bytes.Equal(h.address, c.address) {
 			continue
 		}
 		if !s.takeWork(1) {
 			s.deferContinuation(c)
-			return
+			return false
 		}
-		if !s.tryCommittedValue(p, h, h.blockingTimestamp) {
-			return
+		if s.tryCommittedValue(p, h, h.blockingTimestamp) {
+			continue
 		}
+		if _, isBlocked := s.FindPrepared(h.address, h.blockingTimestamp); isBlocked || queue == &s.undecidedWaiters {
+			break
+		}
+		s.moveToUndecidedWaiters(p, h)
 	}
+	return true
 }

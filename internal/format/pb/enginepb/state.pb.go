@@ -1017,9 +1017,14 @@ type Ending struct {
 	// When an abort is reported without the remaining releases.
 	ReleaseTimeoutTime int64 `protobuf:"varint,8,opt,name=release_timeout_time,json=releaseTimeoutTime,proto3" json:"release_timeout_time,omitempty"`
 	// Orders the end of the program among the waiting reservations of the home group. Zero if none can wait for it.
-	Sequence      uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,20,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From format version 4 on: the other groups that own a key to which the transaction sends or publishes.
+	MessageOwners []uint32 `protobuf:"varint,30,rep,packed,name=message_owners,json=messageOwners,proto3" json:"message_owners,omitempty"`
+	// When the positions of those messages are withdrawn, or zero if they have been.
+	WithdrawalTime int64  `protobuf:"varint,31,opt,name=withdrawal_time,json=withdrawalTime,proto3" json:"withdrawal_time,omitempty"`
+	RenewalCount   uint32 `protobuf:"varint,32,opt,name=renewal_count,json=renewalCount,proto3" json:"renewal_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ending) Reset() {
@@ -1111,6 +1116,27 @@ func (x *Ending) GetReleaseTimeoutTime() int64 {
 func (x *Ending) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Ending) GetMessageOwners() []uint32 {
+	if x != nil {
+		return x.MessageOwners
+	}
+	return nil
+}
+
+func (x *Ending) GetWithdrawalTime() int64 {
+	if x != nil {
+		return x.WithdrawalTime
+	}
+	return 0
+}
+
+func (x *Ending) GetRenewalCount() uint32 {
+	if x != nil {
+		return x.RenewalCount
 	}
 	return 0
 }
@@ -1409,9 +1435,14 @@ type LockState struct {
 	// A continuation serves the waiters.
 	HasContinuation bool `protobuf:"varint,6,opt,name=has_continuation,json=hasContinuation,proto3" json:"has_continuation,omitempty"`
 	// The retention queue has an item for this lock.
-	IsRetained    bool `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetained bool `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// The lock had no holder before first_grant_time, nor from idle_start_time to idle_end_time. That is the longest such
+	// interval that a delayed request may need.
+	FirstGrantTime int64 `protobuf:"varint,8,opt,name=first_grant_time,json=firstGrantTime,proto3" json:"first_grant_time,omitempty"`
+	IdleStartTime  int64 `protobuf:"varint,9,opt,name=idle_start_time,json=idleStartTime,proto3" json:"idle_start_time,omitempty"`
+	IdleEndTime    int64 `protobuf:"varint,10,opt,name=idle_end_time,json=idleEndTime,proto3" json:"idle_end_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockState) Reset() {
@@ -1491,6 +1522,27 @@ func (x *LockState) GetIsRetained() bool {
 		return x.IsRetained
 	}
 	return false
+}
+
+func (x *LockState) GetFirstGrantTime() int64 {
+	if x != nil {
+		return x.FirstGrantTime
+	}
+	return 0
+}
+
+func (x *LockState) GetIdleStartTime() int64 {
+	if x != nil {
+		return x.IdleStartTime
+	}
+	return 0
+}
+
+func (x *LockState) GetIdleEndTime() int64 {
+	if x != nil {
+		return x.IdleEndTime
+	}
+	return 0
 }
 
 // StoredMessage is a channel message, a publication retained by its owner, or a subscriber's copy.
@@ -1914,7 +1966,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\rDeadlockCheck\x12\x19\n" +
 	"\bdue_time\x18\x01 \x01(\x03R\adueTime\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1b\n" +
-	"\tis_victim\x18\x03 \x01(\bR\bisVictim\"\xba\x02\n" +
+	"\tis_victim\x18\x03 \x01(\bR\bisVictim\"\xaf\x03\n" +
 	"\x06Ending\x12\x1e\n" +
 	"\n" +
 	"completion\x18\x01 \x01(\fR\n" +
@@ -1928,7 +1980,10 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\x03R\ttimestamp\x124\n" +
 	"\afailure\x18\a \x01(\v2\x1a.reprise.engine.v1.FailureR\afailure\x120\n" +
 	"\x14release_timeout_time\x18\b \x01(\x03R\x12releaseTimeoutTime\x12\x1a\n" +
-	"\bsequence\x18\x14 \x01(\x04R\bsequence\"\xf5\x02\n" +
+	"\bsequence\x18\x14 \x01(\x04R\bsequence\x12%\n" +
+	"\x0emessage_owners\x18\x1e \x03(\rR\rmessageOwners\x12'\n" +
+	"\x0fwithdrawal_time\x18\x1f \x01(\x03R\x0ewithdrawalTime\x12#\n" +
+	"\rrenewal_count\x18  \x01(\rR\frenewalCount\"\xf5\x02\n" +
 	"\x10PendingOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.reprise.program.v1.OperationKindR\x04kind\x12\x16\n" +
@@ -1953,7 +2008,7 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\x04R\amessage\x12!\n" +
 	"\ftimeout_time\x18\x05 \x01(\x03R\vtimeoutTime\x12\x1f\n" +
 	"\vis_rejected\x18\x06 \x01(\bR\n" +
-	"isRejected\"\xa2\x02\n" +
+	"isRejected\"\x98\x03\n" +
 	"\tLockState\x12\x1d\n" +
 	"\n" +
 	"hold_count\x18\x01 \x01(\rR\tholdCount\x120\n" +
@@ -1964,7 +2019,11 @@ const file_reprise_engine_v1_state_proto_rawDesc = "" +
 	"lastHolder\x12)\n" +
 	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12\x1f\n" +
 	"\vis_retained\x18\a \x01(\bR\n" +
-	"isRetained\"\xdf\x03\n" +
+	"isRetained\x12(\n" +
+	"\x10first_grant_time\x18\b \x01(\x03R\x0efirstGrantTime\x12&\n" +
+	"\x0fidle_start_time\x18\t \x01(\x03R\ridleStartTime\x12\"\n" +
+	"\ridle_end_time\x18\n" +
+	" \x01(\x03R\vidleEndTime\"\xdf\x03\n" +
 	"\rStoredMessage\x12;\n" +
 	"\acontent\x18\x01 \x01(\v2!.reprise.engine.v1.MessageContentR\acontent\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +

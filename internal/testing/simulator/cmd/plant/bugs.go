@@ -151,7 +151,7 @@ var bugs = []bug{
 	{"ignore-reservations", "replica/engine/values.go", "h.amount <= a.amount-a.reserved", "h.amount <= a.amount"},
 	{"ignore-prepared-credit", "replica/engine/effects.go", "-a.preparedCredit {", " {"},
 	{"reserve-without-waiting", "replica/engine/values.go",
-		"isBlocked || s.awaitsUndecided(h) {", "isBlocked && h.kind != operationReserve {"},
+		"isBlocked || s.awaitsUndecided(h, h.amount-(a.amount-a.reserved)) {", "isBlocked && h.kind != operationReserve {"},
 	{"drop-rest-of-wake-up", "replica/engine/wakeup.go",
 		"if visitCount == visitLimit {", "if visitCount == visitLimit {\nbreak\n} else if false {"},
 	{"restore-waiter-without-selectors", "replica/engine/indexes.go", "x.waiters.restoreWaiter(p.getReference(), h)",
