@@ -126,7 +126,12 @@ func CompareAllFields(source, target []byte, allowsAdditions bool) error {
 	return fieldComparison{allowsAdditions: allowsAdditions}.comparePayloads(source, target)
 }
 
-type fieldComparison struct{ allowsAdditions, allowsRemovals bool }
+// CompareDeclaredFields is like CompareAllFields, but also requires the fields of source that are null.
+func CompareDeclaredFields(source, target []byte, allowsAdditions bool) error {
+	return fieldComparison{allowsAdditions: allowsAdditions, requiresNullFields: true}.comparePayloads(source, target)
+}
+
+type fieldComparison struct{ allowsAdditions, allowsRemovals, requiresNullFields bool }
 
 func (c fieldComparison) comparePayloads(source, target []byte) error {
 	sourceRoot, err := Split(source).parseValue()
@@ -146,7 +151,7 @@ func (c fieldComparison) compareItems(source, target item) error {
 		counterparts := matchMembers(source, target)
 		for name, value := range source.visitMembers {
 			counterpart, exists := counterparts[name]
-			if !exists && !c.allowsRemovals && !value.isNull() {
+			if !exists && !c.allowsRemovals && (c.requiresNullFields || !value.isNull()) {
 				return WithField(errors.New("it had a value, and would not exist"), name)
 			}
 			if !exists {

@@ -66,7 +66,7 @@ func (l *readingLog) addReading(subject string, recorded payload.Recorded, point
 	// A panic of the type's methods must not change the replay. It leaves GoFields empty, which is therefore set last.
 	defer func() { _ = recover() }()
 	reading.Value, _ = payload.Marshal(pointer)
-	reading.IgnoredPaths = recorded.ListIgnoredPaths(pointer)
+	reading.IgnoredPaths, reading.ListsDiscardedPaths = recorded.ListIgnoredPaths(pointer), true
 	reading.GoFields = payload.MarshalGoFields(pointer)
 	l.byteCount += reading.SizeVT()
 }

@@ -3,12 +3,14 @@ package readingcheck
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/gendry-freight/reprise/abortcode"
 	"github.com/gendry-freight/reprise/internal/format/pb/programpb"
+	"github.com/gendry-freight/reprise/internal/format/wire"
 	"github.com/gendry-freight/reprise/internal/program/execution"
 	"github.com/gendry-freight/reprise/internal/program/execution/executiontest"
 	"github.com/gendry-freight/reprise/internal/testing/testkit"
@@ -125,6 +127,50 @@ func TestKnownIssueSwappedTagsMigrateFromProtocol1(t *testing.T) {
 	Run(task, target.Execute(task), adaptRuntime(source, 1), adaptRuntime(target, 2), Status{}, func(reason string) {
 		if reason == "" {
 			violation = errors.New("the migration is accepted, and changes the price from 450 to 5")
+		}
+	})
+	testkit.ExpectFailure(t, violation)
+}
+
+// adaptEarlierSDK reports no ignored paths, as the earlier SDK does for the types that it is used with.
+func adaptEarlierSDK(runtime *execution.Runtime) Deployment {
+	return Deployment{2, func(task *programpb.Task, done func(*programpb.TaskResult)) {
+		step := decodeStep(runtime.Execute(task))
+		for _, reading := range step.Readings {
+			reading.IgnoredPaths, reading.ListsDiscardedPaths = nil, false
+		}
+		done(&programpb.TaskResult{Step: wire.Encode(step)})
+	}}
+}
+
+func TestSourceOfEarlierSDKMigratesToItsRebuild(t *testing.T) {
+	type omittedFee struct {
+		Fee centsReply `json:",omitzero"`
+	}
+	for reply, runtime := range map[string]*execution.Runtime{
+		`{"cents":1,"request_id":"r"}`: newRuntime[discardingReply](true),
+		`{"cents":1,"price":450}`:      newRuntime[aliasingReply](true),
+		`{"fee":{"currency":"EUR"}}`:   newRuntime[omittedFee](true),
+	} {
+		checkReason(t, newReplayTask(t, runtime, reply), adaptEarlierSDK(runtime), runtime, Status{}, "")
+	}
+	price := newRuntime[priceReply](true)
+	for _, reply := range []string{`{"price":450}`, `{"price":0,"cents":90}`} {
+		checkReason(t, newReplayTask(t, price, reply), adaptEarlierSDK(price), newRuntime[centsReply](true), Status{}, `"price" was read`)
+	}
+}
+
+func TestKnownIssueMarshalJSONHidesAFieldAbove256Paths(t *testing.T) {
+	reply := []byte(`{"price":450`)
+	for index := range 256 {
+		reply = fmt.Appendf(reply, `,"field%d":1`, index)
+	}
+	source, target := newRuntime[priceReply](true), newRuntime[aliasingReply](true)
+	task := newReplayTask(t, source, string(reply)+"}")
+	var violation error
+	Run(task, target.Execute(task), adaptRuntime(source, 2), adaptRuntime(target, 2), Status{}, func(reason string) {
+		if reason == "" {
+			violation = errors.New("the migration is accepted, and loses the price 450")
 		}
 	})
 	testkit.ExpectFailure(t, violation)

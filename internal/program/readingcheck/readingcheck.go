@@ -174,6 +174,11 @@ func (c *check) compareIgnoredPaths(source, target *programpb.Reading) error {
 		// A worker could not analyze the value, so only the decoded fields show that nothing is lost.
 		return payload.CompareAllFields(source.GoFields, target.GoFields, c.isHeld)
 	}
+	if target.ListsDiscardedPaths && !source.ListsDiscardedPaths &&
+		payload.CompareDeclaredFields(source.GoFields, target.GoFields, c.isHeld) == nil {
+		// The source's SDK lists fewer paths for the same type, and the target keeps every Go field with its value.
+		return nil
+	}
 	for _, path := range target.IgnoredPaths {
 		if !isIgnored(source, path) {
 			return newIgnoredFieldError(path)

@@ -1311,9 +1311,11 @@ type Reading struct {
 	// The decoded value by the names of its Go fields. Empty if it could not be described.
 	GoFields []byte `protobuf:"bytes,5,opt,name=go_fields,json=goFields,proto3" json:"go_fields,omitempty"`
 	// The fields of the recorded value that the type does not read, sorted.
-	IgnoredPaths  []string `protobuf:"bytes,6,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IgnoredPaths []string `protobuf:"bytes,6,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
+	// ignored_paths includes the fields that are parsed without an effect on the value. Earlier SDKs omit those.
+	ListsDiscardedPaths bool `protobuf:"varint,7,opt,name=lists_discarded_paths,json=listsDiscardedPaths,proto3" json:"lists_discarded_paths,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -1386,6 +1388,13 @@ func (x *Reading) GetIgnoredPaths() []string {
 		return x.IgnoredPaths
 	}
 	return nil
+}
+
+func (x *Reading) GetListsDiscardedPaths() bool {
+	if x != nil {
+		return x.ListsDiscardedPaths
+	}
+	return false
 }
 
 type TaskResult struct {
@@ -1752,14 +1761,15 @@ const file_reprise_program_v1_program_proto_rawDesc = "" +
 	"rejections\x18\x0f \x03(\v2\x1d.reprise.program.v1.RejectionR\n" +
 	"rejections\x127\n" +
 	"\breadings\x18\f \x03(\v2\x1b.reprise.program.v1.ReadingR\breadings\x12\"\n" +
-	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xab\x01\n" +
+	"\rhas_fetch_ids\x18\r \x01(\bR\vhasFetchIds\"\xdf\x01\n" +
 	"\aReading\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\bR\x06failed\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1b\n" +
 	"\tgo_fields\x18\x05 \x01(\fR\bgoFields\x12#\n" +
-	"\rignored_paths\x18\x06 \x03(\tR\fignoredPaths\"\x8a\x01\n" +
+	"\rignored_paths\x18\x06 \x03(\tR\fignoredPaths\x122\n" +
+	"\x15lists_discarded_paths\x18\a \x01(\bR\x13listsDiscardedPaths\"\x8a\x01\n" +
 	"\n" +
 	"TaskResult\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x1c\n" +
