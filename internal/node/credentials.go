@@ -37,8 +37,9 @@ func (n *node) listCertificateAlarms() []string {
 		n.config.Self, n.credentials.GetExpiryTime().UTC().Format(time.RFC3339))}
 }
 
-// watchCertificate uses a replaced certificate without a restart, and logs a near expiry, until ctx ends.
-func (n *node) watchCertificate(ctx context.Context) {
+// watchCertificate uses a replaced certificate without a restart, and logs a near expiry, until ctx ends. It calls
+// closeIdleConnections after a replacement, because peers refuse requests under the previous certificate.
+func (n *node) watchCertificate(ctx context.Context, closeIdleConnections func()) {
 	var nextErrorTime, nextAlarmTime time.Time
 	for n.credentials != nil {
 		previousExpiry := n.credentials.GetExpiryTime()
@@ -48,6 +49,7 @@ func (n *node) watchCertificate(ctx context.Context) {
 		} else if expiry := n.credentials.GetExpiryTime(); !expiry.Equal(previousExpiry) {
 			n.config.Logger.Info("loaded a new certificate", "expiry", expiry)
 			nextErrorTime = time.Time{}
+			closeIdleConnections()
 		}
 		if alarms := n.listCertificateAlarms(); len(alarms) > 0 && time.Now().After(nextAlarmTime) {
 			n.config.Logger.Warn(alarms[0])

@@ -174,7 +174,7 @@ func runAtSelectedAddresses(ctx context.Context, config Config) error {
 	for _, runTask := range []func(context.Context){
 		n.reloadOnSignal,
 		api.GetRegistry().Run,
-		n.watchCertificate,
+		func(ctx context.Context) { n.watchCertificate(ctx, api.CloseIdleConnections) },
 		tuneGarbageCollector,
 		heap.prefaultPages,
 		n.relaxMonitorThread,

@@ -36,9 +36,20 @@ func TestRenewalRetiresThePreviousCertificate(t *testing.T) {
 		return count
 	}
 	h.waitUntil("every node accepts the certificate", func() bool { return countAcceptingNodes() == platform.GroupSize })
+	for _, address := range h.cluster.GetClientAddresses() {
+		h.waitForClusterStatus(address, "the node has connections to its peers", isClusterHealthy)
+	}
 	time.Sleep(time.Second) // A certificate's times have whole seconds.
 	requireCommand(t, true, "Renewed", "credentials", "renew", "--topology", h.cluster.GetTopologyPath(), "--credentials", directory)
-	h.waitUntil("no node accepts the previous certificate", func() bool { return countAcceptingNodes() == 0 })
+	h.waitUntil("no node accepts the previous certificate", func() bool {
+		isRetired := countAcceptingNodes() == 0
+		for _, address := range h.cluster.GetClientAddresses() {
+			if status, _ := h.client.GetClusterStatus(h.ctx, address); strings.Contains(status.String(), "is retired") {
+				t.Fatalf("the status from %s reports a retired certificate: %v", address, status)
+			}
+		}
+		return isRetired
+	})
 	for _, address := range h.cluster.GetClientAddresses() {
 		h.waitForClusterStatus(address, "the node reaches its peers with the new certificate", isClusterHealthy)
 	}

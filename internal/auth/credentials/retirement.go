@@ -3,6 +3,7 @@ package credentials
 import (
 	"crypto/x509"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
@@ -34,8 +35,16 @@ func (n *Node) CheckCertificate(certificate *x509.Certificate) error {
 		return err
 	}
 	if certificate.NotBefore.UnixMicro() < (*registry).FindEntry(certificatePrefix+id.String()).GetRevision() {
-		return fmt.Errorf("the certificate of node %v from %s is retired, because that node has used a later one",
-			id, getIssueTime(certificate).UTC().Format(time.RFC3339))
+		return fmt.Errorf("the certificate of node %v from %s %s",
+			id, getIssueTime(certificate).UTC().Format(time.RFC3339), retirementText)
 	}
 	return nil
+}
+
+const retirementText = "is retired, because that node has used a later one"
+
+// IsRetirementError reports whether err has the message of CheckCertificate for a retired certificate, also if
+// another node has sent it.
+func IsRetirementError(err error) bool {
+	return err != nil && strings.Contains(err.Error(), retirementText)
 }

@@ -6,8 +6,11 @@ import (
 	"net/http"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
+	"github.com/gendry-freight/reprise/internal/auth/credentials"
 	"github.com/gendry-freight/reprise/internal/node/server"
 	"github.com/gendry-freight/reprise/internal/platform"
 	"github.com/gendry-freight/reprise/internal/rpc/routing"
@@ -20,7 +23,13 @@ const maxLiveLoopDelay = 30 * time.Second
 func (m *Monitor) AddRoutes(routes *server.Routes) {
 	cluster := newClusterMonitor(routes.Router.GetTopology, func(ctx context.Context, id platform.NodeID) (*reprisev1.NodeReport, error) {
 		client := routing.GetNodeClient(routes.Router, id, reprisev1connect.NewMonitoringServiceClient)
-		return client.GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{})
+		for {
+			report, err := client.GetNodeReport(ctx, &reprisev1.GetNodeReportRequest{})
+			// Each such refusal closes one connection that predates a renewal. A failed handshake is no wire error.
+			if !connect.IsWireError(err) || !credentials.IsRetirementError(err) {
+				return report, err
+			}
+		}
 	})
 	routes.Handle(reprisev1connect.NewMonitoringServiceHandler(service{m, cluster}, routes.HandlerOptions))
 	routes.HandleMetrics("GET /metrics", m.newMetricsHandler())

@@ -1,0 +1,4 @@
+package server
+
+// CloseIdleConnections closes the connections to other nodes that carry no request.
+func (s *Server) CloseIdleConnections() { s.transport.CloseIdleConnections() }
