@@ -6,7 +6,7 @@
 
 **Fix:** under format version 4 the home group adds its deployment's digest to each start of a program that this deployment declares.
 Earlier versions store the effect as opaque bytes. If the newest deployment refuses the start, the child's leader checks it on the
-parent's. If its group has removed that one, it repeats the check until an operator stores it again.
+parent's. If its group has removed that one, see [parent-blocks-reads.md](parent-blocks-reads.md).
 
 Trying every stored deployment was rejected: it would run code that only a dry run has staged, and let any old release accept
 an invalid input.

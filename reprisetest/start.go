@@ -121,7 +121,7 @@ func (c *Cluster) queueStartChecks(g *group) {
 func (c *Cluster) newStartCheck(g *group, sequence uint64, start *enginepb.Start) *enginepb.StartCheck {
 	c.t.Helper()
 	_, refusal := c.checkStart(start)
-	if parent, _ := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
+	if parent := g.state.FindParentDeployment(sequence); refusal != nil && parent != 0 {
 		start.Deployment = parent
 		_, refusal = c.checkStart(start)
 	}

@@ -2,10 +2,30 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/gendry-freight/reprise/api/reprisev1"
 	"github.com/gendry-freight/reprise/internal/node/replicaapi"
+	"github.com/gendry-freight/reprise/internal/rpc/deploy"
 )
+
+const deploymentListTimeout = 10 * time.Second
+
+// listUnusedDeployments returns the IDs of the deployments that no group uses, or none if a group does not answer.
+func (n *node) listUnusedDeployments(ctx context.Context) (ids []string) {
+	ctx, cancel := context.WithTimeout(ctx, deploymentListTimeout)
+	defer cancel()
+	list, err := n.router.ListDeployments(ctx, &reprisev1.ListDeploymentsRequest{})
+	if err != nil {
+		return nil
+	}
+	for _, status := range list.Deployments {
+		if deploy.CheckRemoval(status) == nil {
+			ids = append(ids, status.Id)
+		}
+	}
+	return ids
+}
 
 func (b backend) ListDeployments(
 	ctx context.Context, _ *reprisev1.ListDeploymentsRequest,

@@ -88,6 +88,12 @@ func (n *node) runInstance(ctx context.Context) error {
 		DataCacheBytes:   getDataCacheBytes(configured.settings.DataCacheBytes),
 		Statistics:       n.metrics.Statistics,
 		MarkerFileSystem: disk.OS{}, MarkerPath: n.marker.path, BootID: n.marker.bootID,
+		ListUnusedDeployments: func(done func(ids []string)) {
+			watchers.Go(func() {
+				ids := n.listUnusedDeployments(ctx)
+				loop.Post(func() { done(ids) })
+			})
+		},
 	})
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ type Config struct {
 	StoreShardMap func() error
 	// ListTopologyConflicts, unless nil, returns the nodes that Network has recently refused for their topology.
 	ListTopologyConflicts func() []topology.Conflict
+	// ListUnusedDeployments is that of leader.Config. It calls done on the state stage.
+	ListUnusedDeployments func(done func(ids []string))
 
 	Stages platform.Stages
 	// Loop and Network are those of the state stage, to which Executor is confined.

@@ -1,8 +1,10 @@
 package endtoend
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"os"
 	"testing"
 
 	"github.com/gendry-freight/reprise/abortcode"
@@ -10,6 +12,7 @@ import (
 	"github.com/gendry-freight/reprise/api/reprisev1/reprisev1connect"
 	"github.com/gendry-freight/reprise/internal/format/keyspace"
 	"github.com/gendry-freight/reprise/internal/rpc/deploy"
+	"github.com/gendry-freight/reprise/internal/testing/testkit"
 )
 
 // findParentID returns the ID of a parent in group 0 whose invoice has the home childGroup.
@@ -26,7 +29,8 @@ func TestRollbackAbortsNoParent(t *testing.T) {
 	h, _ := startVersionedCluster(t, first)
 	h.requireCommand(true, second.id, "deploy", second.path)
 	local, remote, late := findParentID("local", 0), findParentID("remote", 1), findParentID("late", 1)
-	for _, id := range []string{local, remote, late} {
+	unavailable := findParentID("unavailable", 1)
+	for _, id := range []string{local, remote, late, unavailable} {
 		h.startTransaction(id, "parent", "")
 	}
 	h.startTransaction("invalid", "parent", "-invalid")
@@ -39,25 +43,19 @@ func TestRollbackAbortsNoParent(t *testing.T) {
 	h.requireNoError(h.sendApproval("invalid", ""))
 	h.requireOutcome("invalid", abortcode.InvalidArgument)
 
-	admin := reprisev1connect.NewAdminServiceClient(http.DefaultClient, "http://"+h.cluster.GetClientAddresses()[0])
-	removeFromChildGroup := func() {
-		h.waitUntil("group 1 has removed the deployment", func() bool {
-			_, err := admin.ChangeDeployment(h.ctx, &reprisev1.ChangeDeploymentRequest{Id: second.id, Action: deploy.Remove, Group: new(uint32(1))})
-			return err == nil
-		})
-	}
 	// A group that stores a paused deployment again pauses it too.
-	removeFromChildGroup()
+	h.removeFromChildGroup(second.id)
 	h.requireCommand(true, "Paused", "deployment", "pause", second.id)
 	h.requireCommand(true, "Would migrate", "deploy", second.path, "--migrate", "--dry-run")
-	h.requireDeployment(second, "paused, 1 open, 0 held")
+	h.requireDeployment(second, "paused, 2 open, 0 held")
 	h.requireCommand(true, "Resumed", "deployment", "resume", second.id)
 
-	// A parent waits while the child's group lacks its deployment.
-	removeFromChildGroup()
-	h.requireNoError(h.sendApproval(late, ""))
-	h.requireCommand(false, "", "tx", "wait", late, "--timeout=1s")
+	// A parent does not stay prepared if the child's group lacks its deployment, because that would block reads.
+	h.removeFromChildGroup(second.id)
+	h.requireNoError(h.sendApproval(unavailable, ""))
+	h.requireOutcome(unavailable, abortcode.InvalidArgument)
 	h.requireCommand(true, "Would migrate", "deploy", second.path, "--migrate", "--dry-run")
+	h.requireNoError(h.sendApproval(late, ""))
 	h.requireVersion(late, "2")
 	h.waitForChild("invoice-" + late)
 }
@@ -69,4 +67,53 @@ func (h *harness) waitForChild(id string) {
 		return err == nil && transaction.Timestamp != 0
 	})
 	h.requireVersion(id, "2")
+}
+
+func (h *harness) removeFromChildGroup(id string) {
+	h.Helper()
+	admin := reprisev1connect.NewAdminServiceClient(http.DefaultClient, "http://"+h.cluster.GetClientAddresses()[0])
+	h.waitUntil("group 1 has removed the deployment", func() bool {
+		_, err := admin.ChangeDeployment(h.ctx, &reprisev1.ChangeDeploymentRequest{Id: id, Action: deploy.Remove, Group: new(uint32(1))})
+		return err == nil
+	})
+}
+
+func TestDeploymentIsRetainedWhileAnotherGroupUsesIt(t *testing.T) {
+	t.Parallel()
+	first, second := buildVersion(t, "1"), buildVersion(t, "2")
+	h, _ := startVersionedCluster(t, first)
+	parent := findParentID("parent", 1)
+	h.startTransaction(parent, "parent", "")
+	content, err := os.ReadFile(second.path)
+	h.requireNoError(err)
+	// After five releases, the first of them has expired too. Each appended byte gives another ID.
+	for range 5 {
+		h.requireCommand(true, fmt.Sprintf("%x", sha256.Sum256(content)), "deploy", second.path)
+		content = append(content, 0)
+		h.requireNoError(os.WriteFile(second.path, content, 0o700))
+	}
+	h.waitUntil("the unused release is removed", func() bool { return h.countExecutables(second) == 0 })
+	h.requireNoError(h.sendApproval(parent, ""))
+	h.requireVersion(parent, "1")
+	h.waitUntil("the parent's release is removed", func() bool { return h.countExecutables(first) == 0 })
+	h.requireVersion("invoice-"+parent, "1")
+}
+
+// Nodes of the previous release remove a deployment from their group although another group uses it.
+func TestKnownIssueDeploymentRemovedFromChildGroupAbortsParent(t *testing.T) {
+	t.Parallel()
+	first, second := buildVersion(t, "1"), buildVersion(t, "2")
+	h, _ := startVersionedCluster(t, first)
+	parent := findParentID("parent", 1)
+	h.startTransaction(parent, "parent", "")
+	h.requireCommand(true, second.id, "deploy", second.path)
+	h.removeFromChildGroup(first.id)
+	h.requireNoError(h.sendApproval(parent, ""))
+	transaction, err := h.client.Wait(h.ctx, parent)
+	h.requireNoError(err)
+	var violation error
+	if transaction.ErrorCode != "" {
+		violation = fmt.Errorf("the parent has aborted with %s", transaction.ErrorCode)
+	}
+	testkit.ExpectFailure(t, violation)
 }

@@ -27,9 +27,9 @@ func (s *State) addParentDeployment(t *Transaction, effects []effect) {
 }
 
 // FindParentDeployment returns the deployment of the parent of the start with the given sequence, or 0 if this group
-// does not store it. isNamed is false if the start names none.
-func (s *State) FindParentDeployment(sequence uint64) (number uint32, isNamed bool) {
+// does not store it or the start names none.
+func (s *State) FindParentDeployment(sequence uint64) uint32 {
 	details := &programpb.Effect{}
 	decodeMessage(s.findPreparedStart(sequence).GetEffect(), details)
-	return s.FindDeployment(details.ParentDeployment), len(details.ParentDeployment) > 0
+	return s.FindDeployment(details.ParentDeployment)
 }

@@ -60,31 +60,23 @@ func NewReservedIDError(id string) *request.Error {
 		"id: %q is reserved by a transaction that is committing; retry with the same ID", id)
 }
 
-// proposeStartCheck aborts a parent for its child's input only if the parent's own deployment rejects it too, or lacks
-// the program. If this group has removed that deployment, the check is repeated until an operator stores it again.
+// proposeStartCheck aborts a parent for its child's input only if the parent's own deployment rejects it too, lacks the
+// program, or is not stored in this group. The check must not wait for it, because the parent's prepares block reads.
 func (a *admission) proposeStartCheck(w *write) {
 	if w.rejection == nil || w.isDuplicate || w.conflict != nil {
 		a.queueStartCheck(w)
 		return
 	}
-	type parentDeployment struct {
-		number  uint32
-		isNamed bool
-	}
 	sequence := w.checkSequence
-	queryState(a.link, func(copier *stateview.Copier) (parent parentDeployment) {
-		parent.number, parent.isNamed = copier.GetState().FindParentDeployment(sequence)
-		return parent
-	}, func(parent parentDeployment) {
-		switch {
-		case parent.isNamed && parent.number == 0:
-			a.finishWrite(w)
-		case parent.isNamed && parent.number != w.start.Deployment:
-			w.rejection, w.start.Deployment, w.start.Step = nil, parent.number, &enginepb.Step{}
-			a.executeFirstStep(w)
-		default:
+	queryState(a.link, func(copier *stateview.Copier) uint32 {
+		return copier.GetState().FindParentDeployment(sequence)
+	}, func(parentDeployment uint32) {
+		if parentDeployment == 0 || parentDeployment == w.start.Deployment {
 			a.queueStartCheck(w)
+			return
 		}
+		w.rejection, w.start.Deployment, w.start.Step = nil, parentDeployment, &enginepb.Step{}
+		a.executeFirstStep(w)
 	})
 }
 

@@ -2,6 +2,8 @@ package leader
 
 import (
 	"bytes"
+	"encoding/hex"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +70,25 @@ func (l *Leader) removeExpiredDeployments() {
 		return
 	}
 	l.nextExpiryCheckTime = now + expiryCheckInterval
-	for _, deployment := range l.config.State.ListExpiredDeployments() {
+	expired := l.config.State.ListExpiredDeployments()
+	if len(expired) == 0 || l.config.GroupCount == 1 || l.config.ListUnusedDeployments == nil {
+		l.removeDeployments(expired)
+		return
+	}
+	// A transaction of another group may need its deployment here, to start a child.
+	l.removalCount++
+	l.config.ListUnusedDeployments(func(ids []string) {
+		l.removalCount--
+		if l.isClosed {
+			return
+		}
+		isUsed := func(d *enginepb.Deployment) bool { return !slices.Contains(ids, hex.EncodeToString(d.Digest)) }
+		l.removeDeployments(slices.DeleteFunc(l.config.State.ListExpiredDeployments(), isUsed))
+	})
+}
+
+func (l *Leader) removeDeployments(deployments []*enginepb.Deployment) {
+	for _, deployment := range deployments {
 		l.removalCount++
 		l.RemoveDeployment(deployment, func(Removal) { l.removalCount-- })
 	}

@@ -64,6 +64,9 @@ type Config struct {
 	ReadIndex func(done func(error))
 	// DescribeGroup returns what the replica knows at present.
 	DescribeGroup func() GroupStatus
+	// ListUnusedDeployments calls done with the IDs of the deployments that no group uses, or with none if a group does
+	// not answer. If it is nil, only this group's use prevents an automatic removal.
+	ListUnusedDeployments func(done func(ids []string))
 }
 
 // SchedulerConfig holds the dependencies that are constant, or confined to the scheduling stage.
